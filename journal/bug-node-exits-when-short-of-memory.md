@@ -1,9 +1,17 @@
-# A node exits when it can allocate no memory
+# A server exits when it can allocate no memory
 
-**This bug is open.** Nothing is lost by it, and a supervisor restarts the node.
+**This bug is partly open.** Nothing is lost by it, and a supervisor restarts the server.
 
-**How it shows.** The checks of the promises, on 9c4015d and after the fixes, limited the address space of some nodes to what they already used, for 6 s. Three nodes in all exited with 1.
+**How it shows.** The checks of the promises, on 9c4015d and after the fixes, limited the address space of some nodes to what they already used, for 6 s. Three nodes in all exited with 1. A harsher trial did that ten times to the servers of a busy store, half of the time just after their start, and saw 16 exits.
 
-**Cause.** On one, a `MemoryError` ended the loop that accepts connections. On another it came out of asyncio's own loop, so catching it in ours would not be enough. No fix has been tried.
+**Cause.** There are three. A `MemoryError` ended the loop that accepts connections. It can also come out of asyncio's own loop. And three processes of that trial died of SIGSEGV in code that is not ours: two where a message is encoded, and one in asyncio's `call_soon`.
 
-**Test.** `tests/unit/test_accepting.py` shows the first way, and is expected to fail.
+The trial's logs led to another fault. If a connection had taken bytes from its socket and had no memory to keep them, the error was only logged, and the connection went on with the bytes after them. The tag of the message would then have been wrong, so no such message was accepted.
+
+**Fix.** The loop that accepts treats a lack of memory like a lack of descriptors, and tries again. A connection that could not keep its bytes ends, and its caller makes another.
+
+**What is left.** asyncio may have lost a task's wake-up by the time that its error reaches us. A server that ran on could then hang for good, which is worse than an exit, and a crash of the interpreter cannot be caught at all.
+
+**Test.** `tests/unit/test_accepting.py`. Its last test shows the error from asyncio's own loop, and is expected to fail.
+
+**Cost.** None.

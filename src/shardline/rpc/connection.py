@@ -261,6 +261,8 @@ class Connection:
             pass
         except OSError as error:
             self._reading.set_exception(error)
+        except MemoryError:  # bytes may have been taken from the socket and lost, so nothing after them can be read
+            self._reading.set_exception(ConnectionAbortedError("there was no memory for what had arrived"))
 
     def _stop_listening(self) -> None:
         if self._is_listening:

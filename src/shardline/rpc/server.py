@@ -70,23 +70,28 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
                 finally:
                     _unauthenticated.pop(asyncio.current_task(), None)
 
+    async def accept_one() -> None:
+        sock, _ = await asyncio.get_running_loop().sock_accept(listener)
+        try:
+            await _make_room()
+            _accepted.add(sock)
+            connections.spawn(serve_and_close(sock)).add_done_callback(partial(_forget, sock))
+        except BaseException:
+            _accepted.discard(sock)
+            sock.close()
+            raise
+
     listener.setblocking(False)
     connections, accepted = TaskScope(), 0
     try:
         while True:
             try:
-                sock, _ = await asyncio.get_running_loop().sock_accept(listener)
-            except OSError as error:  # most likely out of descriptors, which passes
-                log.warning("Cannot accept a connection: %s", error)
+                await accept_one()
+            except (OSError, MemoryError) as error:  # a lack of descriptors or of memory passes
+                with contextlib.suppress(MemoryError):
+                    log.warning("Cannot accept a connection: %s", str(error) or "there is no memory")
                 await asyncio.sleep(RETRY_SECONDS)
             else:
-                try:
-                    await _make_room()
-                except BaseException:
-                    sock.close()
-                    raise
-                _accepted.add(sock)
-                connections.spawn(serve_and_close(sock)).add_done_callback(partial(_forget, sock))
                 if (accepted := accepted + 1) % _ACCEPTS_PER_TURN == 0:
                     await asyncio.sleep(0)  # a flood of new clients must not starve the work already under way
     finally:

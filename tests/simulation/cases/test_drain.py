@@ -112,7 +112,6 @@ def test_a_node_that_was_paused_when_its_drain_ended_keeps_its_files() -> None:
     play(script, Shape(domains=3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A drain keeps each stripe's width, and no duplicate.")
 def test_a_drain_moves_a_duplicate_that_gives_a_margin() -> None:
     """As above, and the domain of the draining node has an empty disk that could take its duplicates."""
 
@@ -134,3 +133,18 @@ def test_a_drain_moves_a_duplicate_that_gives_a_margin() -> None:
     margins: list[list[int | None]] = []
     play(script, Shape(domains=3))
     assert margins[1] == margins[0]
+
+
+def test_a_drain_does_not_wait_for_a_duplicate_that_has_no_place_in_its_domain() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await duplicate_node0(cluster, history, "server3")
+        for name in ("coordinator0", "node1", "node2"):
+            cluster.kill(name)
+        cluster.nodes |= {"node1": "server0", "node2": "server3"}
+        cluster.start_servers()
+        await asyncio.sleep(10)
+        await call(cluster, Drain("spare", True), Done)
+        await asyncio.sleep(20)
+        assert await drained(cluster) == ["spare"] and await ls(cluster) == [0, 0]
+
+    play(script, Shape(domains=3))

@@ -7,7 +7,7 @@ A drained node's name is never used again, so even a deposed leader is right whe
 """
 
 import logging
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from functools import partial
 
 import numpy as np
@@ -19,6 +19,7 @@ from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records import rules
 from shardline.coordinator.records.quorum import WITNESSES_MIN
 from shardline.coordinator.records.store import Records
+from shardline.coordinator.upkeep.repair_plan import Barred, duplicates_to_move
 from shardline.errors import NotFoundError, RefusedError
 from shardline.format.records import STORE_KEY, SaveId, Store
 from shardline.storage.placement import choose_code
@@ -53,7 +54,7 @@ class Drainer:
         self._whole: dict[SaveId, object] = {}
         """For each checkpoint found whole on the nodes that stay, the registry's versions at that time."""
 
-    async def release(self) -> None:
+    async def release(self, barred: Mapping[SaveId, Barred] | None = None) -> None:
         """Remove the draining nodes from the store, if every checkpoint is whole without them.
 
         Checking them all can take longer than the time between two commits, so each call builds on the last.
@@ -65,8 +66,10 @@ class Drainer:
             draining = [node for node in self._registry.nodes.values() if node.is_draining]
             can_leave = partial(_needs_only, staying, draining if self._registry.is_complete(save) else None)
             may_delete = partial(_may_still_delete, [node for node in staying if not self._has_heard(node)], draining)
+            to_move = partial(duplicates_to_move, self._registry.up(), (barred or {}).get(save, {}))
             fragment_map = await self._manifest_store.fragment_map(save)
-            if await ask(fragment_map, can_leave) and not await ask(fragment_map, may_delete):
+            is_whole = await ask(fragment_map, can_leave) and not await ask(fragment_map, to_move)
+            if is_whole and not await ask(fragment_map, may_delete):
                 self._whole[save] = looks
         await self._records.update_store(self._let_go)
 

@@ -145,7 +145,7 @@ class Repair:
                 can_repair_more = any(each.lacking and each.tolerates >= 0 for each in self.health.values())
                 if self._records.store.draining and not can_repair_more:
                     with contextlib.suppress(ShardlineError):  # a manifest is out of reach, or has been retired
-                        await self._drain.release()
+                        await self._drain.release(self._barred)
 
     def bad_inodes(self) -> dict[str, SaveId]:
         """The names of the nodes on which repair has met a bad inode, each with a save that is affected."""

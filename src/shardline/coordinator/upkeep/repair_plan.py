@@ -102,7 +102,35 @@ def assess(
         part = needy.only(columns)
         plans = _plan(part, up, staying, staying, no_room=no_room, barred=barred)
         homeless[columns] = part.among(staying).lacking() - [len(each.targets) for each in plans]
-    return Health(tolerates, int(lacking.sum()), int(homeless.sum()))
+    to_move = sum(map(len, duplicates_to_move(up, barred or {}, fragment_map).values()))
+    return Health(tolerates, int(lacking.sum()) + to_move, int(homeless.sum()))
+
+
+def duplicates_to_move(up: Sequence[NodeState], barred: Barred, fragment_map: FragmentMap) -> dict[int, dict[int, str]]:
+    """By column, a node for each duplicate on a draining node without which a whole segment would lose its margin.
+
+    That happens only to a stripe that is wider than the store has domains. A duplicate keeps the margin only in its own
+    domain, so one that has no place there is given up, and the drain does not wait for it.
+    """
+    if not (draining := [node for node in up if node.is_draining]):
+        return {}
+    staying = fragment_map.among([node for node in up if not node.is_draining])
+    wanted = np.minimum(fragment_map.among(up).tolerances(), [segment.m for segment in fragment_map.segments])
+    (columns,) = np.nonzero((staying.lacking() == 0) & (staying.tolerances() < wanted))
+    leaving, moves = fragment_map.among(draining).only(columns), dict[int, dict[int, str]]()
+    writable = [staying.places[node] for node in staying.nodes if node.is_writable]
+    rows = zip(
+        columns.tolist(), leaving.segments, leaving.intact_copies(), staying.only(columns).intact_copies(), strict=True
+    )
+    for column, segment, duplicates, kept in rows:
+        for index, address in duplicates:
+            domain = leaving.domains[address]
+            taken = {node for _, node in kept} | {node for each, node in barred.get(segment.id, ()) if each == index}
+            free = [node for node, where in writable if where == domain and node not in taken]
+            if free and not any(each == index and staying.domains[node] == domain for each, node in kept):
+                moves.setdefault(column, {})[index] = target = _pick(segment, free)
+                kept.append((index, target))
+    return moves
 
 
 def _keeps_headroom(segment: Segment, fragment_map: FragmentMap) -> bool:
@@ -123,7 +151,9 @@ def list_jobs(
     """List the jobs, the least margin first, each with the address of the node that should do it."""
     staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
     reachable = fragment_map.among(up)
-    (needy,) = np.nonzero((fragment_map.among(staying).lacking() > 0) | reachable.has_damage())
+    is_needy = (fragment_map.among(staying).lacking() > 0) | reachable.has_damage()
+    is_needy[list(duplicates_to_move(up, barred or {}, fragment_map))] = True
+    (needy,) = np.nonzero(is_needy)
     needy = needy[reachable.tolerances()[needy].argsort(kind="stable")]
     parts = (
         fragment_map.only(needy[start : start + _SEGMENTS_AT_ONCE]) for start in range(0, len(needy), _SEGMENTS_AT_ONCE)
@@ -169,17 +199,18 @@ def _plan(
     domains = fragment_map.domains | reachable.domains  # a node that is down may have left its address to another
     holders = (fragment_map.among(nodes).intact() for nodes in (staying, awaited))
     indexes = reachable.readable(), fragment_map.among(down).readable()
-    margins = reachable.tolerances().tolist()
+    margins, moves = reachable.tolerances().tolist(), duplicates_to_move(up, barred, fragment_map)
     rows = zip(
         fragment_map.segments, margins, fragment_map.copies(), reachable.damaged(), *holders, *indexes, strict=True
     )
-    for segment, margin, copies, damaged, in_place, hoped_for, readable, away in rows:
+    for column, (segment, margin, copies, damaged, in_place, hoped_for, readable, away) in enumerate(rows):
         held, limit = hoped_for if margin > 0 else in_place, fragment_map.limits[segment.width]
         targets, bars = dict[int, str](), barred.get(segment.id, ())
         if len(readable | damaged.keys()) >= segment.k:
             # At full width, a damaged fragment is a duplicate. Rebuild it anyway, since readers are still sent to it.
             if len(held) >= segment.width:
                 targets = {i: node for i, node in damaged.items() if node not in unwritable and (i, node) not in bars}
+                targets |= moves.get(column, {})
             else:
                 # Replacing a damaged fragment where it lies takes no room.
                 nodes = roomy + [node for node in damaged.values() if node in no_room and node in addresses]
