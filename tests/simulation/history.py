@@ -101,6 +101,8 @@ class Restore:
     began: float
     ended: float = math.inf
     """Infinite unless it has returned."""
+    stopped: float = field(default=math.inf, kw_only=True)
+    """When it returned or raised, or its rank died."""
     version: Version | None = None
     has_found_nothing: bool = False
     """Whether it has raised because its step is not there."""

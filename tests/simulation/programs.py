@@ -276,6 +276,11 @@ class Job:
             action.step = cluster.random.choice([each.step for each in history.committed(launch.run)[-3:]] or [1])
         restore = Restore(launch, worker.protocol.member.restores_done, action.step, cluster.loop.now)
         history.restores.append(restore)
+
+        def stop() -> None:
+            restore.stopped = min(restore.stopped, cluster.loop.now)
+
+        rank.process.on_death.append(stop)
         rewind = None
         if action.verb == "rewind":
             rewind = history.note_rewind(launch, restore.number, action.step or 0, cluster.loop.now)
@@ -293,6 +298,8 @@ class Job:
             if not self._program.ignores_errors and not isinstance(error, errors.NotFoundError | errors.RefusedError):
                 raise
             return cluster.note(f"goes on after {error!r}")
+        finally:
+            stop()
         if step is not None:
             rank.step, blank = 0 if self._program.counts_from_zero else step, self._state(self._axes[1], rank, 0)
             found = [history.identify(state["w"].data, blank["w"].data)]

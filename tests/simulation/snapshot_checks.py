@@ -6,6 +6,7 @@ docs/simulator.md lists the promises. The excuses rest on the faults that were r
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 from shardline.agent.launch import HostLaunch
 from shardline.agent.save.state import HostSaveState, StateOnHost
@@ -24,6 +25,14 @@ _SILENCE_SECONDS, _PROMISED_SILENCE_SECONDS = 5.0, 10.0
 host may have been between two calls, and must find the leader again."""
 _PATIENCE_SECONDS = 299.0
 _WHOLE = "held", "staged"
+
+
+class _Sample(NamedTuple):
+    at: float
+    unserved: set[str]
+    """The hosts that the store did not serve."""
+    stopping: set[str]
+    """Those whose agents had been told to stop, and still ran."""
 
 
 def launches_on(cluster: Cluster, host: str) -> list[HostLaunch]:
@@ -82,8 +91,8 @@ class SnapshotChecks:
         self._cluster, self._history = cluster, history
         self._fenced: dict[Launch, float] = {}
         self._discarding = Counter[Launch]()
-        self._unreachable = defaultdict[str, list[tuple[float, set[str]]]](list)
-        """For each host, when a sample found a fault there, and which hosts the store did not serve then."""
+        self._unreachable = defaultdict[str, list[_Sample]](list)
+        """For each host, the samples that found a fault there."""
         self._cannot_commit: list[float] = []
         self._kept_until: dict[tuple[str, int], float] = {}
         """By run and step, until when an operator has kept it."""
@@ -223,17 +232,13 @@ class SnapshotChecks:
 
     def _was_out_of_reach(self, host: str, old: Launch, restore: Restore) -> bool:
         """Only a restore or an agent that must stop may give up a silent host, and only while it reaches the store."""
-        stopping = {agent.machine for agent in self._cluster.told_to_stop} & old.hosts
-        waits = [(old.failed - _PROMISED_SILENCE_SECONDS, restore.ended, {each}) for each in stopping]
-        for each in (each for each in self._history.restores if each.launch.run == old.run and each.launch is not old):
-            # A restore that never returned has no end, and may be far older than the snapshot.
-            since = max(each.began, old.failed - _PROMISED_SILENCE_SECONDS)
-            waits.append((since, min(each.ended, restore.ended), each.launch.hosts))
-        return any(
-            _SAMPLE_SECONDS * sum(since <= at <= until and not waiting & cut for at, cut in self._unreachable[host])
-            >= _SILENCE_SECONDS
-            for since, until, waiting in waits
-        )
+        samples = [each for each in self._unreachable[host] if each.at <= restore.ended]
+        samples = [each for each in samples if each.at >= old.failed - _PROMISED_SILENCE_SECONDS]
+        counts = [sum(other in each.stopping - each.unserved for each in samples) for other in old.hosts]
+        for call in (each for each in self._history.restores if each.launch.run == old.run and each.launch is not old):
+            waiting = (each for each in samples if call.began <= each.at <= call.stopped)
+            counts.append(sum(not call.launch.hosts & each.unserved for each in waiting))
+        return _SAMPLE_SECONDS * max(counts, default=0) >= _SILENCE_SECONDS
 
     def _was_catalog_lost(self, since: float, until: float) -> bool:
         return self._cluster.excuses("catalog lost under a snapshot", since <= self.catalog_lost_at <= until)
@@ -242,8 +247,9 @@ class SnapshotChecks:
         cluster = self._cluster
         if faulty := self._faulty_machines().intersection(cluster.hosts):
             unserved = set(filter(self._is_unserved, cluster.hosts))
+            stopping = {agent.machine for agent in cluster.told_to_stop if agent.is_alive}
             for host in faulty:
-                self._unreachable[host].append((cluster.loop.now, unserved))
+                self._unreachable[host].append(_Sample(cluster.loop.now, unserved, stopping))
         self._sample_storage()
         cluster.loop.call_later(_SAMPLE_SECONDS, self._sample, context=cluster.loop.outside.context)
 
@@ -268,11 +274,13 @@ class SnapshotChecks:
         return faulty
 
     def _sample_storage(self) -> None:
-        """Note a moment at which most domains answer, but the disks of two or more take no writes."""
+        """Note a moment at which most domains answer, but too few for a commit have a disk that takes writes."""
         cluster, ailments = self._cluster, ("is_hung", "is_full", "is_read_only", "fails_syncs")
         living = {name: machine for name, machine in cluster.nodes.items() if cluster.is_alive(name)}
         sick = {living[name] for name in living if any(getattr(cluster.drives[name], each) for each in ailments)}
-        if len(sick) >= 2 and 2 * len(living) > len(cluster.nodes):
+        well = {living[name] for name in living if not any(getattr(cluster.drives[name], each) for each in ailments)}
+        needed = 4 if len(set(cluster.nodes.values())) >= 7 else 2
+        if len(sick) >= 2 and len(well) < needed and 2 * len(living) > len(cluster.nodes):
             self._cannot_commit.append(cluster.loop.now)
 
     def _note_copies(self, sender: Process, _: str, message: Message) -> None:
