@@ -25,6 +25,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -44,7 +45,7 @@ ROWS, COLUMNS = 512, 1024  # for each rank
 DEADLINE_SECONDS, PAUSE_SECONDS, PATIENCE = 10.0, 0.3, 120.0
 SAVES_PER_SAMPLE = 4
 SNAPSHOTS_IN_A_ROW, SAVES_PER_RESCUE, COMMIT_EVERY_SECONDS = 12, 30, 5.0
-RECORD_BYTES = 6400  # what the run's record grows to
+LOG_FILE_BYTES = 64_000_000
 GROWTH_ALLOWED = 0.05
 NOISE = {"memory, MB": 1.0, "descriptors": 4.0, "disk, MB": 0.5, "records, kB": 0.5}
 """Allowed on top of that. Over 500 saves it still shows a leak of one descriptor in a hundred saves."""
@@ -192,25 +193,46 @@ def first_agent(local: LocalStore) -> int:
     return pid
 
 
-def fill_log(member: str, token: str) -> None:
-    """etcd keeps its last 6,000 writes in memory and 128 MB of them on disk, whatever its clients do.
+class EtcdLog:
+    """etcd keeps its last 5,000 writes in memory and 128 MB of them on disk, whatever its clients do.
 
-    A thousand saves are too few to reach either bound. They start from there, so that any growth is news.
+    A thousand saves hardly reach the first bound. So the log is filled once the warm-up is over, and any growth from
+    there is news. Smaller entries than the real ones would look like a leak, and larger ones would hide one.
     """
-    key = encode(b"filler")
 
-    def write(_: int) -> None:
-        with Gateway(member, token, PATIENCE) as gateway:
-            gateway.call("kv/put", {"key": key, "value": encode(os.urandom(RECORD_BYTES))})
+    def __init__(self, local: LocalStore) -> None:
+        member = local.process("etcd-0")
+        self._folder = member.dir / "member/wal"
+        self._connect = partial(Gateway, f"http://127.0.0.1:{member.port}", local.env["SHARDLINE_TOKEN"], PATIENCE)
 
-    with ThreadPoolExecutor(16) as threads, Gateway(member, token, PATIENCE) as gateway:
-        for _ in range(100):
-            list(threads.map(write, range(120)))
-            revision = gateway.call("kv/deleterange", {"key": key})["header"]["revision"]
-            gateway.call("kv/compaction", {"revision": revision, "physical": True})
+    def status(self, field: str) -> int:
+        with self._connect() as gateway:
+            return int(gateway.call("maintenance/status", {})[field])
+
+    def position(self) -> tuple[int, int]:
+        """How many entries and bytes the member has logged. It allocates each file in full, and numbers them."""
+        last = max(self._folder.glob("*.wal"))
+        size = int(last.name[:16], 16) * LOG_FILE_BYTES + len(last.read_bytes().rstrip(b"\0"))
+        return self.status("raftIndex"), size
+
+    def fill(self, since: tuple[int, int]) -> None:
+        """The entries are as large as the mean of those since that position."""
+        entries, size = (now - before for now, before in zip(self.position(), since, strict=True))
+        print(f"The last {entries} writes to etcd had {size // entries} bytes on average.")
+        key = encode(b"filler")
+
+        def write(_: int) -> None:
+            with self._connect() as gateway:
+                gateway.call("kv/put", {"key": key, "value": encode(os.urandom(size // entries))})
+
+        with ThreadPoolExecutor(16) as threads, self._connect() as gateway:
+            for _ in range(100):
+                list(threads.map(write, range(120)))
+                revision = gateway.call("kv/deleterange", {"key": key})["header"]["revision"]
+                gateway.call("kv/compaction", {"revision": revision, "physical": True})
 
 
-def measure(local: LocalStore, catalog: Catalog) -> dict[tuple[str, str], float]:
+def measure(local: LocalStore, catalog: Catalog, log: EtcdLog | None) -> dict[tuple[str, str], float]:
     if dead := local.reap():  # whatever was killed has been started again, and the dead are level for ever
         sys.exit(f"These ended by themselves, with these statuses: {dead}")
     servers = [each for each in local.processes if each.role == "coordinator" or each.name[-1] == "0"]
@@ -220,8 +242,8 @@ def measure(local: LocalStore, catalog: Catalog) -> dict[tuple[str, str], float]
         resident_pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
         sample[name, "memory, MB"] = resident_pages * os.sysconf("SC_PAGESIZE") / 1e6
         sample[name, "descriptors"] = len(os.listdir(f"/proc/{pid}/fd"))
-    for member in (each for each in servers if each.role == "etcd"):  # its log would dwarf this
-        sample["catalog", "disk, MB"] = (member.dir / "member/snap/db").stat().st_size / 1e6
+    if log:  # The database's file never shrinks, so its size tells only of the largest burst. The log dwarfs both.
+        sample["catalog", "disk, MB"] = log.status("dbSizeInUse") / 1e6
     return sample | {(each.name, "disk, MB"): disk_bytes(each.dir) / 1e6 for each in local.processes}
 
 
@@ -236,6 +258,7 @@ def disk_bytes(root: Path) -> int:
 
 def soak(local: LocalStore, catalog: Catalog, saves: int, has_etcd: bool) -> list[dict[tuple[str, str], float]]:
     chance, samples, tally = random.Random(0), [], Counter[tuple[str, str]]()
+    log, position = EtcdLog(local) if has_etcd else None, (0, 0)
     with contextlib.closing(Job(local, chance)) as job, contextlib.closing(Job(local, chance, "snapshots")) as other:
         snapshots = itertools.count(1)
         kinds = job.disturbances(has_etcd)
@@ -253,9 +276,13 @@ def soak(local: LocalStore, catalog: Catalog, saves: int, has_etcd: bool) -> lis
                 latest = step
             elif way == job.save:
                 sys.exit(f"Step {step} was left in peace, and yet it {status}.")
+            if log and step == saves // 5:
+                position = log.position()
+            if log and step == saves // 4:
+                log.fill(position)
             if step % SAVES_PER_SAMPLE == 0:
                 job.check_restore(latest)
-                samples.append(measure(local, catalog))
+                samples.append(measure(local, catalog, log))
                 print(f"step {step}", end="\r", file=sys.stderr)
     for (name, status), count in sorted(tally.items()):
         print(f"{name:16}{count:5} {status}")
@@ -295,8 +322,6 @@ def main() -> None:
         embedded = local.process("coordinator-0").dir / "catalog.sqlite"
         catalog: Catalog = EtcdCatalog(members, local.env["SHARDLINE_TOKEN"]) if members else SqliteCatalog(embedded)
         stack.callback(catalog.close)
-        if members:
-            fill_log(members[0], local.env["SHARDLINE_TOKEN"])
         started = time.monotonic()
         samples = soak(local, catalog, options.saves, bool(members))
         print(f"{options.saves} saves in {time.monotonic() - started:.0f} s")
