@@ -49,11 +49,12 @@ class SnapshotRank(Rank):
         rollback = draw.choice(steps) if len(launch.restores) > 1 and launch.program != "rolls back" else None
         has_burst = (draw.random() < 0.4 or "in flight" in launch.aim) and len(steps) > _BURST
         burst = draw.randrange(len(steps) - _BURST) if has_burst else len(steps)
+        end = burst + (1 if "in flight" in launch.aim else _BURST)  # the save after a whole burst finds no arena
         for at, step in enumerate(steps):
             if draw.random() < 0.1:
                 self._state = self._new_state()
-            is_in_burst = burst <= at < burst + _BURST
-            self._call(ckpt, step, is_in_burst or (at != burst + _BURST and draw.random() < 0.9))
+            is_in_burst = burst <= at < end
+            self._call(ckpt, step, is_in_burst or (at != end and draw.random() < 0.9))
             if step == rollback:
                 if draw.random() < 0.7:
                     self._hear(ckpt)
