@@ -1,6 +1,7 @@
 """A member that waits comes back by itself once nothing is in its way."""
 
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -12,7 +13,7 @@ from shardline.errors import InvalidInputError
 from shardline.local.etcd.directory import require_ours
 from shardline.local.etcd.member import is_serving
 from shardline.local.etcd.rules import RunningMember, Sighting, StartDecision, WaitingMember, decide
-from shardline.local.etcd.wal import EMPTY, Position
+from shardline.local.etcd.wal import EMPTY, Position, read_position
 
 
 def test_members_whose_etcd_could_not_start_for_a_while_try_again(tmp_path: Path) -> None:
@@ -77,3 +78,61 @@ def test_the_refusal_of_one_directory_advises_emptying_only_that_one(tmp_path: P
         write(members, b"any")
     with pytest.raises(InvalidInputError, match="empty only this one"):
         require_ours(members.members["etcd-0"].dir, ["https://127.0.0.1:1"])
+
+
+def test_a_member_knows_its_directory_by_its_snapshot_files_alone(tmp_path: Path) -> None:
+    """A log that began with a snapshot, or has been trimmed, names no member, and the database may be damaged."""
+    with etcd_cluster(tmp_path, 3) as members:
+        folder = members.members[EVERYONE[0]].dir
+        with Gateway(members.urls[EVERYONE[0]], TOKEN, timeout=30) as gateway:
+            listed = patiently(lambda: gateway.call("cluster/member/list", {})["members"])
+        wait_for(lambda: write(members, b"any") and any(folder.glob("member/snap/*.snap")))
+    (folder / "member/snap/db").write_bytes(b"")
+    for log in folder.glob("member/wal/*.wal"):
+        log.write_bytes(log.read_bytes().replace(b"127.0.0.1", b"x" * 9))
+    assert read_position(folder) != EMPTY
+    require_ours(folder, [each["peerURLs"][0] for each in listed])
+
+
+def test_a_learner_that_has_died_does_not_keep_the_other_members_from_rejoining(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 5) as members:
+        dead, restarted, other = EVERYONE
+        member_id = members.status(dead)["header"]["member_id"]
+        members.kill(dead)
+
+        def make_a_learner() -> None:
+            with Gateway(members.urls[other], TOKEN) as gateway:
+                listed = gateway.call("cluster/member/list", {})["members"]
+                if any(each["ID"] == member_id for each in listed):
+                    gateway.call("cluster/member/remove", {"ID": member_id})
+                if not any(each.get("isLearner") for each in listed):
+                    gateway.call("cluster/member/add", {"peerURLs": peer_urls, "isLearner": True})
+
+        with Gateway(members.urls[other], TOKEN, timeout=30) as gateway:
+            listed = patiently(lambda: gateway.call("cluster/member/list", {})["members"])
+        peer_urls = next(each["peerURLs"] for each in listed if each["ID"] == member_id)
+        patiently(make_a_learner)
+        latest = write(members, b"latest")
+        members.kill(restarted)
+        members.start(restarted)
+        wait_for(lambda: is_serving(members.urls[restarted], TOKEN), 60)
+        members.start(dead)
+        members.await_serving(*members.members)
+        assert [read(members, name) for name in EVERYONE] == [latest] * 3
+
+
+def test_a_member_on_a_read_only_disk_holds_nobody_up_and_rejoins_once_it_can_write(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 3) as members:
+        latest = write(members, b"latest")
+        members.kill(*EVERYONE)
+        folder = members.members[EVERYONE[2]].dir
+        if subprocess.run(["mount", "--bind", "-o", "ro", folder, folder], capture_output=True, check=False).returncode:
+            pytest.skip("This takes the right to mount.")
+        try:
+            members.start(*EVERYONE)
+            wait_for(lambda: all(is_serving(members.urls[name], TOKEN) for name in EVERYONE[:2]), 60)
+            assert read(members, EVERYONE[0]) == latest
+        finally:
+            subprocess.run(["umount", "--lazy", folder], check=True)
+        members.await_serving(*EVERYONE)
+        assert read(members, EVERYONE[2]) == latest

@@ -1,5 +1,6 @@
 """Checks of a member's directory, before anything relies on it or deletes it."""
 
+import errno
 import mmap
 import os
 import socket
@@ -23,6 +24,11 @@ _REPLAY_SECONDS = 0.5
 _POLL_SECONDS = 0.05
 
 
+def is_fault_of_the_disk(error: OSError) -> bool:
+    """Other errors come from how the member was started, and must not count as the one bad disk."""
+    return error.errno in (errno.EROFS, errno.EIO, errno.ENOSPC, errno.EDQUOT, errno.EUCLEAN, errno.EBADMSG)
+
+
 def require_ours(data_dir: Path, peer_urls: Collection[str]) -> None:
     """A member that rejoins deletes these two folders, so a mistyped --dir must not lead to somebody else's."""
     for path in (*data_dir.glob("member/*"), *data_dir.glob("learner/*")):
@@ -32,7 +38,8 @@ def require_ours(data_dir: Path, peer_urls: Collection[str]) -> None:
         return
     # Every etcd has the same files. But they list its members, or all but one that was rejoining.
     files = [*data_dir.glob("member/snap/*.snap"), *data_dir.glob("member/wal/*.wal"), *data_dir.glob("member/snap/db")]
-    listed = [url for url in peer_urls if any(_contains(path, f'"{url}"'.encode()) for path in files)]
+    quotes = '"', '\\"'  # a .snap file has them as JSON within JSON, and may be the only one that has them
+    listed = [url for url in peer_urls if any(_contains(path, f'"{url}{end}') for path in files for end in quotes)]
     if 2 * len(listed) <= len(peer_urls):
         raise InvalidInputError(
             f"{data_dir} holds an etcd that is damaged, has other members than --member names, or has no TLS between "
@@ -42,11 +49,11 @@ def require_ours(data_dir: Path, peer_urls: Collection[str]) -> None:
         )
 
 
-def _contains(path: Path, text: bytes) -> bool:
+def _contains(path: Path, text: str) -> bool:
     if not path.stat().st_size:
         return False
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
-        return data.find(text) >= 0
+        return data.find(text.encode()) >= 0
 
 
 def fails_to_start(trial: subprocess.Popen[bytes], workdir: Path) -> bool:

@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -18,7 +18,13 @@ from shardline.catalog.gateway import Gateway, encode, require_safe_version, spl
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.local.etcd.beacon import run_beacon
 from shardline.local.etcd.certificate import PeerTls
-from shardline.local.etcd.directory import TRIAL_OPTIONS, TRIAL_SOCKETS, fails_to_start, require_ours
+from shardline.local.etcd.directory import (
+    TRIAL_OPTIONS,
+    TRIAL_SOCKETS,
+    fails_to_start,
+    is_fault_of_the_disk,
+    require_ours,
+)
 from shardline.local.etcd.gate import ETCD_SOCKET, WAITING_FILE, start_gate
 from shardline.local.etcd.rules import RunningMember, Sighting, StartDecision, WaitingMember, decide
 from shardline.local.etcd.wal import EMPTY, Position, read_position
@@ -33,6 +39,9 @@ PR_SET_PDEATHSIG = 1
 
 RETRIAL_SECONDS = 3.0
 """What kept etcd from starting may pass, as a full disk does."""
+
+DEAD_LEARNER_SECONDS = 10.0
+"""etcd takes one learner at a time. One that has not run for this long loses its place, and asks again if it lives."""
 
 HANDOVER_SECONDS = 10.0
 """For the gate and the learner of a member that was just killed to let go of its ports."""
@@ -119,19 +128,48 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Etc
         raise InvalidInputError(f"The members must have distinct names, and {name!r} must be one of them.")
     me = next(member for member in members if member.name == name)
 
-    require_ours(data_dir, [member.peer_url for member in members])
+    peer_urls = [member.peer_url for member in members]
+    with suppress(OSError):  # it is met again below, where the others can be told of it
+        require_ours(data_dir, peer_urls)
     await_free([parse_address(split_url(url)[1]) for url in (me.client_url, me.peer_url)], HANDOVER_SECONDS)
     workdir = start_gate(me.name, me.client_url, token)
-    keys = _Keys(token, PeerTls(token, [member.peer_url for member in members]))
-    data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
-    data_dir.chmod(0o700)  # etcd insists
+    keys = _Keys(token, PeerTls(token, peer_urls))
+
+    def prepare_directory() -> None:
+        require_ours(data_dir, peer_urls)
+        data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+        data_dir.chmod(0o700)  # etcd insists
+
     while True:
-        verdict, cluster = _await_turn(binary, workdir, data_dir, me, others, keys)
-        (workdir / WAITING_FILE).unlink(missing_ok=True)
-        argv = _etcd_argv(binary, me, cluster, founding=verdict is StartDecision.FOUND) + keys.peers.etcd_options
-        if verdict is not StartDecision.REJOIN or _earn_vote(argv, workdir, data_dir, me, others, token):
-            os.chdir(workdir)
-            os.execve(binary, [*argv, f"--data-dir={data_dir}"], _etcd_environment())
+        try:
+            prepare_directory()
+            verdict, cluster = _await_turn(binary, workdir, data_dir, me, others, keys)
+            (workdir / WAITING_FILE).unlink(missing_ok=True)
+            argv = _etcd_argv(binary, me, cluster, founding=verdict is StartDecision.FOUND) + keys.peers.etcd_options
+            if verdict is not StartDecision.REJOIN or _earn_vote(argv, workdir, data_dir, me, others, token):
+                break
+        except OSError as error:
+            if not (others and is_fault_of_the_disk(error)):
+                raise
+            _await_disk(prepare_directory, error, workdir, me, keys)
+    os.chdir(workdir)
+    os.execve(binary, [*argv, f"--data-dir={data_dir}"], _etcd_environment())
+
+
+def _await_disk(use: Callable[[], None], error: OSError, workdir: Path, me: EtcdMember, keys: _Keys) -> None:
+    """Say that our disk is the bad one until `use` succeeds. If we exited, the others would wait for us."""
+    _say(f"{me.name} cannot use its directory, and keeps trying: {error}", workdir)
+    with run_beacon(me.name, me.peer_url, WaitingMember(EMPTY, is_damaged=True), keys.peers.server):
+        while True:
+            time.sleep(RETRIAL_SECONDS)
+            with suppress(OSError):
+                return use()
+
+
+def _say(news: str, workdir: Path, details: str = "") -> None:
+    log.info("%s%s", news, details)
+    with suppress(OSError):
+        (workdir / WAITING_FILE).write_text(news)
 
 
 def _etcd_environment() -> dict[str, str]:
@@ -160,9 +198,13 @@ def _await_turn(
     everyone = [me, *others]
     said = ""
     needs_trial, tried_at = bool(others), 0.0
+    ran_at = {other.peer_url: time.monotonic() for other in others}
     with run_beacon(me.name, me.peer_url, WaitingMember(read_position(data_dir)), keys.peers.server) as beacon:
         while True:
             sightings = {other.name: _sight(other, keys) for other in others}
+            ran_at |= {
+                each.peer_url: time.monotonic() for each in others if isinstance(sightings[each.name], RunningMember)
+            }
             verdict = decide(me.name, beacon.state, sightings)
             needs_trial |= verdict is StartDecision.AWAIT_MAJORITY and time.monotonic() - tried_at > RETRIAL_SECONDS
             # A member that failed only once it was etcd would fall silent, or keep coming back to the head of the line.
@@ -174,9 +216,7 @@ def _await_turn(
                 needs_trial, tried_at = False, time.monotonic()
                 continue
             if (news := _describe(me, verdict, sightings)) != said:
-                log.info("%s (%s)", said := news, beacon.state)
-                with suppress(OSError):
-                    (workdir / WAITING_FILE).write_text(news)
+                _say(said := news, workdir, f" ({beacon.state})")
             if verdict in (StartDecision.FOUND, StartDecision.RESUME):
                 return verdict, everyone
             if verdict is StartDecision.REJOIN:
@@ -185,6 +225,8 @@ def _await_turn(
                         suppress(UnavailableError),
                         Gateway(other.client_url, keys.token, member=other.name) as gateway,
                     ):
+                        if not _has_room_for_a_learner(gateway, ran_at):
+                            break  # and our directory stays as it is meanwhile
                         _resign(gateway, me)
                         _discard(data_dir)
                         beacon.state = WaitingMember(read_position(data_dir))
@@ -226,6 +268,17 @@ def _status(member: EtcdMember, token: str) -> Any | None:
     with suppress(UnavailableError), Gateway(member.client_url, token, STATUS_SECONDS, member=member.name) as gateway:
         return gateway.call("maintenance/status", {})
     return None
+
+
+def _has_room_for_a_learner(gateway: Gateway, ran_at: Mapping[str, float]) -> bool:
+    """Remove a learner that is dead, which is safe since it has no vote. `ran_at` has each other member's peer URL."""
+    for entry in gateway.call("cluster/member/list", {})["members"]:
+        if entry.get("isLearner") and (url := entry["peerURLs"][0]) in ran_at:
+            if time.monotonic() - ran_at[url] < DEAD_LEARNER_SECONDS:
+                return False
+            log.info("Removing the learner at %s, which does not run", url)
+            gateway.call("cluster/member/remove", {"ID": entry["ID"]})
+    return True
 
 
 def _resign(gateway: Gateway, me: EtcdMember) -> None:
