@@ -2,7 +2,7 @@
 
 import logging
 import socket
-from typing import Self
+from typing import ClassVar, Self
 
 import msgspec
 
@@ -13,7 +13,8 @@ log = logging.getLogger(__name__)
 
 
 class Message(msgspec.Struct, tag=True, omit_defaults=True):
-    pass
+    secret_field: ClassVar[str] = ""
+    """Names a field of 63 bits that a connection encrypts, with or without TLS."""
 
 
 class Done(Message):
@@ -27,7 +28,9 @@ class Identity(Message):
     name: str = ""
     """A node's name, or the hash of an agent's key. Coordinators have none, since a client takes any of them."""
     proof: bytes = b""
-    """An agent's public key, and its signature of this handshake."""
+    """The store's or the agent's public key, and its signature of this handshake and of the other fields."""
+    share: bytes = b""
+    """The server's half of the key exchange. The client's half comes before its `Done`."""
 
 
 class Queued(Message):

@@ -1,7 +1,7 @@
 """What a storage node can be asked."""
 
 import hashlib
-from typing import Annotated, Literal
+from typing import Annotated, ClassVar, Literal
 
 import msgspec
 
@@ -29,6 +29,8 @@ class PutFragment(Message):
     fragment: Fragment
     write_key: Natural = 0
     """A job must show the key that the segment's id was made from, which only the segment's writer knows."""
+
+    secret_field: ClassVar[str] = "write_key"
 
 
 def segment_id_for(save: SaveId, write_key: int) -> int:

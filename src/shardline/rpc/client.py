@@ -57,7 +57,8 @@ class Client:
     def __init__(self, token: str) -> None:
         self._token = token
         self._tls = tls_from_environment()
-        self._idle: dict[str, list[tuple[Connection, float]]] = {}
+        self._idle: dict[str, list[tuple[Connection, float, str]]] = {}
+        """By address, each idle connection, since when it is idle, and the role that its server has proved."""
 
     async def call(
         self,
@@ -98,7 +99,7 @@ class Client:
     @contextlib.asynccontextmanager
     async def _connection(self, address: str, silence_seconds: float, role: str) -> AsyncIterator[Connection]:
         try:
-            connection = self._reuse(address) or await self._connect(address, silence_seconds, role)
+            connection = self._reuse(address, role) or await self._connect(address, silence_seconds, role)
             connection.silence_seconds = silence_seconds
             try:
                 connection.set_keepalive(True)
@@ -119,7 +120,7 @@ class Client:
         if connection.unread or len(idle) >= _IDLE_CONNECTIONS_MAX:
             connection.close()
         else:
-            idle.append((connection, clock.now()))
+            idle.append((connection, clock.now(), role))
 
     def as_job(self) -> "Client":
         """Return a client for calling agents.
@@ -133,7 +134,7 @@ class Client:
             self.hang_up(address)
 
     def hang_up(self, address: str) -> None:
-        for connection, _ in self._idle.pop(address, ()):
+        for connection, *_ in self._idle.pop(address, ()):
             connection.close()
 
     def close_unused(self, seconds: float = IDLE_SECONDS / 2) -> None:
@@ -144,11 +145,12 @@ class Client:
             if not idle:
                 del self._idle[address]
 
-    def _reuse(self, address: str) -> Connection | None:
+    def _reuse(self, address: str, role: str) -> Connection | None:
+        """A job may give a coordinator's address as its agent's, and what answers there has then proved nothing."""
         idle = self._idle.get(address)
         while idle:
-            connection, since = idle.pop()
-            if clock.now() - since < IDLE_SECONDS / 2 and not connection.is_stale():
+            connection, since, proved = idle.pop()
+            if proved == role and clock.now() - since < IDLE_SECONDS / 2 and not connection.is_stale():
                 return connection
             connection.close()
         return None

@@ -54,6 +54,13 @@ def limit_tcp_pauses(sock: socket.socket) -> None:
         sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, _RETRANSMIT_MS_MAX)
 
 
+def _flip_secret(message: M, tagger: Tagger) -> M:
+    """Encrypt or decrypt the message's secret, if it has one."""
+    if isinstance(message, Message) and (field := message.secret_field):
+        return msgspec.structs.replace(message, **{field: getattr(message, field) ^ tagger.pad()})
+    return message
+
+
 class Connection:
     """Any failure is an OSError, after which the connection must be closed."""
 
@@ -89,6 +96,7 @@ class Connection:
                 await self._until_ready(select.POLLOUT if stream.session.wants_to_write else select.POLLIN)
 
     async def send(self, message: Message, *payload: memoryview) -> None:
+        message = _flip_secret(message, self._sent)
         body, payload_size, tag = msgspec.msgpack.encode(message), sum(map(len, payload)), self._sent.tag
         header = _HEADER.pack(len(body), payload_size)
         parts = [memoryview(b"".join([header, tag(header), body, tag(body)]))]
@@ -102,7 +110,7 @@ class Connection:
             raise ConnectionError(f"a message of {size} bytes is too large")
         body = await self._read_tagged(size)
         try:
-            return parse(decoder, body)
+            return _flip_secret(parse(decoder, body), self._received)
         except InvalidInputError as error:
             raise ConnectionError(str(error)) from error
 

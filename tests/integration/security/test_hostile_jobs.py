@@ -105,7 +105,6 @@ def test_a_job_cannot_pass_for_an_agent_that_has_exited(claim: str) -> None:
         asyncio.run(ask(**identity))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A job's client takes any server with the job token.")
 def test_a_job_on_a_dead_nodes_port_cannot_choose_what_is_read() -> None:
     segment, forged = Segment(7, BLOCK_BYTES, 1, 1), bytearray(b"\x42" * BLOCK_BYTES)
     records = [memoryview(bytearray(segment.fragment_size)) for _ in range(segment.width)]

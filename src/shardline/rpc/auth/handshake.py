@@ -6,6 +6,10 @@ starts again inside TLS. The client's greeting says which of the two tokens it h
 A stranger who listens on a port that the store calls can pass both proofs on to a real server. That gains it nothing.
 It lacks the keys that both ends derive from the token and the greetings, so it can add or change no frame. The server's
 first frame says who it is, so the client sends no request to another server than the one that it meant.
+
+Another job has the token, and so those keys too. The server therefore signs its first frame, which also begins a key
+exchange (X25519). All later frames have keys that depend on that exchange, so a job can neither pass for a server, nor
+pass a real server's signature on and then change frames.
 """
 
 import hmac
@@ -14,15 +18,16 @@ import struct
 import zlib
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from shardline.errors import AuthenticationError, VersionError
 from shardline.limits import KIB
 from shardline.native.openssl import CertificateRefusedError
 from shardline.protocol import PROTOCOL_VERSION
 from shardline.protocol.messages import Done, Identity
-from shardline.rpc.auth.names import AgentKey, is_proved
+from shardline.rpc.auth.names import ServerKey, agent_name, signer_of
 from shardline.rpc.auth.tls import TLS_VARIABLE, Tls
-from shardline.rpc.auth.tokens import is_job_token, job_token
+from shardline.rpc.auth.tokens import is_job_token, is_store_key, job_token, store_key
 from shardline.rpc.config import split_named
 from shardline.rpc.connection import Connection
 
@@ -30,7 +35,7 @@ _MAGIC = b"shardline"
 _GREETING = struct.Struct(f"<{len(_MAGIC)}sH?11s")  # magic, version, what the sender says of itself, nonce
 _CHECKED_BYTES = _GREETING.size + 4
 """A CRC-32 follows each greeting. Without it, a damaged bit would look like another token or release, and end a job."""
-_PROOF_BYTES = 32
+_PROOF_BYTES = _SHARE_BYTES = 32
 _DAMAGED = "the handshake was damaged on its way"
 _IDENTITY_DECODER, _DONE_DECODER = msgspec.msgpack.Decoder(Identity), msgspec.msgpack.Decoder(Done)
 
@@ -47,6 +52,7 @@ async def greet_server(connection: Connection, token: str, tls: Tls | None, addr
         raise ConnectionError(_DAMAGED)
     if not is_ours:
         raise VersionError(f"{address} speaks protocol {version}, and this release speaks {PROTOCOL_VERSION}.")
+    job_token(token)  # This explains a token of an earlier release, which the server could only call wrong.
     if uses_tls and not tls:
         raise AuthenticationError(f"{address} uses TLS. Set {TLS_VARIABLE} to a folder of certificates.")
     if tls and not uses_tls:
@@ -65,9 +71,21 @@ async def greet_server(connection: Connection, token: str, tls: Tls | None, addr
         raise AuthenticationError(f"{address} has another token than the one in SHARDLINE_TOKEN.")
     connection.use_keys(_derive(token, b"to server", said), _derive(token, b"to client", said))
     require_identity(found := await connection.receive(_IDENTITY_DECODER, 4 * KIB), wanted)
-    if role == "agent" and wanted.name and not is_proved(wanted.name, found.proof, said):
-        raise ConnectionError("what answers at its address lacks that agent's key")
+    _require_signer(signer_of(found.proof, said := _with_identity(said, found)), wanted, token)
+    secret = X25519PrivateKey.generate()
+    said += (share := secret.public_key().public_bytes_raw()) + _exchange(secret, found.share)
+    await connection.write(memoryview(share))
+    connection.use_keys(_derive(token, b"on to server", said), _derive(token, b"on to client", said))
     await connection.send(Done())
+
+
+def _require_signer(signer: bytes | None, wanted: Identity, token: str) -> None:
+    """Only tests and benchmarks ask for no role, or for an agent without a name. Any job may be such an agent."""
+    if wanted.role == "agent":
+        if wanted.name and not (signer and agent_name(signer) == wanted.name):
+            raise ConnectionError("what answers at its address lacks that agent's key")
+    elif wanted.role and not (signer and is_store_key(signer, token)):
+        raise ConnectionError(f"what answers at its address has a job's token, and is no {wanted.role} of this store")
 
 
 def require_identity(found: Identity, wanted: Identity) -> None:
@@ -77,8 +95,10 @@ def require_identity(found: Identity, wanted: Identity) -> None:
 
 
 async def greet_client(
-    connection: Connection, token: str, tls: Tls | None, identity: Identity, key: AgentKey | None = None
+    connection: Connection, token: str, tls: Tls | None, identity: Identity, key: ServerKey | None = None
 ) -> None:
+    """A server with the operator's token signs with the store's key."""
+    key = key or (None if is_job_token(token) else store_key(token))
     ours = _greeting(tls is not None)
     ours += _checksum(ours)
     await connection.write(memoryview(ours))
@@ -98,9 +118,27 @@ async def greet_client(
     if not is_known:
         raise ConnectionRefusedError("wrong token")
     connection.use_keys(_derive(token, b"to client", said), _derive(token, b"to server", said))
-    await connection.send(Identity(identity.role, identity.name, key.prove(said)) if key else identity)
+    secret = X25519PrivateKey.generate()
+    identity = Identity(identity.role, identity.name, share=secret.public_key().public_bytes_raw())
+    said = _with_identity(said, identity)
+    identity.proof = key.prove(said) if key else b""
+    await connection.send(identity)
+    said += (share := bytes(await connection.read(_SHARE_BYTES))) + _exchange(secret, share)
+    connection.use_keys(_derive(token, b"on to client", said), _derive(token, b"on to server", said))
     await connection.receive(_DONE_DECODER, KIB)  # until this comes, the proof may be one that a stranger has borrowed
     connection.is_operator = not is_job_token(token)
+
+
+def _with_identity(said: bytes, identity: Identity) -> bytes:
+    """Return what the server signs."""
+    return msgspec.msgpack.encode([said, identity.role, identity.name, identity.share])
+
+
+def _exchange(secret: X25519PrivateKey, share: bytes) -> bytes:
+    try:
+        return secret.exchange(X25519PublicKey.from_public_bytes(share))
+    except ValueError as error:
+        raise ConnectionError(_DAMAGED) from error
 
 
 def _greeting(flag: bool) -> bytes:

@@ -20,11 +20,17 @@ class Tagger:
         self._key = key
         self._gcm = AESGCM(key)
         self._numbers = count()
+        self._pad_numbers = count(1 << 8 * _NONCE_BYTES - 1)  # far from the nonces of the tags
 
     def tag(self, *parts: bytes | bytearray | memoryview) -> bytes:
         """Return the next tag, which covers these parts end to end."""
         nonce = next(self._numbers).to_bytes(_NONCE_BYTES, "little")
         return self._gcm.encrypt(nonce, b"", parts[0]) if len(parts) == 1 else self._tag_many(nonce, parts)
+
+    def pad(self) -> int:
+        """Return the next 63 bits of a key stream that only the two ends know."""
+        nonce = next(self._pad_numbers).to_bytes(_NONCE_BYTES, "little")
+        return int.from_bytes(self._gcm.encrypt(nonce, bytes(8), None)[:8]) >> 1
 
     def check(self, tag: bytes | bytearray, data: bytes | bytearray | memoryview) -> None:
         if not hmac.compare_digest(tag, self.tag(data)):
