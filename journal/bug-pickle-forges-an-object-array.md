@@ -5,10 +5,10 @@
 **Cause.** `numpy.dtype` is on the list, and its `__setstate__` takes any flags. An array of an object dtype whose flags deny that it holds objects is filled with raw bytes.
 
 **Fix.** A pickle no longer sets a dtype's state. We make the dtype that the state describes with NumPy's constructor, and refuse a state that such a dtype would not have. An array is filled only once, and only with as many objects as its shape has, which NumPy does not check either.
-A second reader broke the first version in two ways, with a shape whose product wraps round and with a scalar that is read from an empty array. Both are refused now, and nobody has tried to break that.
-The same reader found that a tuple which is nested a million times overflows the stack when it is hashed. **That is open,** and a test that is expected to fail shows it.
+A second reader broke the first version in two ways, with a shape whose product wraps round and with a scalar that is read from an empty array. Both are refused now.
+That reader and the next found [more ways to crash the process](bug-pickle-crashes-the-process.md).
 
 **Test.** `tests/integration/security/test_forged_arrays.py`.
 
-**Cost.** Only Python's slow unpickler shows a state before it is set, so a loader's state and an imported folder's plain values are read more slowly. DCP's metadata still takes the fast one, unless it names something of NumPy's.
+**Cost.** Only Python's slow unpickler shows a state before it is set, so a loader's state and an imported folder's plain values are read more slowly.
 A structured dtype with titles and a scalar with objects in it are refused, and a dtype's own metadata is dropped.

@@ -25,7 +25,7 @@ def guard_unpickling(loader: Any) -> None:
         if isinstance(state.get(key), bytes | bytearray | np.ndarray | np.generic):  # all that `pickle.loads` takes
             try:
                 state = state | {key: pickle.dumps(load_state(state[key]))}
-            except pickle.UnpicklingError as error:
+            except (pickle.UnpicklingError, RecursionError) as error:
                 raise InvalidInputError(f"'{DATALOADER}.{key}' is not loaded, since {error}.") from None
         load_state_dict(state)
 

@@ -78,7 +78,6 @@ threading.Thread(target=load_state, args=[b"\x80\x02})" + b"\x85" * 10**6 + b"K\
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python hashes a nested tuple by recursion in C.")
 def test_a_deeply_nested_pickle_does_not_crash_the_process(tmp_path: Path) -> None:
     assert subprocess.run([sys.executable, "-c", _NESTS_DEEPLY], cwd=tmp_path, check=False).returncode == 0
 

@@ -50,16 +50,15 @@ def read_folder(folder: Path, choose: Choose = set) -> list[Incoming]:
     _register_types_for({*metadata.state_dict_metadata, *beside})
     if beside and _MEGATRON_COMMON in chosen:
         with _naming_damage(str(folder / "common.pt")):
-            value = _load_value(path_of("common.pt").read_bytes())
-        found.append(incoming_value(_MEGATRON_COMMON, to_plain(_MEGATRON_COMMON, [value])))
+            value = to_plain(_MEGATRON_COMMON, [_load_value(path_of("common.pt").read_bytes())])
+        found.append(incoming_value(_MEGATRON_COMMON, value))
     for name, saved in metadata.state_dict_metadata.items():
         if name not in chosen:
             continue
         if isinstance(saved, dcp.BytesStorageMetadata):
             place = metadata.storage_data[dcp.metadata.MetadataIndex(name)]
             with _open(path_of(place.relative_path), place, name) as part:
-                value = _load_value(part.readall())
-            value = to_plain(name, value)
+                value = to_plain(name, _load_value(part.readall()))
             is_per_rank = name in per_rank and isinstance(value, list) and value
             found += incoming_per_rank(name, value) if is_per_rank else [incoming_value(name, value)]
             continue
@@ -118,7 +117,7 @@ def _load_value(data: bytes) -> Any:
 def _read_chunk(path: Path, place: Any, box: Box) -> Iterator[bytes]:
     """A chunk is a zip archive. Reading its member as one checks the CRC, and needs no room for all of it."""
     with _open(path, place, box.name) as file:
-        outline, archive = torch.load(file, "meta", weights_only=True), _archive_in(file)
+        outline, archive = unpickling.load_tensor(file, "meta"), _archive_in(file)
         if (name_of(outline.dtype), outline.shape) != (box.dtype, box.shape):
             raise ValueError("it is not what the metadata says")
         members = {name.partition("/")[2]: name for name in archive.namelist()}
@@ -129,8 +128,7 @@ def _read_chunk(path: Path, place: Any, box: Box) -> Iterator[bytes]:
                 yield from iter(partial(member.read, READ_BYTES), b"")
             return
         _check_members(archive)
-        file.seek(0)
-        yield bytes_of(torch.load(file, "cpu", weights_only=True).resolve_conj().resolve_neg()).numpy().tobytes()
+        yield bytes_of(unpickling.load_tensor(file, "cpu").resolve_conj().resolve_neg()).numpy().tobytes()
 
 
 def _archive_in(file: Any) -> zipfile.ZipFile:

@@ -8,12 +8,16 @@ import math
 import operator
 import pickle
 import sys
+from collections.abc import Callable
+from enum import Enum
+from types import SimpleNamespace
 from typing import Any, ClassVar
 
 import numpy as np
 import torch
 
 from shardline.format.values import registered_enums
+from shardline.torch.dcp.nesting import Outline
 
 _ALLOWED = {
     "_codecs": "encode",
@@ -39,6 +43,8 @@ _HAS_OBJECT, _ALIGNED_STRUCT = 0x01, 0x80
 """These are two of NumPy's flags of a dtype."""
 _STEPS: dict[int, Any] = pickle._Unpickler.dispatch
 """What the slow unpickler does for each opcode."""
+_METHODS = "__setstate__", "add", "append", "extend"
+_ZIP = b"PK\x03\x04"
 
 
 class _Unknown:
@@ -87,28 +93,84 @@ def _dtype_with(blank: np.dtype[Any], state: tuple[Any, ...]) -> np.dtype[Any]:
     return dtype
 
 
+def _require_own_methods(target: object) -> None:
+    """An unpickler fills an object through its methods. A pickle may not choose those, or change what is shared."""
+    own = getattr(target, "__dict__", {})
+    if isinstance(target, Enum) or any(callable(own[name]) for name in _METHODS if name in own):
+        raise pickle.UnpicklingError("it changes a member of an enum, or gives an object a method")
+
+
+def _require_callable(target: object) -> None:
+    """A storage's constructor takes a number for the address of an allocator. Sound pickles only name the class."""
+    if isinstance(target, type) and issubclass(target, torch.UntypedStorage | torch.TypedStorage):
+        raise pickle.UnpicklingError("it makes a storage of its own")
+
+
+def _guarded(opcode: bytes, check: Callable[[object], None], find: Callable[[Any], object]) -> dict[int, Any]:
+    def step(unpickler: Any) -> None:
+        check(find(unpickler))
+        _STEPS[opcode[0]](unpickler)
+
+    return {opcode[0]: step}
+
+
+class _Memo(dict[int, Any]):
+    """Gives each dtype that has been rebuilt in the place of its blank."""
+
+    def __init__(self) -> None:
+        self.rebuilt: dict[int, tuple[object, object]] = {}
+        """By the blank's `id`, the blank and the dtype."""
+
+    def __getitem__(self, key: int) -> Any:
+        found = super().__getitem__(key)
+        return self.rebuilt.get(id(found), (found, found))[1]
+
+
 class Unpickler(pickle._Unpickler):
-    """This is Python's slow unpickler, because only that lets us see a state before it is set."""
+    """This is Python's slow unpickler, because only that lets us see each call and state beforehand."""
 
     stack: list[Any]
-    memo: dict[int, Any]
-    proto: int
+    memo: _Memo
+
+    def __init__(self, file: io.BytesIO, **options: Any) -> None:
+        super().__init__(file, **options)
+        self._file, self.memo = file, _Memo()
+
+    def load(self) -> Any:
+        Outline(self._file.getvalue(), self._file.tell())
+        return super().load()
 
     def load_build(self) -> None:
         target, state = self.stack[-2:]
         if isinstance(target, np.dtype):
             self.stack[-2:] = [dtype := _dtype_with(target, state)]
-            if (key := next((key for key in reversed(self.memo) if self.memo[key] is target), None)) is not None:
-                self.memo[key] = dtype
+            self.memo.rebuilt[id(target)] = target, dtype
             return
         if isinstance(target, np.ndarray):
             shape, dtype, _, items = state[-4:]
             count = math.prod(operator.index(length) for length in shape)  # NumPy's own integers could wrap round
             if target.size or (dtype.hasobject and not (type(items) is list and len(items) == count)):
                 raise pickle.UnpicklingError("it fills an array twice, or with the wrong number of objects")
+        _require_own_methods(target)
+        # With `__dict__` among its slots, an object would fill another dict, and nest more than its outline shows.
+        has_slots = not hasattr(target, "__setstate__") and isinstance(state, tuple) and len(state) == 2
+        if has_slots and any(name in ("__dict__", "__class__") for name, _ in (state[1] or {}).items()):
+            raise pickle.UnpicklingError("it replaces an object's class or all its attributes")
         _STEPS[pickle.BUILD[0]](self)
 
-    dispatch: ClassVar[dict[int, Any]] = {**_STEPS, pickle.BUILD[0]: load_build}
+    def _instantiate(self, kind: Any, arguments: Any) -> None:
+        raise pickle.UnpicklingError("it makes an object as only Python 2 did")
+
+    dispatch: ClassVar[dict[int, Any]] = {
+        **_STEPS,
+        pickle.BUILD[0]: load_build,
+        **_guarded(pickle.REDUCE, _require_callable, lambda self: self.stack[-2]),
+        **_guarded(pickle.NEWOBJ, _require_callable, lambda self: self.stack[-2]),
+        **_guarded(pickle.NEWOBJ_EX, _require_callable, lambda self: self.stack[-3]),
+        **_guarded(pickle.APPEND, _require_own_methods, lambda self: self.stack[-2]),
+        **_guarded(pickle.APPENDS, _require_own_methods, lambda self: self.metastack[-1][-1]),
+        **_guarded(pickle.ADDITEMS, _require_own_methods, lambda self: self.metastack[-1][-1]),
+    }
 
     def find_class(self, module: str, name: str) -> Any:
         if name in _ALLOWED.get(module, "").split():
@@ -126,14 +188,17 @@ class Unpickler(pickle._Unpickler):
         return type(f"{module}.{name}", (_Unknown,), {})
 
 
-class _StateUnpickler(Unpickler):
+class StateUnpickler(Unpickler):
     """For a state that a trainer has pickled itself, and of which nothing may be dropped."""
+
+    device: ClassVar[str | None] = None
+    """Where its tensors go. By default that is where they were."""
 
     def find_other(self, module: str, name: str) -> Any:
         if (module, name) == ("numpy", "ndarray"):
             return super().find_other(module, name)  # only ever an argument of `_blank_array`
         if (module, name) == ("torch.storage", "_load_from_bytes"):  # PyTorch's own would unpickle anything.
-            return lambda data: torch.load(io.BytesIO(data), weights_only=True)
+            return self._load_storage
         for each in torch.serialization.get_safe_globals():
             found, full_name = each if isinstance(each, tuple) else (each, f"{each.__module__}.{each.__qualname__}")
             if full_name == f"{module}.{name}":
@@ -142,38 +207,53 @@ class _StateUnpickler(Unpickler):
             f"it asks for {module}.{name}. If that belongs there, give it to `torch.serialization.add_safe_globals`"
         )
 
+    @classmethod
+    def load_saved(cls, data: bytes) -> Any:
+        """Read what `torch.save` wrote, as an archive or in its older form, which is several pickles in a row."""
+        if data.startswith(_ZIP):
+            _open_archive(io.BytesIO(data))
+        module: Any = SimpleNamespace(__name__=__name__, Unpickler=cls, load=lambda *a, **k: cls(*a, **k).load())
+        return torch.load(io.BytesIO(data), cls.device, pickle_module=module, weights_only=False)
+
+    def _load_storage(self, data: bytes) -> Any:
+        if not isinstance(found := self.load_saved(data), torch.UntypedStorage | torch.TypedStorage):
+            raise pickle.UnpicklingError("it has something else in the place of a tensor's bytes")
+        return found
+
 
 def load_state(data: bytes) -> Any:
     """Raise UnpicklingError for a name that is neither in the list above nor declared safe by the program."""
-    return _StateUnpickler(io.BytesIO(data)).load()
-
-
-class _NamesDtypeError(Exception):
-    """The pickle needs the slow unpickler."""
+    return StateUnpickler(io.BytesIO(data)).load()
 
 
 def load(file: Any, **options: Any) -> Any:
-    """DCP's metadata can hold millions of objects and seldom a dtype, so this tries the fast unpickler first."""
-
-    class Fast(pickle.Unpickler):
-        def find_class(self, module: str, name: str) -> Any:
-            if module.startswith("numpy"):
-                raise _NamesDtypeError
-            return slow.find_class(module, name)
-
-    start, slow = file.tell(), Unpickler(file, **options)
-    slow.proto = 2  # `find_class` reads this, and it allows the names of Python 2
-    try:
-        return Fast(file, **options).load()
-    except _NamesDtypeError:
-        file.seek(start)
-        return slow.load()
+    return Unpickler(io.BytesIO(file.read()), **options).load()
 
 
 def load_archive(data: bytes) -> Any:
-    """Read what `torch.save` wrote. For TorchScript or a tar file, `torch.load` would go round the list above."""
-    if not data.startswith(b"PK\x03\x04"):
-        raise ValueError("it is not a zip archive")
-    if "constants.pkl" in torch._C.PyTorchFileReader(io.BytesIO(data)).get_all_records():
-        raise ValueError("it is a TorchScript program, which is never run")
+    """Read what `torch.save` wrote."""
+    _open_archive(io.BytesIO(data))
     return torch.load(io.BytesIO(data), "cpu", pickle_module=sys.modules[__name__], weights_only=False)
+
+
+def load_tensor(file: Any, device: str) -> Any:
+    """Read an archive that is too large to copy, with PyTorch's own list of names.
+
+    Megatron adds NumPy's constructors to that list, and those would take any bytes for pointers.
+    """
+    Outline(pickled := _open_archive(file).get_record("data.pkl"))
+    if b"numpy" in pickled:
+        raise pickle.UnpicklingError("it has something of NumPy's in the place of a tensor")
+    file.seek(0)
+    return torch.load(file, device, weights_only=True)
+
+
+def _open_archive(file: Any) -> Any:
+    """For TorchScript or a tar file, `torch.load` would go round the list above."""
+    file.seek(0)
+    if file.read(len(_ZIP)) != _ZIP:
+        raise ValueError("it is not a zip archive")
+    file.seek(0)
+    if "constants.pkl" in (archive := torch._C.PyTorchFileReader(file)).get_all_records():
+        raise ValueError("it is a TorchScript program, which is never run")
+    return archive
