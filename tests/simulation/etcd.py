@@ -44,7 +44,7 @@ class Etcd:
                 member = parse_address(url.removeprefix("http://"))[0]
                 self._connection = _Http(etcd, machine, member, self._connection.timeout)  # type: ignore[assignment]
 
-        return EtcdCatalog([f"http://{member}:2379" for member in MEMBERS], "", SimulatedGateway)
+        return EtcdCatalog([f"http://{member}:2379" for member in MEMBERS], "", SimulatedGateway, needs_gate=False)
 
     @property
     def has_majority(self) -> bool:

@@ -2,7 +2,6 @@
 
 from base64 import b64decode
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from typing import Any
 
 from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
@@ -28,9 +27,12 @@ class EtcdCatalog:
     """A `Catalog` on the members at `endpoints`. It stays with one member until that one fails.
 
     By default etcd takes at most 128 expectations, 128 writes and 1.5 MiB in a transaction.
+    With `needs_gate`, it believes only members that Shardline runs. Any other etcd cannot be told from an impostor.
     """
 
-    def __init__(self, endpoints: Sequence[str], token: str, connect: type[Gateway] = Gateway) -> None:
+    def __init__(
+        self, endpoints: Sequence[str], token: str, connect: type[Gateway] = Gateway, *, needs_gate: bool = True
+    ) -> None:
         if not endpoints:
             raise InvalidInputError("An etcd catalog needs at least one endpoint.")
         for endpoint in endpoints:
@@ -38,10 +40,10 @@ class EtcdCatalog:
         self._endpoints = tuple(endpoints)
         self._token = token
         self._connect = connect
+        self._needs_gate = needs_gate
         self._preferred = 0  # only a hint, so threads may race on it
         self._troubles: dict[int, str] = {}
         """Each member's last error since any call succeeded. One that waits to start says for which other it does."""
-        self._has_gates = self._has_asked_all = False
 
     def get(self, key: str) -> Entry | None:
         return self._range({"key": _encode_key(key)}).get(key)
@@ -77,18 +79,16 @@ class EtcdCatalog:
         while True:
             chosen, sent = self._preferred, False
             try:
-                with self._connect(self._endpoints[chosen], self._token, needs_gate=self._has_gates) as gateway:
+                with self._connect(self._endpoints[chosen], self._token, needs_gate=self._needs_gate) as gateway:
                     # Asking this first also finds a dead or paused member before a write is in doubt.
                     about = gateway.get("/version")
                     # That reply has no proof. A member with a gate has checked its own version before it started.
                     if not gateway.has_gate:
-                        self._require_no_impostor(chosen)
                         if not isinstance(about, dict) or "etcdserver" not in about:
                             raise UnavailableError(f"What answers at {self._endpoints[chosen]} is not etcd.")
                         require_safe_version(str(about["etcdserver"]))
                     sent = True
                     reply = gateway.call(method, request)
-                    self._has_gates |= gateway.has_proved
                 self._troubles = {}
                 return reply
             except UnavailableError as error:
@@ -97,21 +97,6 @@ class EtcdCatalog:
                 if (sent and not repeatable) or clock.now() > deadline:
                     raise UnavailableError(". ".join(troubles[each] for each in sorted(troubles))) from error
             clock.sleep(RETRY_PAUSE_SECONDS)
-
-    def _require_no_impostor(self, chosen: int) -> None:
-        """If one member has a gate then all have, and what answers without one is a stranger on a member's port."""
-        if not self._has_asked_all:
-            for endpoint in self._endpoints[:chosen] + self._endpoints[chosen + 1 :]:
-                with self._connect(endpoint, self._token) as other:
-                    with suppress(UnavailableError):
-                        other.get("/version")
-                    if other.has_gate:
-                        with suppress(UnavailableError):
-                            other.get("/version")  # this time with proofs
-                    self._has_gates |= other.has_proved
-            self._has_asked_all = True
-        if self._has_gates:
-            raise UnavailableError(f"What answers at {self._endpoints[chosen]} is not a member that Shardline runs.")
 
 
 def _comparisons(key: str, expected: int | Entry) -> list[dict[str, Any]]:

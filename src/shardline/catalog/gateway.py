@@ -110,8 +110,6 @@ class Gateway:
         self._timeout = timeout
         self._needs_gate, self._member = needs_gate or bool(member), member
         self._proofs: Proofs | None = None
-        self.has_proved = False
-        """Whether a reply has carried its proof. Anybody can claim to have a gate."""
         if scheme == "https":
             if tls is None and (folder := etcd_tls_folder()):
                 tls = etcd_context(folder, ssl.PROTOCOL_TLS_CLIENT)
@@ -158,11 +156,11 @@ class Gateway:
             raise UnavailableError(f"etcd at {self._url} did not answer: {error}") from error
         if proofs:
             self._require_proof(proofs, response.getheader(PROOF_HEADER) or "", response.status, answer)
-            self.has_proved = True
         elif challenge := response.getheader(CHALLENGE_HEADER):
             self._proofs = Proofs(self._token, challenge, secrets.token_hex(16))
         elif self._needs_gate:
-            raise UnavailableError(f"What answers at {self._url} is not a member that Shardline runs.")
+            advice = "" if self._member else " If you started that etcd yourself, give the coordinators --own-etcd."
+            raise UnavailableError(f"What answers at {self._url} is not a member that Shardline runs.{advice}")
         if response.status == 200:
             return reply
         reply = reply if isinstance(reply, dict) else {}

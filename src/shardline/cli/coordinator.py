@@ -23,6 +23,8 @@ def coordinator(
     # With etcd a standby can take over: a save committed 2.2 s after the leader was killed. It is off because SQLite
     # needs no further servers. Turn it on if the store must outlast a coordinator's machine. See journal/failover.md.
     etcd: Annotated[str | None, typer.Option(help="etcd's client URLs, with commas. Needed for a standby.")] = None,
+    # This is off because a stranger on a dead member's port looks just like such an etcd. See docs/security.md.
+    own_etcd: Annotated[bool, typer.Option("--own-etcd", help="Believe an etcd that Shardline does not run.")] = False,
     pin_seconds: Annotated[float, typer.Option(min=1, help="How long a silent reader keeps its checkpoint.")] = 600,
     metrics: Metrics = None,
     log_format: Logs = LogFormat.TEXT,
@@ -33,7 +35,9 @@ def coordinator(
     dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     if all(path.name.startswith(("catalog.sqlite", "lost+found")) for path in dir.glob("*")):
         close_to_others(dir)  # a folder that holds anything else may be one that other users need
-    catalog: Catalog = EtcdCatalog(etcd.split(","), token) if etcd else SqliteCatalog(dir / "catalog.sqlite")
+    catalog: Catalog = (
+        EtcdCatalog(etcd.split(","), token, needs_gate=not own_etcd) if etcd else SqliteCatalog(dir / "catalog.sqlite")
+    )
     for path in dir.glob("catalog.sqlite*"):
         close_to_others(path)
     where = tuple(etcd.split(",")) if etcd else (f"the SQLite file in {dir.absolute()} on {socket.gethostname()}",)

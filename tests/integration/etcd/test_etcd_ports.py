@@ -262,7 +262,7 @@ def test_an_etcd_with_no_gate_serves_as_a_catalog(tmp_path: Path) -> None:
         options = [f"--listen-client-urls={url}", f"--advertise-client-urls={url}", f"--listen-peer-urls={peer_url}"]
         with subprocess.Popen([find_etcd(), *options], cwd=tmp_path) as etcd:
             try:
-                catalog = EtcdCatalog([url], TOKEN)
+                catalog = EtcdCatalog([url], TOKEN, needs_gate=False)
                 patiently(lambda: catalog.transact({}, {"key": b"open"}))
                 assert value(catalog) == b"open"
             finally:

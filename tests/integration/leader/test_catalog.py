@@ -23,7 +23,7 @@ from shardline.local.ports import Ports
 
 @pytest.fixture(scope="module")
 def etcd_url(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
-    """An etcd without a gate. Beside one with a gate, `member_that_hangs_up` would be shunned as an impostor."""
+    """An etcd without a gate."""
     with closing(Ports()) as ports:
         url, peer_url = (f"http://127.0.0.1:{ports.claim_any()}" for _ in range(2))
         argv = [str(find_etcd()), f"--listen-client-urls={url}", f"--advertise-client-urls={url}"]
@@ -106,10 +106,10 @@ def member_that_hangs_up(version: str, answers_reads: bool = False) -> Iterator[
 
 def test_etcd_repeats_a_read_but_not_a_write_in_doubt(etcd_url: str) -> None:
     with member_that_hangs_up("3.5.6") as (url, calls):
-        assert EtcdCatalog([url, etcd_url], TOKEN).get("in doubt") is None
+        assert EtcdCatalog([url, etcd_url], TOKEN, needs_gate=False).get("in doubt") is None
     assert calls == ["/v3/kv/range"]
     with member_that_hangs_up("3.5.6", answers_reads=True) as (url, calls):
-        catalog = EtcdCatalog([url, etcd_url], TOKEN)
+        catalog = EtcdCatalog([url, etcd_url], TOKEN, needs_gate=False)
         with pytest.raises(UnavailableError):
             catalog.transact({}, {"in doubt": b""})
         assert catalog.get("in doubt") is None
@@ -118,12 +118,12 @@ def test_etcd_repeats_a_read_but_not_a_write_in_doubt(etcd_url: str) -> None:
 
 def test_no_write_is_sent_to_a_member_that_cannot_read(etcd_url: str) -> None:
     with member_that_hangs_up("3.5.6") as (url, calls):
-        assert EtcdCatalog([url, etcd_url], TOKEN).transact({}, {"elsewhere": b""})
+        assert EtcdCatalog([url, etcd_url], TOKEN, needs_gate=False).transact({}, {"elsewhere": b""})
     assert calls == ["/v3/kv/range"]
 
 
 @pytest.mark.parametrize("version", ["3.3.27", "3.4.21", "3.5.0", "3.5.5"])
 def test_an_etcd_that_can_lose_writes_gets_none(version: str) -> None:
     with member_that_hangs_up(version) as (url, calls), pytest.raises(VersionError, match=version):
-        EtcdCatalog([url], TOKEN).transact({}, {"key": b""})
+        EtcdCatalog([url], TOKEN, needs_gate=False).transact({}, {"key": b""})
     assert not calls

@@ -260,11 +260,14 @@ def test_a_stranger_on_a_dead_members_port_is_not_taken_for_the_catalog(etcd: Et
     assert entry and entry.value == b"secret"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="A coordinator that starts while no real member answers takes an impostor for an etcd without gates.",
-)
 def test_a_stranger_is_not_taken_for_the_catalog_while_all_members_are_down() -> None:
     with posing_as_an_etcd_without_a_gate() as impostor, pytest.raises(UnavailableError):
         EtcdCatalog([impostor], TOKEN).get("key")
+
+
+def test_a_coordinator_says_how_to_use_an_etcd_without_a_gate(cluster: Cluster) -> None:
+    with posing_as_an_etcd_without_a_gate() as impostor:
+        cluster.local.process("coordinator-0").argv += ["--etcd", impostor]
+        cluster.local.kill("coordinator-0")
+        cluster.local.start("coordinator-0")
+        eventually(lambda: "give the coordinators --own-etcd" in cluster.log("coordinator-0"))

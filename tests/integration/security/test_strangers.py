@@ -103,6 +103,7 @@ def pair(tmp_path: Path) -> Iterator[Cluster]:
 @pytest.mark.parametrize("slip", ["no etcd", "another etcd"])
 def test_a_standby_with_a_catalog_of_its_own_keeps_out_of_the_way(pair: Cluster, tmp_path: Path, slip: str) -> None:
     stranger, argv = address_of(pair, "coordinator-0"), pair.local.process("coordinator-0").argv
+    argv.append("--own-etcd")
     with plain_etcd(tmp_path / "other") if slip == "another etcd" else contextlib.nullcontext() as etcd:
         terms = count_terms(pair)
         restart_with(pair, "coordinator-0", etcd=etcd)
@@ -166,7 +167,7 @@ def test_a_standby_on_a_copy_of_the_etcd_does_not_become_a_second_leader(pair: C
     argv, stranger = pair.local.process("coordinator-1").argv, address_of(pair, "coordinator-0")
     with plain_etcd(tmp_path / "other") as etcd:
         real = pair.closing(EtcdCatalog(argv[argv.index("--etcd") + 1].split(","), pair.token))
-        copy = pair.closing(EtcdCatalog([etcd], pair.token))
+        copy = pair.closing(EtcdCatalog([etcd], pair.token, needs_gate=False))
 
         def has_copied() -> bool:
             with contextlib.suppress(UnavailableError):
@@ -174,6 +175,7 @@ def test_a_standby_on_a_copy_of_the_etcd_does_not_become_a_second_leader(pair: C
             return False
 
         eventually(has_copied)
+        pair.local.process("coordinator-0").argv.append("--own-etcd")
         restart_with(pair, "coordinator-0", etcd=etcd)
         eventually(lambda: "is a copy" in pair.log("coordinator-0"), PATIENCE / 4)
         until_refused(pair, f"coordinator at {stranger}", "is a copy")
@@ -293,7 +295,9 @@ def plain_etcd(folder: Path) -> Iterator[str]:
 def test_another_store_on_the_same_etcd_never_takes_the_lead(tmp_path: Path, shared: str) -> None:
     with contextlib.ExitStack() as stack:
         etcd = stack.enter_context(plain_etcd(tmp_path / "etcd"))
-        cluster = stack.enter_context(Cluster(tmp_path / "ours", nodes=3, coordinator_args=["--etcd", etcd]))
+        cluster = stack.enter_context(
+            Cluster(tmp_path / "ours", nodes=3, coordinator_args=["--etcd", etcd, "--own-etcd"])
+        )
         commit(cluster, 1)
         theirs, token = free_address(cluster), cluster.token if shared == "the token" else "another"
         advertised = address_of(cluster, "coordinator-0") if shared == "the address" else theirs
