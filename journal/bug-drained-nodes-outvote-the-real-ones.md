@@ -4,10 +4,12 @@
 
 **Cause.** A drained node hears of no later term, and so voted against each.
 
-**Fix.** A node has no vote if its own record shows it draining and no witness, and a later record of that history shows it drained.
+**Fix.** A node has no vote if a later record of its own history shows it drained, and something bears that record out. That is the node's own record, if it shows the node draining and no witness. A node that was drained while it was down has no such record, so most of the later record's witnesses will do too.
 
-**Test.** `test_nodes_that_were_drained_long_ago_do_not_outvote_the_real_ones` in `tests/simulation/cases/test_forced_recovery.py`.
+Fewer nodes than that could be a clone's, in which the real nodes' names were drained. So `recover --force` then takes the vote twice, with and without the nodes that are said to be drained. If they would cost the others their history, it changes nothing, whatever consent it has, and names both groups. The operator stops one of them.
 
-**Cost.** None.
+**Test.** `test_nodes_that_were_drained_long_ago_do_not_outvote_the_real_ones` and `test_nor_do_they_if_most_of_the_real_ones_are_lost` in `tests/simulation/cases/test_forced_recovery.py`.
 
-**What is still open.** A node that was drained while it was down has no such record. Believing the later record alone would let one node of a clone take the vote from all real ones. So such nodes can still win, and `recover` then lists the steps that it would give up, and asks. The same test has this as an expected failure.
+**Cost.** In the second case, the operator has one more step to take. If most witnesses of a clone in which the real nodes were drained call the real coordinator, `--force` now believes them, as a plain `recover` always did.
+
+Nodes that were only dead, and never drained, are still the store's own and keep their vote. If they win, `recover --force` [lists the steps that only the others know, and asks](bug-forced-recovery-drops-a-commit-without-asking.md).

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from shardline.errors import RefusedError
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Deletion, Drain, GetStatus, Recover, Recovered, Status
 from simulation.cases.test_cases import MODEL, finish, start
@@ -59,40 +60,63 @@ def test_a_commit_that_only_refused_nodes_know_of_is_listed_and_can_be_kept() ->
     cluster.loop.run(script())
 
 
-_UNAWARE = pytest.mark.xfail(strict=True, raises=LookupError, reason="Their records do not say that they were drained.")
+OLD = [f"node{number}" for number in range(6)]
 
 
-@pytest.mark.parametrize("were_down", [False, pytest.param(True, marks=_UNAWARE)])
+async def move_and_lose_the_catalog(cluster: Cluster, were_down: bool, lost: list[str]) -> None:
+    """The store has moved from six nodes to five. It then loses its catalog and some nodes, and the old ones boot."""
+    history = History()
+    cluster.start_servers()
+    assert await finish(start(cluster, history, Action("save"))) == ["committed"] * 2
+    for name in OLD:
+        if were_down:
+            cluster.kill(name)
+            await asyncio.sleep(10)
+        await call(cluster, Drain(name, True), Done)
+        await asyncio.sleep(20)
+    assert len((await call(cluster, GetStatus(), Status)).nodes) == 5
+    for name in (*OLD, "coordinator0"):
+        cluster.kill(name)
+    cluster.start("coordinator0")
+    assert await finish(start(cluster, history, Action("restore"), Action("save"))) == ["committed"] * 2
+    for name in ("coordinator0", *lost):
+        cluster.kill(name)
+    cluster.etcd.keys = {}
+    for name in (*OLD, "coordinator0"):
+        cluster.start(name)
+    await asyncio.sleep(10)
+
+
+async def recover_step_2(cluster: Cluster) -> None:
+    plan = await call(cluster, Recover(force=True), Recovered)
+    if plan.deletions:
+        raise LookupError(f"The drained nodes have won, and the plan gives up {plan.deletions}.")
+    assert plan.is_done
+    await asyncio.sleep(10)
+    assert await latest_step_at(cluster, "coordinator0") == 2
+
+
+@pytest.mark.parametrize("were_down", [False, True])
 def test_nodes_that_were_drained_long_ago_do_not_outvote_the_real_ones(were_down: bool) -> None:
-    """The store has moved from six nodes to five. It then loses its catalog and a node, and the old ones boot."""
-    old = [f"node{number}" for number in range(6)]
+    async def script() -> None:
+        await move_and_lose_the_catalog(cluster, were_down, ["node6"])
+        await recover_step_2(cluster)
+
+    cluster = Cluster(Loop(0), Shape(domains=11, spares=6))
+    cluster.loop.run(script())
+
+
+def test_nor_do_they_if_most_of_the_real_ones_are_lost() -> None:
+    """The one that is left could be a clone's, so the operator must say who is right, by stopping the others."""
 
     async def script() -> None:
-        cluster.start_servers()
-        assert await finish(start(cluster, history, Action("save"))) == ["committed"] * 2
-        for name in old:
-            if were_down:
-                cluster.kill(name)
-                await asyncio.sleep(10)
-            await call(cluster, Drain(name, True), Done)
-            await asyncio.sleep(20)
-        assert len((await call(cluster, GetStatus(), Status)).nodes) == 5
-        for name in (*old, "coordinator0"):
+        await move_and_lose_the_catalog(cluster, True, ["node6", "node7", "node8", "node9"])
+        with pytest.raises(RefusedError, match=r"The records of node10 at .* say that .*node5 at .* were drained"):
+            await call(cluster, Recover(force=True), Recovered)
+        for name in OLD:
             cluster.kill(name)
-        cluster.start("coordinator0")
-        assert await finish(start(cluster, history, Action("restore"), Action("save"))) == ["committed"] * 2
-        for name in ("coordinator0", "node6"):
-            cluster.kill(name)
-        cluster.etcd.keys = {}
-        for name in (*old, "coordinator0"):
-            cluster.start(name)
         await asyncio.sleep(10)
-        plan = await call(cluster, Recover(force=True), Recovered)
-        if plan.deletions:
-            raise LookupError(f"The drained nodes have won, and the plan gives up {plan.deletions}.")
-        assert plan.is_done
-        await asyncio.sleep(10)
-        assert await latest_step_at(cluster, "coordinator0") == 2
+        await recover_step_2(cluster)
 
-    cluster, history = Cluster(Loop(0), Shape(domains=11, spares=6)), History()
+    cluster = Cluster(Loop(0), Shape(domains=11, spares=6))
     cluster.loop.run(script())

@@ -154,6 +154,20 @@ def _choose_source(catalog: CopiesByKey, holders: Sequence[RecordHolder], force:
     """Return the records, of one node or of the catalog, whose history agrees with the most nodes."""
     voters = [each for each in holders if STORE_KEY in each.record_copies]
     voters = [each for each in voters if not _has_been_drained(each, voters)]
+    source = _vote(catalog, voters, force)
+    if force and (passed := [each for each in voters if _records_of_its_drain(each, voters)]):
+        rest = [each for each in voters if each not in passed]
+        other = _vote(catalog, rest, force)
+        if source and other and not _is_of(source[STORE_KEY], other[STORE_KEY]):
+            raise RefusedError(
+                f"Nothing was changed. The records of {_named(rest)} say that {_named(passed)} were drained, but those "
+                "outnumber them. Stop the nodes that were drained. If none was, stop the others, which come from a "
+                "clone of this store. Then run `shardline recover` again."
+            )
+    return source
+
+
+def _vote(catalog: CopiesByKey, voters: Sequence[RecordHolder], force: bool) -> CopiesByKey | None:
     listed = list(filter(_lists_itself, voters))
     candidates = listed if listed or STORE_KEY in catalog else voters
     distinct = {frozenset(each.record_copies.values()): each.record_copies for each in candidates}.values()
@@ -180,15 +194,28 @@ def _choose_source(catalog: CopiesByKey, holders: Sequence[RecordHolder], force:
 
 
 def _has_been_drained(holder: RecordHolder, voters: Sequence[RecordHolder]) -> bool:
-    """Whether its own record shows it on its way out, and a later one shows it gone. Such a node has no vote.
+    """Such a node has no vote. It hears of no later term, and so would vote against them all.
 
-    It hears of no later term, and so would vote against them all. The later record alone could be a clone's.
+    One later record that says so could be a clone's. So the node's own record must show it on its way out, or else most
+    of the later record's witnesses must say so too.
     """
+    own, later = _store_of(holder.record_copies[STORE_KEY]), _records_of_its_drain(holder, voters)
+    if holder.name in own.draining and not own.is_witness(holder.name):
+        return bool(later)
+    electorates = (store.quorum.witnesses.keys() for store in later.values())
+    return any(lineage.is_majority(len(each & later.keys()), max(len(each), 2)) for each in electorates)
+
+
+def _records_of_its_drain(holder: RecordHolder, voters: Sequence[RecordHolder]) -> dict[str, Store]:
+    """The later records of this node's history that show it drained, by the names of the nodes that have them."""
     own = holder.record_copies[STORE_KEY]
-    if holder.name not in (store := _store_of(own)).draining or store.is_witness(holder.name):
-        return False
-    others = (each.record_copies[STORE_KEY] for each in voters)
-    return any(_is_of(each, own) and holder.name in _store_of(each).drained for each in others)
+    theirs = ((each.name, each.record_copies[STORE_KEY]) for each in voters)
+    later = ((name, _store_of(each)) for name, each in theirs if each.version > own.version and _is_of(each, own))
+    return {name: store for name, store in later if holder.name in store.drained}
+
+
+def _named(holders: Sequence[RecordHolder]) -> str:
+    return ", ".join(f"{each.name} at {each.address}" for each in holders)
 
 
 def _lists_itself(holder: RecordHolder) -> bool:
