@@ -4,13 +4,21 @@
 
 **Cause.** The leader confirmed its term only with its own catalog. The nodes knew of the later term, but it answered before its next poll of them.
 
-**Fix.** Before a listing, an operator's verb or the pin of a restore, the leader asks the nodes which terms they know (`election/confirmation.py`). No leader commits until half of the witnesses know its term, so it answers once most of them agree. If fewer answer, it needs at least one, and none that knows of another term. Requests share the first check that begins after they came, with the catalog too. `status` asks no node, since it must answer at once.
+**Fix.** Before a listing, an operator's verb or the pin of a restore, the leader asks the nodes which terms they know (`election/confirmation.py`). No leader commits until half of the witnesses know its term, so it answers once most of them agree. Requests share the first check that begins after they came, with the catalog too. `status` asks no node, since it must answer at once.
 
 **Test.** `tests/simulation/cases/test_stale_leaders.py`.
 
 **Cost.** One more round trip to the nodes, and a new message, `GetOrigin`. If half of the witnesses have only just fallen silent, an answer waits 3 to 6 s for them. With no node in reach there is no answer, which used to begin only after 5 s.
 
-**What is left.** An old leader that reaches at most half of the witnesses, none of which has heard of its successor, sees just what the only leader of a store sees after the other nodes have died. There `ls` and restores must work. So no rule can serve the one and refuse the other. The same file has this as an expected failure.
+**The partition.** At first, a leader that reached at most half of the witnesses believed those that it reached. It then gave an older step if none of them had stored its successor's term, and with two such domains it also confirmed commits that the successor never saw.
+
+Now it must rule a successor out (`quorum.excludes_a_rival`), in one of two ways. Either the witnesses that it does not reach are too few for a commit, being fewer than half or in too few domains. Or it reaches nodes in more domains than a new leader may do without, and no other leader has polled those since its own term began. No successor can have begun then. A node counts the changes of its poller in memory, so this works on full disks, and a node that has restarted no longer counts. A rival that began earlier has disturbed no node, so for an answer most witnesses must also know the leader's term. Commits and changes of the list of witnesses go by the same rule, on the last polls.
+
+Asking for a majority alone would have been simpler, but would stop every store that loses half of its nodes at once.
+
+**What that costs.** `PollNode`, `NodeReport` and `OriginReply` each have a new field. If half of the witnesses or more are lost at once, in two domains or more, the store stops listing, restoring and saving in two cases: too few domains are left, as with one of three, or the nodes that are left have restarted during the term. It goes on when nodes return, or after `recover --force`, which needs two domains in a serving store. The loss of any one domain stops nothing.
+
+`recover --force` lets a leader begin on any nodes, so the old coordinators must be stopped before it, as the runbook says.
 
 **A check that was replaced.** `test_an_import_reads_again_what_nodes_have_lost_in_mid_segment[3]` wanted more than 36 puts. With three nodes lost, the right number is just 36: three segments of six fragments are given up, and six of three are stored.
 It had passed since one more segment happened to be given up, and the new message changed the simulator's draws. It now requires those 36 puts, and also the nine segments.

@@ -35,9 +35,10 @@ class LeaderContext:
         """By run, the tokens of the launches that the term began with, for as long as their hosts may yet find it."""
         self.background = background
         self.registry = NodeRegistry(client, background)
+        self.registry.claim = leadership.claim.value
         self.confirm_with_catalog = SharedCheck(leadership.confirm, background)
-        self.confirm_with_nodes = SharedCheck(RollCall(client, self.registry, background), background)
         self.records = Records(leadership, self.registry)
+        self.confirm_with_nodes = SharedCheck(RollCall(client, self.registry, self.records, background), background)
         self.manifest_store = ManifestStore(client, self.records, self.registry, nodes_planned)
         self.tolerances = Tolerances(self.records, self.registry, self.manifest_store)
         self.maintenance = MaintenanceTimer(self.records, self.registry, self.manifest_store)

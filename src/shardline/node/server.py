@@ -69,6 +69,7 @@ class Node:
         self._address = ""
         self._coordinators: list[str] = []
         self._process_id = clock.new_id()
+        self._last_leader, self._tenure = b"", api.Tenure(self._process_id)
         self._token = token
         self._client = Client(token)
         self._disk = Disk(folder, files, page_saves)
@@ -145,8 +146,11 @@ class Node:
             case api.GetRecordCopies():
                 return api.RecordCopies(list(self._disk.record_copies.values()))
             case api.GetOrigin():
-                return api.OriginReply(self._disk.origin())
-            case api.PollNode():
+                return api.OriginReply(self._disk.origin(), self._tenure)
+            case api.PollNode(leader=leader):
+                if leader and leader != self._last_leader:
+                    self._last_leader = leader
+                    self._tenure = api.Tenure(self._process_id, self._tenure.changes_of_leader + 1)
                 self._rebuilder.throttle.set_busy(request.is_store_busy)
                 return await self._poll(request)
         return Done()
@@ -269,6 +273,7 @@ class Node:
             self._process_id,
             unissued_bytes=disk.unissued_bytes(),
             coordinators=self._coordinators,
+            tenure=self._tenure,
         )
 
     async def _send_heartbeats(self, coordinator: str, coordinators: list[str], address: str) -> None:

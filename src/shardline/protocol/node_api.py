@@ -148,6 +148,8 @@ class PollNode(Message):
     """The page includes these saves as they are on the disk now, even if the node would not have listed them yet."""
     is_store_busy: bool = False
     """A training job saves or restores, so the node must throttle its rebuilds, including those that have begun."""
+    leader: bytes = b""
+    """The caller's claim to lead, which is new in each term."""
 
 
 class SaveListing(msgspec.Struct, array_like=True, gc=False):
@@ -185,12 +187,20 @@ class Origin(msgspec.Struct, frozen=True):
     """Where the store's catalog is, as far as the node knows."""
 
 
+class Tenure(msgspec.Struct, frozen=True, array_like=True):
+    """Stays the same for as long as a node runs and only one leader polls it. Unlike a term, that needs no disk."""
+
+    process_id: int = 0
+    changes_of_leader: int = 0
+
+
 class GetOrigin(Message):
     """Answered by `OriginReply`, without a look at the disk."""
 
 
 class OriginReply(Message):
     origin: Origin
+    tenure: Tenure = Tenure()
 
 
 DiskFaultKind = Literal["slow", "full", "failing", "hung", "unreadable"]
@@ -225,3 +235,4 @@ class NodeReport(Message):
     """What lies in the folders of saves that none of the node's record copies has issued."""
     coordinators: list[str] = []
     """The addresses in the node's `--store`."""
+    tenure: Tenure = Tenure()

@@ -8,8 +8,11 @@ import pytest
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.format.records import SaveId
+from shardline.protocol.operator_api import Recover, Recovered
 from shardline.runtime import clock
+from simulation.cases.test_cases import finish
 from simulation.cases.test_catalog_copies import PAIR, commit, copy_etcd, first_commit, latest_step_at, restart
+from simulation.cases.test_kept import call
 from simulation.cases.test_snapshots import MODEL
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
@@ -80,7 +83,6 @@ def test_a_listing_does_not_wait_for_a_node_that_has_just_fallen_silent() -> Non
     play(script, Shape(domains=3))
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="It cannot tell this from the death of the other nodes.")
 def test_it_does_not_list_an_older_step_if_it_reaches_only_a_node_that_its_successor_does_not() -> None:
     async def script() -> None:
         cluster.start_servers()
@@ -94,4 +96,89 @@ def test_it_does_not_list_an_older_step_if_it_reaches_only_a_node_that_its_succe
             raise LookupError("The old leader gave step 1 as the latest after step 2 was committed.")
 
     cluster, history = Cluster(Loop(0), Shape(domains=3, coordinators=2)), History()
+    cluster.loop.run(script())
+
+
+async def part_from_a_successor(cluster: Cluster, history: History, count: int) -> str:
+    """The old leader is left with `count` nodes. Its successor has heard them, but they could not store its term."""
+    cluster.start_servers()
+    leader, standby = await first_commit(cluster, history)
+    few, most = range(count), range(count, len(cluster.nodes))
+    for number in few:
+        cluster.drives[f"node{number}"].is_read_only = True
+    old, new = {leader, "host0"}, {standby, "host1", *(f"server{number}" for number in most)}
+    cluster.network.cuts += [(old, new), (new, old)]
+    cluster.processes[leader].pause()
+    restart(cluster, standby, copy_etcd(cluster), "the store's etcd")
+    cluster.hosts = ["host1"]
+    await commit(cluster, history, 60)
+    old.update(f"server{number}" for number in few)
+    await asyncio.sleep(5)
+    for number in few:
+        cluster.drives[f"node{number}"].is_read_only = False
+    cluster.hosts = ["host0"]
+    return leader
+
+
+@pytest.mark.parametrize("count", [2, 3])
+@pytest.mark.parametrize("are_restarted", [False, True])
+def test_nor_if_it_reaches_only_nodes_that_could_not_store_the_term_of_its_successor(
+    count: int, are_restarted: bool
+) -> None:
+    async def script() -> None:
+        leader = await part_from_a_successor(cluster, history, count)
+        for number in range(count if are_restarted else 0):
+            cluster.kill(f"node{number}")
+            cluster.start(f"node{number}")
+        cluster.processes[leader].resume()
+        for _ in range(5):
+            assert await latest_step_at(cluster, leader) is None
+            await asyncio.sleep(5)
+
+    cluster, history = Cluster(Loop(0), Shape(domains=6, coordinators=2, hosts=2)), History()
+    cluster.loop.run(script())
+
+
+def test_nor_does_it_commit_on_those_nodes() -> None:
+    async def script() -> None:
+        leader = await part_from_a_successor(cluster, history, 2)
+        cluster.processes[leader].resume()
+        await asyncio.sleep(10)
+        program = Program([Action("save")], 1, overwrite=True, first_step=10, save_deadline=60)
+        (outcome,) = await finish(Job(cluster, history, MODEL, program), 100)
+        assert outcome.startswith("failed") and "another leader" in outcome
+
+    cluster, history = Cluster(Loop(0), Shape(domains=6, coordinators=2, hosts=2)), History()
+    cluster.loop.run(script())
+
+
+@pytest.mark.parametrize(("domains", "dead"), [(2, 1), (3, 1), (4, 2), (6, 3), (6, 4)])
+def test_the_only_leader_lists_its_steps_though_many_nodes_have_died_at_once(domains: int, dead: int) -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        await commit(cluster, history)
+        for number in range(dead):
+            cluster.kill(f"node{number}")
+        for _ in range(3):
+            assert await latest_step_at(cluster, "coordinator0") == 1
+            await asyncio.sleep(5)
+
+    cluster, history = Cluster(Loop(0), Shape(domains=domains)), History()
+    cluster.loop.run(script())
+
+
+def test_it_needs_an_operator_for_that_if_the_few_that_are_left_were_restarted() -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        await commit(cluster, history)
+        for name in cluster.nodes:
+            cluster.kill(name)
+        cluster.start("node0")
+        cluster.start("node1")
+        await asyncio.sleep(10)
+        assert await latest_step_at(cluster, "coordinator0") is None
+        assert (await call(cluster, Recover(force=True), Recovered)).is_done
+        assert await latest_step_at(cluster, "coordinator0") == 1
+
+    cluster, history = Cluster(Loop(0), Shape(domains=6)), History()
     cluster.loop.run(script())

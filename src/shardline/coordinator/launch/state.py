@@ -239,13 +239,22 @@ class LaunchState:
             if self._awaits_members():
                 break
             self._awaits_rescue = self._must_wait(number)
-            if self._awaits_rescue or not await self._is_latest_known():
+            if self._awaits_rescue:
+                break
+            refusal = ""
+            if not await self._is_latest_known() and not (refusal := await self._why_no_rewind(number)):
                 break
             if given := self._membership.given_pins():
                 await self._records.update(self._id.run, partial(rules.put_back_pins, token=token, given=given))
             (step, rewinds), overwrite = self._asked_restores.pop(number), self._membership.may_overwrite()
             pin = partial(
-                rules.pin_restore, token=token, number=number, step=step, rewinds=rewinds, overwrite=overwrite
+                rules.pin_restore,
+                token=token,
+                number=number,
+                step=step,
+                rewinds=rewinds,
+                overwrite=overwrite,
+                store_refusal=refusal,
             )
             warning, self._rescue = " ".join(self._rescue.warnings[-2:]) if self._rescue else "", None
             try:
@@ -277,6 +286,15 @@ class LaunchState:
             await self._confirm_with_nodes()
             return True
         return False
+
+    async def _why_no_rewind(self, number: int) -> str:
+        """A refusal for lack of witnesses is true whoever else leads, so it need not wait until we know."""
+        if self._asked_restores[number].rewinds and self._registry.up():
+            try:
+                await self._records.require_witnesses_at_hand()
+            except RefusedError as error:
+                return str(error)
+        return ""
 
     def _must_wait(self, number: int) -> bool:
         """Whether a restore should first let the saves commit that other launches had in flight when it was asked."""

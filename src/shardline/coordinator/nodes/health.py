@@ -17,7 +17,7 @@ from shardline.format.records import STORE_KEY, TERM_SHIFT, RecordCopy, SaveId, 
 from shardline.format.segments import RECORDS_BYTES_MAX
 from shardline.limits import LATE_NODE_SECONDS, NODE_POLL_SECONDS, RESERVED_BYTES, SEGMENT_SECTIONS_MAX
 from shardline.protocol.coordinator_api import Use
-from shardline.protocol.node_api import Cursor, DiskFault, NodeReport
+from shardline.protocol.node_api import Cursor, DiskFault, NodeReport, Tenure
 from shardline.rpc.config import named
 from shardline.runtime import clock
 
@@ -172,6 +172,10 @@ class NodeState:
     disk_fault: DiskFault | None = None
     troubled_at: float = -math.inf
     """When it was last found down, with a sick disk, or restarted."""
+    tenure_at_start: Tenure | None = None
+    """What it had reported when this term began."""
+    is_undisturbed: bool = True
+    """Whether its last report had that tenure, and so no other leader had polled it in this term."""
 
     def __post_init__(self) -> None:
         self.domain = self.domain or self.name

@@ -72,6 +72,8 @@ class NodeRegistry:
         self.nodes: dict[str, NodeState] = {}
         self.changed = Notifier()
         self.admission = Admission()
+        self.claim = b""
+        """Tells this leader's polls from another's."""
         self.is_store_busy = False
         self.is_repairing = False
         """Whether some fragment is lacking that has a node to go to."""
@@ -146,6 +148,12 @@ class NodeRegistry:
         self._removed.add(name)
         for task in self.nodes.pop(name).tasks if name in self.nodes else ():
             task.cancel()
+
+    def note_start_of_term(self) -> None:
+        """Until now, the last leader may still have been polling."""
+        for node in self.nodes.values():
+            if node.node_report:
+                node.tenure_at_start, node.is_undisturbed = node.node_report.tenure, True
 
     def set_open_saves(self, run: str, serials: Iterable[int]) -> None:
         others = {save: each for save, each in self._is_uploading.items() if save.run != run}
@@ -325,7 +333,7 @@ class NodeRegistry:
             process_id = node.process_id
             uploading = [save for save, is_so in self._is_uploading.items() if is_so and save not in wanted]
             confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
-            request = PollNode(node.cursor, uploading, [*wanted, *confirming], self.is_store_busy)
+            request = PollNode(node.cursor, uploading, [*wanted, *confirming], self.is_store_busy, self.claim)
             try:
                 asked = clock.now()
                 node_report = await self._call_for_report(node, request)
@@ -397,6 +405,7 @@ class NodeRegistry:
         node.up, node.last_seen, node.node_report, node.disk_fault = True, clock.now(), node_report, fault
         node.takes_record_copies &= not node.has_hung  # don't wait for a call to the hung disk to time out
         node.record_versions, node.domain = dict(node_report.record_versions), node_report.domain
+        node.is_undisturbed = node_report.tenure == node.tenure_at_start
         node.has_news.set()
 
     def _take_page(self, node: NodeState, page: Page, wanted: Sequence[SaveId]) -> None:

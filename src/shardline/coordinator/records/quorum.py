@@ -94,6 +94,8 @@ def next_quorums(store: Store, record_copies: Mapping[str, RecordCopy], nodes: N
     wanted = quorum_of(_choose(members, current, ready))
     if wanted == current or not (wanted.witnesses and _can_replace(current, ready) and _can_replace(wanted, ready)):
         return current, None
+    if may_have_a_rival(store, nodes):  # two leaders must not each make a quorum of one half
+        return current, None
     has_all_record_copies = all(
         _count(wanted, _holders(record_copy, nodes)) >= wanted.needed for record_copy in record_copies.values()
     )
@@ -120,6 +122,32 @@ def could_outvote(store: Store, term: Term, nodes: Nodes, soon: bool = False) ->
     return next((_missing(quorum, aware) for quorum in store.quorums if not _is_half(quorum, aware)), [])
 
 
+def excludes_a_rival(store: Store, agreeing: Nodes, undisturbed: Nodes) -> bool:
+    """Whether no leader on a copy of the catalog can have committed.
+
+    Such a rival's term is on half of the witnesses, in `needed` domains, and on none of those `agreeing`. And before it
+    began, it has polled all but `silent_max` domains, and none of the `undisturbed` nodes.
+    """
+
+    def excludes(quorum: Quorum) -> bool:
+        others, count = _missing(quorum, agreeing), len(quorum.witnesses)
+        are_too_few = 2 * len(others) < count or len({quorum.witnesses[name] for name in others}) < quorum.needed
+        return are_too_few or _count(quorum, undisturbed) > quorum.silent_max
+
+    return all(map(excludes, store.quorums))
+
+
+def may_have_a_rival(store: Store, nodes: Nodes) -> bool:
+    """Whether, by the last polls, the witnesses that are down may be serving another leader."""
+    up = [node for node in nodes if node.up]
+    return not excludes_a_rival(store, up, [node for node in up if node.is_undisturbed])
+
+
+def is_known_to_most(store: Store, term: Term, nodes: Nodes) -> bool:
+    aware = sum(node.knows(term) for node in nodes if node.name in store.quorum.witnesses)
+    return is_majority(aware, len(store.quorum.witnesses))
+
+
 def prevents_failover(store: Store, nodes: Nodes) -> bool:
     return _is_stuck(store, nodes) and not meets_every_witness(store, [node for node in nodes if node.up])
 
@@ -143,7 +171,7 @@ def _choose(members: Nodes, current: Quorum, ready: Nodes) -> list[NodeState]:
 
 
 def _is_stuck(store: Store, nodes: Nodes) -> bool:
-    return not all(_can_replace(quorum, _able(nodes)) for quorum in store.quorums)
+    return not all(_can_replace(quorum, _able(nodes)) for quorum in store.quorums) or may_have_a_rival(store, nodes)
 
 
 def _can_replace(quorum: Quorum, holders: Nodes) -> bool:

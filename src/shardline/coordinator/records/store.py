@@ -181,8 +181,16 @@ class Records:
         store, nodes = self._newest_store, self._nodes
         if not quorum.can_witness(store, nodes):
             return problems.too_few_witnesses(max(each.needed for each in store.quorums), quorum.unable(store, nodes))
+        if quorum.may_have_a_rival(store, nodes):
+            return problems.may_have_a_rival(quorum.unable(store, nodes))
         unaware = quorum.could_outvote(store, self._term, nodes, soon)
         return problems.term_unknown(unaware) if unaware else None
+
+    def excludes_a_rival(self, agreeing: Collection[NodeState], undisturbed: Collection[NodeState]) -> bool:
+        """A rival that began before us has disturbed no node. But it commits no more once most know our term."""
+        if undisturbed and not quorum.is_known_to_most(self._newest_store, self._term, self._nodes):
+            undisturbed = ()
+        return quorum.excludes_a_rival(self._newest_store, agreeing, undisturbed)
 
     def would_hear_enough(self, names: Collection[str], nodes_expected: int) -> bool:
         """`has_heard_enough` for a leader that reaches only these nodes.
@@ -198,6 +206,7 @@ class Records:
     async def begin_term(self) -> None:
         number = max((record_copy.term.number for record_copy in self._record_copies.values()), default=0) + 1
         self._term = Term(number, clock.new_id() | 1)
+        self._registry.note_start_of_term()
         self._admission.inherited = None
         self._admission.lineage = lineage.extend(self._admission.lineage, self._term)
         self._admission.store_id = self._admission.store_id or clock.new_name(8)
@@ -378,7 +387,7 @@ class Records:
         store.domains = {node.name: node.domain for node in self._nodes if node.name in store.nodes}
         store.quorum, store.former_quorum = quorum.next_quorums(store, self._record_copies, self._nodes)
 
-    async def _require_witnesses_at_hand(self, seconds: float) -> None:
+    async def require_witnesses_at_hand(self, seconds: float = _COMMIT_PATIENCE_SECONDS) -> None:
         """Fail a commit before it is written if no quorum is in reach.
 
         Once written, it blocks the run's saves until replicated.
@@ -393,8 +402,7 @@ class Records:
         record_copy = RecordCopy(self._admission.store_id, key, version, body, term_id=self._term.id)
         if run is None:
             return msgspec.structs.replace(record_copy, lineage=self._admission.lineage, catalog=self.location)
-        old, voters = old or record_copy, self._newest_store.quorum.witnesses
-        aware = sum(node.knows(self._term) for node in self._nodes if node.name in voters)
+        old = old or record_copy
         live, committed = rules.live_serials(run), tuple(rules.readable(run))
         if is_commit:  # keep what it retires, in case the catalog is lost before the commit is replicated
             live = tuple(sorted({*live, *old.live_serials}))
@@ -405,7 +413,7 @@ class Records:
             live_serials=live,
             committed_serials=committed,
             commit_term=self._term if is_commit else old.commit_term,
-            is_term_known=lineage.is_majority(aware, len(voters)),
+            is_term_known=quorum.is_known_to_most(self._newest_store, self._term, self._nodes),
             is_settled=not is_commit,
         )
 
@@ -429,7 +437,7 @@ class Records:
             await self._record(self._next_record_copy(key, msgspec.msgpack.encode(before), before))
         if is_commit:
             # A command that got no answer would ask again, and its requests would queue for the run's lock.
-            await self._require_witnesses_at_hand(
+            await self.require_witnesses_at_hand(
                 _OPERATOR_PATIENCE_SECONDS if is_for_operator else _COMMIT_PATIENCE_SECONDS
             )
         record_copy = self._next_record_copy(key, msgspec.msgpack.encode(run), run, is_commit)

@@ -112,8 +112,19 @@ def term_unknown(unaware: Sequence[str]) -> Problem:
     return Problem("too_few_witnesses", cause, _MEND_THE_WITNESSES)
 
 
+def may_have_a_rival(unable: Sequence[NodeState]) -> Problem:
+    cause = (
+        "Half of the witnesses or more are out of reach, and another leader, on a copy of the catalog, may have them."
+        f"{_list_unable(unable)}"
+    )
+    return Problem("too_few_witnesses", cause, f"Stop any coordinator that is on a copy. {_MEND_THE_WITNESSES}")
+
+
 def no_failover(unable: Sequence[NodeState]) -> Problem:
-    cause = f"So many witnesses were lost at once that no other leader could begin.{_list_unable(unable)}"
+    cause = (
+        "So many witnesses were lost at once that no other leader could begin, and this one may refuse restores."
+        f"{_list_unable(unable)}"
+    )
     return Problem("no_failover", cause, _MEND_THE_WITNESSES)
 
 
