@@ -4,10 +4,12 @@
 
 **Cause.** A pin need not reach the witnesses, since restores must work on full disks. So the rollback went unnoticed, and the leader pinned anew what its record lacked.
 
-**Fix.** Each rank remembers its last pin, and its agent reports that. Before the leader chooses a checkpoint, it puts back the pins that its record lacks (`rules.put_back_pins`). If that checkpoint is gone, or the ranks have gone on and remember only a later pin, the late rank gets `PinExpiredError`. A leader that has not heard all of a launch's ranks first waits up to 10 s for them, or 30 s if the run has committed in its term.
+**Fix.** Each rank remembers its last pin, and its agent reports that. Before the leader chooses a checkpoint, it puts back the pins that its record lacks (`rules.put_back_pins`). If that checkpoint is gone, or the ranks have gone on and remember only a later pin, the late rank gets `PinExpiredError`. A leader that has not heard all of a launch's ranks first waits up to 10 s for them.
 
 **Test.** `tests/simulation/cases/test_one_answer.py`, with a rank's host that reaches the new leader at once or late.
 
-**Cost.** `LaunchMember` has a new field of about 20 bytes. After a change of leader, a launch that has lost a host waits up to 30 s for a restore.
+**If the ranks that had the answer are gone,** nothing in reach knows of it, and the late rank still got the newer step. But the leader can tell when a lost answer could differ from its own. A launch's record now has its last *muster*: the term in which a leader had heard all of its ranks, and the highest serial that was committed then. A rollback ends the term, and one that undoes a commit is noticed. So a lost answer can differ only if a later term has committed, and for a named step only if that is newer than the muster. The launch's own commits do not count, since all of its ranks made them after the same restores. A rewind can differ after any change of leader, since it may have been refused. In those cases the leader waits a minute for the unheard ranks, and then lets the restore expire (`rules.may_have_had_another_answer`).
 
-**What is left.** If every rank that had the answer has exited or stays silent, nothing in reach knows of it. The leader then sees just what it sees when a rank restores after the others have left, which must work. The same file has this as an expected failure.
+Having the nodes or the other hosts remember the pin in memory would have served the test, but a restart of those would have brought the bug back.
+
+**Cost.** `LaunchMember` has a new field of about 20 bytes, and a launch's record one of about 12. After a change of leader, a launch that has lost a host waits up to 10 s for a restore. If another job has committed since, or the restore is a rewind, it waits for a minute and raises `PinExpiredError`, even if no rollback has happened. That includes a rank which restores alone after the others have exited.

@@ -83,8 +83,8 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
     pin = next((pin for pin in launch.view.pins if pin.answers(request.number)), None)
     if pin is None:
         raise PinExpiredError(
-            f"Rank {worker.member.rank} came to this restore after its pin had expired, so it cannot be sure to get "
-            "the step that the other ranks got. Start a new launch."
+            f"Rank {worker.member.rank} came to this restore after its pin had expired, or under a new leader that "
+            "has not heard the other ranks, so it cannot be sure to get the step that they got. Start a new launch."
         )
     pin = msgspec.structs.replace(pin, number=request.number, repeats=0)
     worker.member.last_pin = GivenPin.of(pin)

@@ -71,7 +71,6 @@ def test_a_late_rank_gets_no_other_step_if_a_rollback_has_undone_the_pin(
     cluster.loop.run(script())
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="Neither the catalog, a node nor a host knows of the pin.")
 def test_a_late_rank_gets_no_other_step_if_the_pin_is_undone_and_the_rank_that_had_it_is_gone() -> None:
     async def script() -> None:
         cluster.start_servers()
@@ -94,6 +93,56 @@ def test_a_late_rank_gets_no_other_step_if_the_pin_is_undone_and_the_rank_that_h
         assert first == 1
         if late not in (1, None):
             raise LookupError(f"One restore gave step 1 to rank 0, and step {late} to rank 1.")
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
+    cluster.loop.run(script())
+
+
+async def lose_a_host_and_the_leader(
+    cluster: Cluster, history: History, restore: Action, commits: bool, leaders: int = 1
+) -> Job:
+    """Rank 1 of a reader makes this restore, after step 1 and a change of leader. Rank 0 has fallen silent by then."""
+    cluster.start_servers()
+    cluster.hosts = ["host1"]
+    saves = [Action("save"), *[Action("save", 17)] * commits]
+    await outcomes(Job(cluster, history, MODEL, Program(saves, 1)), 1)
+    cluster.hosts = ["host0", "host1"]
+    reader = Job(cluster, history, MODEL, Program([restore, FOR_GOOD], 2, read_only=True, uses_all_hosts=True))
+    await asyncio.sleep(3)
+    cluster.network.cuts += [({"host0"}, {"coordinator0"}), ({"coordinator0"}, {"host0"})]
+    for _ in range(leaders):
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        await asyncio.sleep(20)
+    return reader
+
+
+@pytest.mark.parametrize(
+    ("named", "commits", "leaders", "step"),
+    [(None, False, 1, 1), (1, True, 1, 1), (2, True, 1, None), (None, True, 2, None)],
+)
+def test_a_rank_whose_fellows_are_silent_gets_only_what_an_earlier_leader_would_have_given_them(
+    named: int | None, commits: bool, leaders: int, step: int | None
+) -> None:
+    async def script() -> None:
+        restore = Action("restore older" if named else "restore", 45, step=named, only_by=1)
+        reader = await lose_a_host_and_the_leader(cluster, history, restore, commits, leaders)
+        assert await reader.changed.until(lambda: reader.action == 1 or reader.errors, 100)
+        assert [each.version and each.version.step for each in history.restores] == [step]
+        assert any("PinExpiredError" in each for each in reader.errors) == (step is None)
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
+    cluster.loop.run(script())
+
+
+def test_it_gets_the_newer_step_if_they_call_within_a_minute() -> None:
+    async def script() -> None:
+        reader = await lose_a_host_and_the_leader(cluster, history, Action("restore", 25, only_by=1), commits=True)
+        await asyncio.sleep(25)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        assert await reader.changed.until(lambda: reader.action == 1 or reader.errors, 100)
+        assert [each.version and each.version.step for each in history.restores] == [2]
 
     cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
     cluster.loop.run(script())

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -42,8 +42,6 @@ _RANKS_LOOKED_OVER_PER_SECOND = 100_000
 IDLE_SECONDS = 60.0
 """A launch whose hosts have all been silent for this long has vanished."""
 _HOLD_SECONDS_MAX = 30.0
-_PIN_DOUBT_SECONDS = 30.0
-"""The wait for a launch's other hosts is longer once a new pin would be of another step than a lost one."""
 _RANKS_LISTED_PER_SECOND = 10_000
 
 
@@ -228,15 +226,20 @@ class LaunchState:
         if launch is None or launch.roster is not None or roster is None or self._why_fenced():
             return
         token, marks = launch.token, self._membership.marks()
+
+        def complete(run: Run) -> None:
+            rules.complete_launch(run, token, roster, marks)
+            rules.note_muster(run, token, self._records.term)
+
         with contextlib.suppress(LaunchError):  # fenced meanwhile, which the view will say
-            await self._records.update(self._id.run, lambda run: rules.complete_launch(run, token, roster, marks))
+            await self._records.update(self._id.run, complete)
 
     async def _settle_pins(self) -> None:
         token = self._id.token
         while self._asked_restores:
             number = min(self._asked_restores)
             self._awaits_rescue = False
-            if self._awaits_members():
+            if self._awaits_members(number):
                 break
             self._awaits_rescue = self._must_wait(number)
             if self._awaits_rescue:
@@ -244,23 +247,15 @@ class LaunchState:
             refusal = ""
             if not await self._is_latest_known() and not (refusal := await self._why_no_rewind(number)):
                 break
+            is_whole = self._membership.digest is not None
             if given := self._membership.given_pins():
                 await self._records.update(self._id.run, partial(rules.put_back_pins, token=token, given=given))
-            (step, rewinds), overwrite = self._asked_restores.pop(number), self._membership.may_overwrite()
-            pin = partial(
-                rules.pin_restore,
-                token=token,
-                number=number,
-                step=step,
-                rewinds=rewinds,
-                overwrite=overwrite,
-                store_refusal=refusal,
-            )
             warning, self._rescue = " ".join(self._rescue.warnings[-2:]) if self._rescue else "", None
+            pin = partial(self._pin, number, self._asked_restores.pop(number), is_whole)
             try:
-                await self._records.update(self._id.run, partial(_pin_and_warn, pin, token, number, warning))
+                await self._records.update(self._id.run, partial(pin, warning, refusal))
             except RefusedError as error:  # The refusal is the answer for every rank, however late it asks.
-                await self._records.update(self._id.run, partial(pin, store_refusal=str(error)))
+                await self._records.update(self._id.run, partial(pin, "", str(error)))
         if launch := self._launch:
             are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
@@ -273,10 +268,28 @@ class LaunchState:
                 rolled_back = self._membership.rolled_back if has_ended else None
                 await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent, rolled_back))
 
-    def _awaits_members(self) -> bool:
+    def _pin(self, number: int, asked: _AskedRestore, is_whole: bool, warning: str, refusal: str, run: Run) -> None:
+        """`is_whole` says whether the pins that all the ranks remember have been put back."""
+        token = self._id.token
+        if is_whole:
+            rules.note_muster(run, token, self._records.term)
+        elif self._is_in_doubt(run, number, asked):
+            rules.expire_restore(run, token, number)
+        rules.pin_restore(run, token, number, asked.step, asked.rewinds, self._membership.may_overwrite(), refusal)
+        if warning:
+            rules.warn_restore(run, token, number, warning)
+
+    def _is_in_doubt(self, run: Run, number: int, asked: _AskedRestore) -> bool:
+        terms = self._records.term, self._records.commit_term(run.name)
+        return rules.may_have_had_another_answer(run, self._id.token, number, asked.step, asked.rewinds, *terms)
+
+    def _awaits_members(self, number: int) -> bool:
         """Whether a host that has yet to find this leader may know of a pin that the catalog has lost."""
-        now = clock.now()
-        seconds = _PIN_DOUBT_SECONDS if self._records.has_committed_in_this_term(self._id.run) else LOST_HOST_SECONDS
+        now, is_in_doubt = (
+            clock.now(),
+            self._is_in_doubt(self._records.run(self._id.run), number, self._asked_restores[number]),
+        )
+        seconds = IDLE_SECONDS if is_in_doubt else LOST_HOST_SECONDS
         is_early = now < self._began + seconds + self._membership.stalled_seconds(now)
         return is_early and self._membership.digest is None
 
@@ -358,9 +371,3 @@ class LaunchState:
             summons=self.saves.summons,
             hindrance=self._rescue.hindrance if self._rescue else self.saves.trouble if self.only_listens else "",
         )
-
-
-def _pin_and_warn(pin: Callable[[Run], None], token: str, number: int, warning: str, run: Run) -> None:
-    pin(run)
-    if warning:
-        rules.warn_restore(run, token, number, warning)

@@ -22,6 +22,7 @@ from shardline.format.records import (
     Checkpoint,
     GivenPin,
     Launch,
+    Muster,
     OpenSave,
     Pin,
     ResumePoint,
@@ -407,6 +408,34 @@ def put_back_pins(run: Run, token: str, given: Iterable[GivenPin]) -> None:
         launch.unasked = [each for each in launch.unasked if each != pin.number]
         added = max(pin.number + 1 - launch.restores, 0)
         launch.restores, launch.fruitless = launch.restores + added, launch.fruitless + added
+
+
+def note_muster(run: Run, token: str, term: int) -> None:
+    if (launch := find_launch(run, token)) and launch.world_size > 1:
+        launch.muster = Muster(term, max((each.serial for each in run.checkpoints), default=0))
+
+
+def may_have_had_another_answer(
+    run: Run, token: str, number: int, step: int | None, rewinds: bool, term: int, commit_term: int
+) -> bool:
+    """Whether a rank that this leader has not heard may have had another answer to this restore than it would get now.
+
+    That takes a pin which a rollback has undone, and a rollback ends the term. One that undoes a commit is noticed, so
+    the answer can differ only if a later term has committed. But a rewind may also have been refused, for full disks.
+    """
+    launch = find_launch(run, token)
+    if launch is None or launch.world_size == 1 or (number < launch.restores and number not in launch.unasked):
+        return False
+    if rewinds:
+        return launch.muster.term < term
+    if launch.epoch == run.writer_epoch or commit_term <= launch.muster.term:  # its own commits had all of its ranks
+        return False
+    return step is None or any(each.step == step and each.serial > launch.muster.serial for each in run.checkpoints)
+
+
+def expire_restore(run: Run, token: str, number: int) -> None:
+    """Every rank that comes to this restore gets `PinExpiredError`."""
+    put_back_pins(run, token, [GivenPin(number, None, False, ResumePoint(), is_refused=True)])
 
 
 def rewind(run: Run, step: int, overwrite: bool) -> None:

@@ -104,9 +104,14 @@ class Records:
                 self._apply(msgspec.msgpack.decode(body, type=RecordCopy))
         self._admission.inherited = self._record_copies
 
-    def has_committed_in_this_term(self, name: str) -> bool:
+    @property
+    def term(self) -> int:
+        return self._term.number
+
+    def commit_term(self, name: str) -> int:
+        """The term that last changed the run's latest checkpoint."""
         record_copy = self._record_copies.get(RUN_KEY_PREFIX + name)
-        return record_copy is not None and record_copy.commit_term == self._term
+        return record_copy.commit_term.number if record_copy else 0
 
     def commit_bytes(self, name: str) -> int:
         """About how large the write of the run's next commit is. It holds the run twice, unlike other writes."""
