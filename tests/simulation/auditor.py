@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from shardline.coordinator.records import pieces
 from shardline.errors import VersionError
 from shardline.format.manifest import unpack_manifest
 from shardline.format.records import STORE_KEY, Checkpoint, Run, SaveId, Store
@@ -161,7 +162,9 @@ class Auditor:
         """Call this when the catalog has been emptied or rolled back."""
         self.has_lost_catalog = True
         record_copies = [
-            note_in(value) for key, (value, _) in self._cluster.etcd.keys.items() if key.startswith(_RECORDS)
+            note_in(self._whole(value))
+            for key, (value, _) in self._cluster.etcd.keys.items()
+            if key.startswith(_RECORDS)
         ]
         self.doubts.note_catalog_loss(record_copies)
         self.snapshots.catalog_lost_at = self._cluster.loop.now
@@ -230,11 +233,15 @@ class Auditor:
         if match and not (match[1] and SaveId(match[1], int(match[2])) in self._dead):
             self._cluster.violate("safety", "wrong deletion", f"{node} removes {path}, which is not dead")
 
+    def _whole(self, value: bytes) -> bytes:
+        return pieces.join(value, lambda name: self._cluster.etcd.keys[f"shardline/{name}".encode()][0])
+
     def _check_record(self, key: bytes, value: bytes) -> None:
         if key == b"shardline/leader":
             self.witnesses.note_election(self._cluster.leader())
         if not key.startswith(_RECORDS):
             return
+        value = self._whole(value)
         note, is_recovered = note_in(value), value in self._retired
         retired = self._retired.setdefault(value, set())
         self.witnesses.check(note, is_recovered)

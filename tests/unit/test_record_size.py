@@ -1,4 +1,4 @@
-"""Restarts do not fill a run's record, which must fit twice into one write of etcd."""
+"""Restarts do not fill a run's record, of which every node gets each version whole."""
 
 import msgspec
 

@@ -8,7 +8,6 @@ from collections.abc import Collection, Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Any
 
-from shardline.catalog import REQUEST_BYTES_MAX
 from shardline.coordinator import handlers
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.election.connectivity import Connectivity
@@ -16,6 +15,7 @@ from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.election.transfer import Connections, LeadershipTransfer
 from shardline.coordinator.nodes.health import count_domains
 from shardline.coordinator.records import lineage, quorum, recovery
+from shardline.coordinator.records.pieces import RECORD_BYTES_MAX
 from shardline.coordinator.records.store import STUCK_SECONDS
 from shardline.coordinator.status import problems
 from shardline.coordinator.upkeep.garbage import GarbageCollector
@@ -69,7 +69,7 @@ class Leader:
         self._registry, self._records = context.registry, context.records
         self._confirm_with_catalog = context.confirm_with_catalog
         self._records.location = settings.catalog
-        self._records.write_bytes_max = None if settings.is_catalog_embedded else REQUEST_BYTES_MAX
+        self._records.stored.bytes_max = None if settings.is_catalog_embedded else RECORD_BYTES_MAX
         self._tolerances, self._maintenance = context.tolerances, context.maintenance
         self._admission = context.registry.admission
         self._admission.is_listed_by = lambda node_report: reach.was_called_by(node_report.process_id)

@@ -1,19 +1,22 @@
-"""A run's record outgrows what etcd takes in one write. The limit is scaled down here, and so is the run."""
+"""A run's record outgrows a write of etcd, and then its own bound. The limits and the run are scaled down here."""
 
 import asyncio
 
 import pytest
 
 from shardline.coordinator import leader
+from shardline.coordinator.records import pieces
+from shardline.errors import CatalogLostError
 from shardline.format.records import SaveId
 from shardline.protocol.messages import Done
-from shardline.protocol.operator_api import GetStatus, Remove, Status
+from shardline.protocol.operator_api import GetStatus, Recover, Recovered, Remove, Status
 from simulation.auditor import Auditor
 from simulation.cases.test_kept import call
 from simulation.cases.test_recovery import play_with_auditor
 from simulation.cases.test_snapshots import MODEL, restored_step
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
+from simulation.loop import Loop
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 
@@ -30,7 +33,16 @@ async def save_until_one_fails(cluster: Cluster, history: History, count: int) -
     return list(job.outcomes)
 
 
-def test_a_save_that_meets_the_limit_fails_with_the_remedy_and_ends_no_term() -> None:
+@pytest.mark.parametrize("whose", ["the record's", "etcd's"])
+def test_a_save_that_meets_the_limit_fails_with_the_remedy_and_ends_no_term(
+    whose: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """etcd's own limit is met only if it is too low for the smallest pieces."""
+    if whose == "etcd's":
+        monkeypatch.setattr(pieces, "_WRITE_BYTES_MIN", REQUEST_BYTES_MAX)
+    else:
+        monkeypatch.setattr(leader, "RECORD_BYTES_MAX", REQUEST_BYTES_MAX)
+
     async def script(cluster: Cluster, history: History, auditor: Auditor) -> None:
         *committed, last = await save_until_one_fails(cluster, history, 100)
         assert not any(text == "No longer leading" for _, _, text in cluster.trace)
@@ -45,7 +57,7 @@ def test_a_save_that_meets_the_limit_fails_with_the_remedy_and_ends_no_term() ->
 
 
 def test_status_warns_long_before_that(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(leader, "REQUEST_BYTES_MAX", REQUEST_BYTES_MAX, raising=False)
+    monkeypatch.setattr(leader, "RECORD_BYTES_MAX", REQUEST_BYTES_MAX)
 
     async def script(cluster: Cluster, history: History) -> None:
         for count, codes in (2, []), (12, ["large_record"]), (2, ["large_record"]):
@@ -56,7 +68,6 @@ def test_status_warns_long_before_that(monkeypatch: pytest.MonkeyPatch) -> None:
     play(script, Shape(domains=3))
 
 
-@pytest.mark.xfail(strict=True, raises=OverflowError, reason="A run's whole record must fit into one write of etcd.")
 def test_a_run_can_keep_a_year_of_commits() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         outcomes = await save_until_one_fails(cluster, history, count := 365 * 72 // SCALE)
@@ -65,3 +76,42 @@ def test_a_run_can_keep_a_year_of_commits() -> None:
         assert outcomes == ["committed"] * count
 
     play(script, Shape(domains=3))
+
+
+def pieces_in(cluster: Cluster) -> list[bytes]:
+    return sorted(key for key in cluster.etcd.keys if key.startswith(b"shardline/pieces/"))
+
+
+def test_a_new_leader_reads_the_pieces_and_none_is_left_once_the_record_is_small() -> None:
+    async def script(cluster: Cluster, history: History, auditor: Auditor) -> None:
+        assert await save_until_one_fails(cluster, history, 60) == ["committed"] * 60
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        assert pieces_in(cluster) and await restored_step(cluster, history) == 61
+        serials = list(range(1, 61))
+        auditor.removals.update(SaveId(MODEL.run, serial) for serial in serials)
+        await call(cluster, Remove(MODEL.run, serials, is_dry_run=False), Done)
+        assert await restored_step(cluster, history) == 61
+        assert not pieces_in(cluster)
+
+    play_with_auditor(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize("fate", ["lost", "damaged"])
+def test_a_record_with_a_bad_piece_is_recovered_from_the_nodes(fate: str) -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        assert await save_until_one_fails(cluster, history, 60) == ["committed"] * 60
+        await asyncio.sleep(5)
+        cluster.kill("coordinator0")
+        value, revision = cluster.etcd.keys.pop(key := pieces_in(cluster)[0])
+        if fate == "damaged":
+            cluster.etcd.keys[key] = b"?" + value, revision
+        cluster.start("coordinator0")
+        with pytest.raises(CatalogLostError):
+            await call(cluster, GetStatus(), Status)
+        assert (await call(cluster, Recover(force=False), Recovered)).is_done
+        assert await restored_step(cluster, history) == 60
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3)), History()
+    cluster.loop.run(script())

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from shardline.coordinator.records.store import RECORDS_PREFIX
+from shardline.coordinator.records.pieces import RECORDS_PREFIX
 from shardline.coordinator.upkeep import garbage
 from shardline.errors import CatalogLostError, RefusedError, UnavailableError
 from shardline.format.records import Quorum

@@ -26,7 +26,7 @@ from shardline.catalog import Catalog
 from shardline.coordinator.election.leadership import KnownLeader, shares_catalog
 from shardline.coordinator.leader import Leader, LeaderSettings
 from shardline.coordinator.records.lineage import is_majority
-from shardline.coordinator.records.store import RECORDS_PREFIX
+from shardline.coordinator.records.pieces import RECORDS_PREFIX
 from shardline.errors import RefusedError, ShardlineError
 from shardline.format.checksums import without_crc
 from shardline.format.records import STORE_KEY, RecordCopy, Store

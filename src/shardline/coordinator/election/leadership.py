@@ -52,9 +52,12 @@ class Leadership:
         self._newest_write = revision, _LEADER
         self._ended = threading.Event()
 
-    async def write(self, key: str, old_revision: int, value: bytes) -> int:
+    async def write(
+        self, key: str, old_revision: int, value: bytes, also: Mapping[str, bytes | None] | None = None
+    ) -> int:
         """Return the new revision. If it cannot be known whether the write happened, the leadership ends.
 
+        `also` is applied in the same transaction.
         After `TooLargeError` the write has not happened, and the leadership goes on.
         """
         give_up, is_in_doubt = clock.now() + _WRITE_SECONDS, False
@@ -66,7 +69,7 @@ class Leadership:
                 # the new try is refused, read once more, since an earlier try may have succeeded in between.
                 revision = (
                     (is_in_doubt and await self._revision_of(key, value))
-                    or await in_thread(self.catalog.transact, expect, {key: value})
+                    or await in_thread(self.catalog.transact, expect, {**(also or {}), key: value})
                     or await self._revision_of(key, value)
                 )
                 if not revision:

@@ -19,26 +19,24 @@ from typing import TypeVar
 
 import msgspec
 
-from shardline.catalog import ABSENT, TooLargeError
+from shardline.catalog import TooLargeError
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.records import lineage, quorum, recovery, rules
+from shardline.coordinator.records.pieces import StoredRecords
 from shardline.coordinator.status import problems
 from shardline.errors import RefusedError, UnavailableError, VersionError
 from shardline.format import READABLE_RECORD_FORMATS, RECORD_FORMAT
-from shardline.format.checksums import with_crc, without_crc
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, RecordCopy, Run, Store, Term
 from shardline.limits import CONTROL_SECONDS
 from shardline.protocol.operator_api import Problem
 from shardline.runtime import clock
-from shardline.runtime.tasks import in_thread
 
 T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
-RECORDS_PREFIX = "records/"
 _LAST_WITNESS_SECONDS = 0.5
 _COMMIT_PATIENCE_SECONDS = 10.0
 """How long a commit waits for enough nodes that could witness it, before it fails without having been written."""
@@ -71,12 +69,10 @@ class Records:
         """For each run whose commit is stuck, the token of the launch that made it."""
         self.location: tuple[str, ...] = ()
         """Where the catalog is. The nodes learn it from the store's record, and repeat it to every coordinator."""
-        self.write_bytes_max: int | None = None
-        """What the catalog is expected to take in one write. It only decides when `status` warns."""
+        self.stored = StoredRecords(leadership)
         self._leadership = leadership
         self._registry = registry
         self._record_copies: dict[str, RecordCopy] = {}
-        self._revisions: dict[str, int] = {}
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._admission = registry.admission
         self._term = Term(0, 0)
@@ -98,10 +94,8 @@ class Records:
         return self.runs.get(name) or Run(name)
 
     async def load(self) -> None:
-        for key, entry in (await in_thread(self._leadership.catalog.scan, RECORDS_PREFIX)).items():
-            self._revisions[key.removeprefix(RECORDS_PREFIX)] = entry.revision
-            if body := without_crc(entry.value):  # a corrupt record counts as lost, and the nodes' copies reveal that
-                self._apply(msgspec.msgpack.decode(body, type=RecordCopy))
+        for record_copy in await self.stored.load():
+            self._apply(record_copy)
         self._admission.inherited = self._record_copies
 
     @property
@@ -508,13 +502,7 @@ class Records:
         return await changed.until(lambda: is_witnessed(record_copy, self._newest_store, self._nodes), seconds)
 
     async def _write(self, record_copy: RecordCopy) -> None:
-        old_revision, value = (
-            self._revisions.get(record_copy.key, ABSENT),
-            with_crc(msgspec.msgpack.encode(record_copy)),
-        )
-        self._revisions[record_copy.key] = await self._leadership.write(
-            RECORDS_PREFIX + record_copy.key, old_revision, value
-        )
+        await self.stored.write(record_copy)
         self._record_copies[record_copy.key] = record_copy
 
     def _apply(self, record_copy: RecordCopy) -> None:

@@ -162,7 +162,7 @@ class Overview:
                 yield problems.no_room_for_another(run, checkpoint.size, took, room)
 
     def _large_records(self) -> Iterator[Problem]:
-        if most := self._records.write_bytes_max:
+        if most := self._records.stored.bytes_max:
             for name, run in self._records.runs.items():
                 if (share := self._records.commit_bytes(name) / most) > _LARGE_RECORD_SHARE:
                     yield problems.large_record(name, len(run.checkpoints), share)

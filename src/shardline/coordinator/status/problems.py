@@ -207,8 +207,8 @@ def bad_inode(name: str, save: SaveId) -> Problem:
 
 def large_record(run: str, checkpoints: int, share: float) -> Problem:
     cause = (
-        f"With its {checkpoints:,} checkpoints, a commit of run {run!r} takes {share:.0%} of what etcd allows in one "
-        "write by default. Beyond that the run's saves fail."
+        f"With its {checkpoints:,} checkpoints, a commit of run {run!r} takes {share:.0%} of what a record may have in "
+        "etcd. Beyond that the run's saves fail."
     )
     return Problem("large_record", cause, _SHRINK_THE_RECORD)
 
