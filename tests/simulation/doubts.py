@@ -6,6 +6,8 @@ written a new record, which shows that it believes the catalog again.
 
 from collections.abc import Callable
 
+import msgspec
+
 from shardline.format.records import STORE_KEY, RecordCopy, Store, Term
 from shardline.limits import TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import NodeHeartbeat
@@ -24,6 +26,8 @@ class Doubts:
         self._record_copies: dict[str, RecordCopy] = {}
         self._answers: dict[str, NodeReport] = {}
         """The last one of each node."""
+        self._versions: dict[str, dict[str, int]] = {}
+        """By process, what its reports add up to."""
         self._good_answers: dict[tuple[str, str], int] = {}
         self._last_ended = -TRANSFER_SECONDS
         self._has_been_lost = False
@@ -68,6 +72,10 @@ class Doubts:
         A node counts from its second good answer on, since the leader may not have got the first.
         """
         if isinstance(message, NodeReport):
+            before = self._versions.get(sender, {}) if message.lists_changes else {}
+            listed = before | {STORE_KEY: 0} | message.record_versions
+            self._versions[sender] = {key: version for key, version in listed.items() if version}
+            message = msgspec.structs.replace(message, record_versions=self._versions[sender])
             is_own = sender in self._cluster.nodes and sender not in self._cluster.foreign_drives
             count = self._good_answers.get((leader, message.name), 2) + 1
             self._good_answers[leader, message.name] = count if is_own and STORE_KEY in message.record_versions else 0

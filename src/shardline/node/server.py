@@ -5,6 +5,7 @@ import contextlib
 import logging
 import socket
 from collections.abc import Iterable, Iterator
+from itertools import count
 from pathlib import Path
 
 from shardline.errors import (
@@ -15,6 +16,7 @@ from shardline.errors import (
     ShardlineError,
     UnavailableError,
 )
+from shardline.format.records import STORE_KEY
 from shardline.format.segments import RECORDS_BYTES_MAX, Blocks
 from shardline.limits import NODE_HEARTBEAT_SECONDS_MAX, TRANSFER_SECONDS
 from shardline.node import rebuild
@@ -70,6 +72,9 @@ class Node:
         self._coordinators: list[str] = []
         self._process_id = clock.new_id()
         self._last_leader, self._tenure = b"", api.Tenure(self._process_id)
+        self._marks = count(self._process_id // 2 + 1)
+        self._reported: tuple[int, dict[str, int]] = next(self._marks), {}
+        """The versions of the record copies at the last poll, and their mark. Polls run on several threads."""
         self._token = token
         self._client = Client(token)
         self._disk = Disk(folder, files, page_saves)
@@ -260,10 +265,13 @@ class Node:
         disk = self._disk
         versions, page = disk.record_versions(), disk.page(poll.cursor, poll.uploading, poll.wanted)
         self._usage = usage = disk.usage()
+        last_mark, last = self._reported
+        mark = last_mark if versions == last else next(self._marks)
+        self._reported, lists_changes = (mark, versions), poll.versions_mark == last_mark
         return api.NodeReport(
             self._name,
             disk.origin(),
-            versions,
+            _changes(last, versions) if lists_changes else versions,
             page,
             self._traffic,
             usage.free,
@@ -274,6 +282,8 @@ class Node:
             unissued_bytes=disk.unissued_bytes(),
             coordinators=self._coordinators,
             tenure=self._tenure,
+            versions_mark=mark,
+            lists_changes=lists_changes,
         )
 
     async def _send_heartbeats(self, coordinator: str, coordinators: list[str], address: str) -> None:
@@ -310,3 +320,8 @@ class Node:
                 await in_thread(self._disk.sweep)
             self._client.close_unused(rebuild.IDLE_SECONDS)
             await wait_for_event(self._has_trash, _SWEEP_SECONDS)
+
+
+def _changes(last: dict[str, int], versions: dict[str, int]) -> dict[str, int]:
+    gone = {key: 0 for key in last if key not in versions and key != STORE_KEY}
+    return gone | {key: version for key, version in versions.items() if key == STORE_KEY or last.get(key) != version}

@@ -150,6 +150,8 @@ class PollNode(Message):
     """A training job saves or restores, so the node must throttle its rebuilds, including those that have begun."""
     leader: bytes = b""
     """The caller's claim to lead, which is new in each term."""
+    versions_mark: int = 0
+    """From the last report that the caller has taken in."""
 
 
 class SaveListing(msgspec.Struct, array_like=True, gc=False):
@@ -220,6 +222,7 @@ class NodeReport(Message):
     name: str
     origin: Origin
     record_versions: dict[str, int]
+    """With `lists_changes`, only the store's and those that have changed. A run's copy that is gone then has 0."""
     page: Page
     traffic: Traffic
     free_bytes: int
@@ -235,4 +238,8 @@ class NodeReport(Message):
     """What lies in the folders of saves that none of the node's record copies has issued."""
     coordinators: list[str] = []
     """The addresses in the node's `--store`."""
+    versions_mark: int = 0
+    """Names the versions of all its record copies, as they are now."""
+    lists_changes: bool = False
+    """Whether `record_versions` builds on the poll's `versions_mark`."""
     tenure: Tenure = Tenure()

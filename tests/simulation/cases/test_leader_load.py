@@ -85,7 +85,6 @@ def test_launches_that_gave_up_while_the_catalog_was_lost_do_not_hold_up_the_nex
     cluster.loop.run(script())
 
 
-@pytest.mark.xfail(strict=True, raises=OverflowError, reason="Each poll lists the version of every run's record.")
 def test_the_polls_of_an_idle_store_do_not_grow_with_the_names_of_old_runs() -> None:
     listed: list[int] = []
 

@@ -161,6 +161,14 @@ class NodeState:
     listed_so_far: set[SaveId] | None = None
     """The saves that it has listed, or None once it has listed all. After a restart that takes several polls."""
     record_versions: dict[str, int] = field(default_factory=dict)
+    """As it has last reported them, or has acknowledged them since."""
+    versions_mark: int = 0
+    reported_versions: dict[str, int] = field(default_factory=dict)
+    acknowledged_keys: set[str] = field(default_factory=set)
+    """Where `record_versions` may differ from `reported_versions`."""
+    keys_maybe_ahead: set[str] = field(default_factory=set)
+    keys_maybe_lacking: set[str] = field(default_factory=set)
+    """Only in these can its copies differ from the leader's. A store may have many thousands that never change."""
     takes_record_copies: bool = True
     refused_versions: dict[str, int] = field(default_factory=dict)
     """The versions of the record copies that its disk refused at the last try."""
@@ -253,6 +261,19 @@ class NodeState:
             and self.node_report is not None
             and self.node_report.process_id == process_id
         )
+
+    def take_versions(self, node_report: NodeReport) -> None:
+        listed = node_report.record_versions
+        covered = {STORE_KEY, *listed, *(() if node_report.lists_changes else self.reported_versions)}
+        self.reported_versions |= {key: listed.get(key, 0) for key in covered}
+        for key in (keys := sorted(covered | self.acknowledged_keys)):
+            if version := self.reported_versions.get(key):
+                self.record_versions[key] = version
+            else:
+                self.record_versions.pop(key, None)
+        self.keys_maybe_ahead.update(keys)
+        self.keys_maybe_lacking.update(keys)
+        self.versions_mark, self.acknowledged_keys = node_report.versions_mark, set()
 
     def has_listed(self, save: SaveId) -> bool:
         return self.listed_so_far is None or save in self.listed_so_far

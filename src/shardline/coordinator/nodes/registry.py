@@ -101,7 +101,7 @@ class NodeRegistry:
         if name in self.nodes:
             self.nodes[name].address = address
         elif name not in self._removed:
-            self.nodes[name] = node = NodeState(name, address)
+            self.nodes[name] = node = NodeState(name, address, keys_maybe_lacking=set(self.record_copies))
             jobs = self._keep_surveying, self._keep_informed
             node.tasks = [self._background.keep_running(partial(job, node)) for job in jobs]
 
@@ -220,6 +220,7 @@ class NodeRegistry:
     def replicate(self, record_copy: RecordCopy) -> None:
         self.record_copies[record_copy.key] = record_copy
         for node in self.nodes.values():
+            node.keys_maybe_lacking.add(record_copy.key)
             node.has_news.set()
 
     async def until_all_hold(self, record_copy: RecordCopy, seconds: float) -> None:
@@ -333,7 +334,9 @@ class NodeRegistry:
             process_id = node.process_id
             uploading = [save for save, is_so in self._is_uploading.items() if is_so and save not in wanted]
             confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
-            request = PollNode(node.cursor, uploading, [*wanted, *confirming], self.is_store_busy, self.claim)
+            request = PollNode(
+                node.cursor, uploading, [*wanted, *confirming], self.is_store_busy, self.claim, node.versions_mark
+            )
             try:
                 asked = clock.now()
                 node_report = await self._call_for_report(node, request)
@@ -404,7 +407,8 @@ class NodeRegistry:
             log.warning("%s", fault.describe(node.name) if fault else f"The disk of {node.name} is well again")
         node.up, node.last_seen, node.node_report, node.disk_fault = True, clock.now(), node_report, fault
         node.takes_record_copies &= not node.has_hung  # don't wait for a call to the hung disk to time out
-        node.record_versions, node.domain = dict(node_report.record_versions), node_report.domain
+        node.domain = node_report.domain
+        node.take_versions(node_report)
         node.is_undisturbed = node_report.tenure == node.tenure_at_start
         node.has_news.set()
 
@@ -441,10 +445,9 @@ class NodeRegistry:
             await wait_for_event(node.has_news, None)
             node.has_news.clear()
             # The store's record goes last, because the leader takes a node that has it to have caught up.
-            lacking = sorted(
-                (record_copy for record_copy in self.record_copies.values() if not node.holds(record_copy)),
-                key=_is_store_copy,
-            )
+            candidates = filter(None, map(self.record_copies.get, sorted(node.keys_maybe_lacking)))
+            lacking = sorted((each for each in candidates if not node.holds(each)), key=_is_store_copy)
+            node.keys_maybe_lacking = {record_copy.key for record_copy in lacking}
             if not lacking:
                 node.takes_record_copies, node.refused_versions = True, {}
             # A node with a term that we do not know shows that the catalog was lost, or that its disk is from a copy of
@@ -470,6 +473,7 @@ class NodeRegistry:
             else:
                 node.takes_record_copies, node.refused_versions = True, {}
                 node.record_versions.update(versions)
+                node.acknowledged_keys.update(versions)
             self.changed.fire()
 
 

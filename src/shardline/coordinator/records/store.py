@@ -115,7 +115,10 @@ class Records:
         known = self._record_copies
         if node.node_report and self._admission.unknown_terms(node.node_report.origin):
             return True
-        return any(key not in known or known[key].version < version for key, version in node.record_versions.items())
+        # Our versions only rise, so a copy that is not ahead of ours need not be looked at until it changes.
+        theirs = ((key, node.record_versions[key]) for key in node.keys_maybe_ahead if key in node.record_versions)
+        node.keys_maybe_ahead = {key for key, version in theirs if key not in known or known[key].version < version}
+        return bool(node.keys_maybe_ahead)
 
     def is_foreign(self) -> bool:
         """Whether the catalog is from a cloned store: it says that most nodes know some term, and none of ours does.
