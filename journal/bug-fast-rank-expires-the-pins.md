@@ -10,4 +10,6 @@
 
 **Cost.** A pin has a new optional field in the unreleased format 3, which `test_record_format.py` now counts. A host that comes to a folded restore reads from the nodes without its peers, and sends no trace of it.
 
-**What is still open.** A rank that is ahead by more than 64 *changes* of answer, as when it evaluates 65 different steps, still takes the oldest pin. Without a bound, a rank that restores alone would fill the record and pin every checkpoint. The same file has the expected failure.
+**Different answers.** A rank that evaluated 65 different steps still took the oldest pin. The bound was low so that a rank which restores alone cannot keep every retired checkpoint. That has its own bound of 64 now, and a launch keeps 1,024 pins in all. At that many, its record and each view that its hosts get have about 250 kB.
+
+**What is still open.** A rank that is ahead by more than 1,024 changes of answer, or by more than 64 checkpoints that have been retired since, still takes the oldest pin. Some bound must stay, or a rank that restores alone would fill the record and the disks. `tests/unit/test_pin_bounds.py` has the expected failure.

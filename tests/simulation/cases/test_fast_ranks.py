@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from shardline.errors import PinExpiredError
 from shardline.protocol.operator_api import GetStatus, Status
 from simulation.cases.test_cases import MODEL, finish, start
@@ -36,6 +34,5 @@ def test_a_rank_that_loads_a_step_piece_by_piece_does_not_take_the_pins_of_a_slo
     restore_ahead([2, *[1] * 70, 2, 1])
 
 
-@pytest.mark.xfail(strict=True, raises=PinExpiredError, reason="A launch keeps only its last 64 different answers.")
 def test_nor_does_a_rank_that_changes_the_step_each_time() -> None:
     restore_ahead([1, 2] * 33)

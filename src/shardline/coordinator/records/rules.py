@@ -39,7 +39,9 @@ from shardline.format.resuming import STALE_COMMITS, why_not_continuing
 _LAUNCHES_KEPT = 64
 _LAUNCHES_IN_FULL = 4
 _FAILURES_KEPT = 8
-_PINS_MAX = 64
+_PINS_MAX, _SPARE_PINS_MAX = 1024, 64
+"""A launch has few pins that repeat an answer, or that keep a retired checkpoint on the disks."""
+_UNASKED_MAX = 64
 _REWINDS_KEPT = 64
 _TURNS_KEPT = 16
 _KEPT_STEPS_MAX = 1000
@@ -380,9 +382,9 @@ def pin_restore(
     found, serial = (checkpoint.step, checkpoint.serial) if checkpoint else (0, 0)
     point = ResumePoint(found, serial, _job_of(launch), _is_stale(run, launch, serial))
     pin = Pin(number, step, None if refusal else checkpoint, rewinds, refusal, point, bool(store_refusal))
-    _add_pin(launch, pin)
-    unasked = [*launch.unasked, *range(launch.restores, number)[-_PINS_MAX:]]
-    launch.unasked = [each for each in unasked if each != number][-_PINS_MAX:]
+    _add_pin(run, launch, pin)
+    unasked = [*launch.unasked, *range(launch.restores, number)[-_UNASKED_MAX:]]
+    launch.unasked = [each for each in unasked if each != number][-_UNASKED_MAX:]
     discarding = max(launch.restores - launch.fruitless, 0 if pin.is_fruitless else number + 1)
     launch.restores = max(launch.restores, number + 1)
     launch.fruitless = launch.restores - discarding
@@ -404,7 +406,7 @@ def put_back_pins(run: Run, token: str, given: Iterable[GivenPin]) -> None:
         checkpoint = readable(run).get(pin.point.serial)
         if not pin.is_refused and (checkpoint or not pin.point.serial):
             again = Pin(pin.number, pin.asked_step, checkpoint, pin.is_rewind, "", pin.point)
-            _add_pin(launch, again)
+            _add_pin(run, launch, again)
         launch.unasked = [each for each in launch.unasked if each != pin.number]
         added = max(pin.number + 1 - launch.restores, 0)
         launch.restores, launch.fruitless = launch.restores + added, launch.fruitless + added
@@ -469,14 +471,18 @@ def live_serials(run: Run) -> tuple[int, ...]:
     return (*readable(run), *open_serials(run))
 
 
-def _add_pin(launch: Launch, pin: Pin) -> None:
-    """Make room by folding two equal answers in a row into one pin. If there are none, the oldest pin must go."""
+def _add_pin(run: Run, launch: Launch, pin: Pin) -> None:
+    """Make room by folding two equal answers in a row into one pin. Beyond the bounds, the oldest pins go."""
     pins, replace = list(launch.pins), msgspec.structs.replace
-    for place, (old, new) in enumerate(pairwise(pins) if len(pins) >= _PINS_MAX else ()):
+    for place, (old, new) in enumerate(pairwise(pins) if len(pins) >= _SPARE_PINS_MAX else ()):
         is_next = old.number + 1 == new.number - new.repeats
         if is_next and replace(old, number=new.number, repeats=new.repeats) == new:
             pins[place : place + 2] = [replace(new, repeats=old.repeats + 1 + new.repeats)]
             break
+    listed = {each.serial for each in run.checkpoints}
+    pinned = dict.fromkeys(each.checkpoint.serial for each in (*pins, pin) if each.checkpoint)
+    doomed = [serial for serial in pinned if serial not in listed][:-_SPARE_PINS_MAX]
+    pins = [each for each in pins if not (each.checkpoint and each.checkpoint.serial in doomed)]
     launch.pins = [*pins, pin][-_PINS_MAX:]
 
 
