@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Still open.** `status` says `waiting_for_nodes` and not `catalog_lost`, and `recover` needs `--force`, which that remedy names. Two disks of a clone beside four dead nodes look the same to the leader. A test shows this as an expected failure.
+**What `status` says.** It still said only `waiting_for_nodes`. Now it says `catalog_lost` first, if after 10 s most of the nodes that answer know more than the catalog, among them a witness at its own address and a node that the catalog lacks. Two disks of a clone beside dead real nodes look the same, so nothing else changes: jobs wait, the leader begins if the silent witnesses return and outvote those nodes, and `recover` needs `--force`, which its refusal now names.

@@ -83,7 +83,7 @@ async def _look(client: Client, addresses: list[str], silence_seconds: float) ->
         except UnavailableError as error:
             said = f" {error}"
         except CatalogLostError:
-            problems.append(_CATALOG_LOST)
+            problems.insert(0, _CATALOG_LOST)
     if found.status:
         found.problems += [*found.status.problems, *found.status.warnings]
         problems = [each for each in problems if each.code in _WARNINGS]

@@ -39,6 +39,7 @@ Request = handlers.Request | api.NodeHeartbeat | api.IsLeading | api.FindProbe |
 _FIRST_POLLS_SECONDS = 1.0
 _ONE_DOMAIN_SECONDS = 3.0
 """How long the leader of a blank catalog waits for a second failure domain. It then begins, but refuses saves."""
+_SILENT_VOTERS_SECONDS = 10.0
 _LOOK_SECONDS = 0.1
 _NODES_CHECKED_PER_SECOND = 1024
 
@@ -116,6 +117,12 @@ class Leader:
             raise CatalogLostError(
                 "The catalog is lost or rolled back: the storage nodes know of other changes than it does. Nothing is "
                 "served or deleted until `shardline recover` has rebuilt it."
+            )
+        if isinstance(request, operator_api.GetStatus) and self._seems_rolled_back():
+            await self._confirm_with_catalog()
+            raise CatalogLostError(
+                "The catalog seems to be rolled back to before most storage nodes were replaced. Start all nodes. If "
+                "those that the leader waits for are gone for good, run `shardline recover --force`."
             )
         if not self._is_serving or not self._reaches_a_node():
             refused = (
@@ -233,7 +240,7 @@ class Leader:
         """
         waiting = "the leader is waiting for more storage nodes, to learn if the catalog is lost"
         if not force:
-            raise UnavailableError(waiting)
+            raise UnavailableError(f"{waiting}. Start them, or give them up with --force")
         known = set(self._records.store.nodes.items())
         known.update(*(each.nodes().items() for each in plan.believed if (each.name, each.address) in known))
         for node in plan.believed:
@@ -296,6 +303,18 @@ class Leader:
 
     def _needs_recovery(self) -> bool:
         return self._is_behind() or (self._records.is_foreign() and not self._records.could_vouch_for_catalog())
+
+    def _seems_rolled_back(self) -> bool:
+        """Whether most nodes that answer know more than the catalog, among them a witness and nodes that it lacks.
+
+        They could be a clone's, and the silent witnesses may yet outvote them. So only `status` is told.
+        """
+        if self._is_serving or clock.now() - self._began < _SILENT_VOTERS_SECONDS:
+            return False
+        store, waiting = self._records.store, self._admission.waiting_with_more()
+        has_witness = any(store.is_witness(name) and store.nodes.get(name) == address for name, address in waiting)
+        has_newcomer = any(name not in store.nodes for name, _ in waiting)
+        return has_witness and has_newcomer and len(waiting) > len(self._registry.up())
 
     def _is_behind(self) -> bool:
         return any(map(self._records.is_behind, self._registry.nodes.values()))

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from shardline.errors import CatalogLostError, UnavailableError
+from shardline.errors import CatalogLostError
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Drain, GetStatus, Recover, Recovered, Status
 from simulation.cases.test_catalog_copies import commit, latest_step_at
@@ -47,7 +47,6 @@ def test_a_forced_recovery_finds_the_last_commit() -> None:
     cluster.loop.run(script())
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="The leader waits for the nodes that were replaced.")
 def test_the_store_says_that_its_catalog_is_rolled_back() -> None:
     async def script() -> None:
         await replace_two_of_three_and_roll_back(cluster)

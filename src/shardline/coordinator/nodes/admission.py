@@ -30,6 +30,7 @@ class _Refusal:
     last_at: float
     is_outvoted: bool
     has_record_copies: bool
+    knows_more: bool = False
 
 
 class _Vote(NamedTuple):
@@ -126,7 +127,14 @@ class Admission:
             raise self.refuse(name, address, reason, is_outvoted=True)
         if self._most_may_agree(self.members) or is_vouched_for:
             reason = "its disk has a history that the catalog does not know. It waits until more nodes have answered."
-            raise self.refuse(name, address, reason)
+            error = self.refuse(name, address, reason)
+            self._refusals[name, address].knows_more = True
+            raise error
+
+    def waiting_with_more(self) -> list[tuple[str, str]]:
+        """The names and addresses of the nodes that know more than the catalog, and wait for the others' votes."""
+        self._forget_stopped()
+        return [who for who, refusal in self._refusals.items() if refusal.knows_more]
 
     def is_in_dispute(self, name: str, address: str) -> bool:
         """Whether a node is refused, and the others have not outvoted it."""
