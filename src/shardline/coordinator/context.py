@@ -13,6 +13,7 @@ from shardline.coordinator.status.traces import RecentTraces
 from shardline.coordinator.upkeep.maintenance import MaintenanceTimer
 from shardline.coordinator.upkeep.tolerance import Tolerances
 from shardline.rpc.client import Client
+from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
 
@@ -45,3 +46,7 @@ class LeaderContext:
         self.warm_lookup = WarmLookup(client.as_job(), background)
         self.recent_traces = RecentTraces()
         self.figures = defaultdict[str, RunMeasurements](RunMeasurements)
+        self._calendar_offset = clock.calendar_time() - clock.now()
+
+    def clock_jump(self) -> int:
+        return round(clock.calendar_time() - clock.now() - self._calendar_offset)

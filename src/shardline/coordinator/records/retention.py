@@ -2,10 +2,11 @@
 
 Every rule counts checkpoints in the order of their commits, and none asks how old a checkpoint is. The calendar only
 says where one hour or day ends and the next begins. So a wrong clock can at worst begin a new hour and a new day at a
-commit, which retires one hourly and one daily checkpoint, just as a right clock does in time.
+commit, which retires one hourly and one daily checkpoint, just as a right clock does in time. A clock that
+keeps jumping would wear them all away, so the hours and days are also counted as if it had not jumped.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import groupby
 
 import msgspec
@@ -56,6 +57,16 @@ def _rules(run: Run) -> Iterator[tuple[str, Sequence[Checkpoint]]]:
 
 
 def _last_of_periods(history: Sequence[Checkpoint], seconds: int, count: int) -> list[Checkpoint]:
-    """Return the last checkpoint of each of the last `count` periods that have any."""
-    periods = groupby(history, lambda each: each.committed_at // seconds)
-    return [list(checkpoints)[-1] for _, checkpoints in periods][-count:] if count else []
+    """Return the last checkpoint of each of the last `count` periods that have any, with the jumps and without.
+
+    Either may be right: the calendar also jumps when it is corrected, or when the leader's machine has been asleep.
+    """
+
+    def by(time_of: Callable[[Checkpoint], float]) -> set[int]:
+        periods = groupby(history, lambda each: time_of(each) // seconds)
+        return set([list(checkpoints)[-1].serial for _, checkpoints in periods][-count:])
+
+    if not count:
+        return []
+    serials = by(lambda each: each.committed_at) | by(lambda each: each.committed_at - each.clock_jump)
+    return [each for each in history if each.serial in serials]
