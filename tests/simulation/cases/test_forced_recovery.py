@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from shardline.errors import RefusedError
+from shardline.errors import RefusedError, UnavailableError
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Deletion, Drain, GetStatus, Recover, Recovered, Status
 from simulation.cases.test_cases import MODEL, finish, start
@@ -15,6 +15,7 @@ from simulation.disk import Folder
 from simulation.history import History
 from simulation.loop import Loop
 from simulation.programs import Action, Job, Program
+from simulation.scenario import _foreign_disk
 
 
 async def leave_step_11_on_two_refused_nodes(cluster: Cluster, history: History) -> None:
@@ -119,4 +120,32 @@ def test_nor_do_they_if_most_of_the_real_ones_are_lost() -> None:
         await recover_step_2(cluster)
 
     cluster = Cluster(Loop(0), Shape(domains=11, spares=6))
+    cluster.loop.run(script())
+
+
+def test_it_does_not_choose_another_store_because_more_of_its_disks_answer() -> None:
+    """Three of six nodes are dead, and two of the others have been started on another store's disks."""
+    disk = _foreign_disk()
+
+    async def script() -> None:
+        cluster.start_servers()
+        assert await finish(start(cluster, History(), Action("save"))) == ["committed"] * 2
+        for name in ("coordinator0", *cluster.nodes):
+            cluster.kill(name)
+        cluster.etcd.keys = {}
+        for name in ("node0", "node1"):
+            cluster.drives[name].root = disk.after_power_cut()
+        for name in ("coordinator0", "node0", "node1", "node2"):
+            cluster.start(name)
+        await asyncio.sleep(5)
+        with pytest.raises(UnavailableError, match="The disks of node2 are of a different store"):
+            await call(cluster, Recover(force=True), Recovered)
+        cluster.kill("node0")
+        cluster.kill("node1")
+        await asyncio.sleep(5)
+        assert (await call(cluster, Recover(force=True), Recovered)).is_done
+        await asyncio.sleep(10)
+        assert await latest_step_at(cluster, "coordinator0") == 1
+
+    cluster = Cluster(Loop(0), Shape(domains=6))
     cluster.loop.run(script())

@@ -335,8 +335,8 @@ class Records:
                 + (f"What answers as {strays} has a history that most nodes do not share. " if strays else "")
                 + "Start them, or give them up with --force"
             )
-        if self.is_blank and not force:
-            self._require_most_nodes(plan, nodes_expected)
+        if self.is_blank:
+            self._require_most_nodes(plan, nodes_expected, force)
         if not force and (rivals := plan.rivals()):
             raise RefusedError(
                 f"Nothing was changed. {', '.join(f'{each.name} at {each.address}' for each in rivals)} may have the "
@@ -365,23 +365,29 @@ class Records:
             self.store = self._newest_store = store
             await self.begin_term()
 
-    def _require_most_nodes(self, plan: recovery.RecoveryPlan, nodes_expected: int) -> None:
+    def _require_most_nodes(self, plan: recovery.RecoveryPlan, nodes_expected: int, force: bool) -> None:
         """A blank catalog does not say which store this is, and another store's disk would vouch for that store.
 
         So the plan needs most of the nodes that the leader expects or has heard of, not counting emptied ones.
         One of two will do if the other has not disagreed, or such a store could not recover with a node down.
+        `force` gives up silent nodes, but does not choose between two stores.
         """
         store_ids = {node.name: node.node_report.origin.store_id for node in self._nodes if node.node_report}
         ours = {record_copy.store_id for node in plan.believed for record_copy in node.record_copies.values()}
         others = sorted(name for name, store_id in store_ids.items() if store_id and store_id not in ours)
+        others = [name for name in others if not force or self._registry.nodes[name].up]
         backers = {node.name for node in plan.heard if node.record_copies}
         emptied = {node.name for node in plan.heard} - backers
         count = max(nodes_expected, len(store_ids.keys() | backers | emptied))
-        if not (lineage.is_majority(len(backers), count - len(emptied)) or (count == 2 and not others)):
+        if not (lineage.is_majority(len(backers), count - len(emptied)) or ((count == 2 or force) and not others)):
             raise UnavailableError(
                 f"only {', '.join(sorted(backers))} of {count} nodes vouch for the records that were found, which may "
                 "be those of another store. "
-                + (f"The disks of {', '.join(others)} are of a different store than theirs. " if others else "")
+                + (
+                    f"The disks of {', '.join(others)} are of a different store than theirs. Stop the wrong ones. "
+                    if others
+                    else ""
+                )
                 + "Start the other nodes. Give them up with --force only if the nodes that vouch have the right disks"
             )
 

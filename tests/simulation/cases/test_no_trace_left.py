@@ -1,0 +1,65 @@
+"""Faults that leave nothing in reach which knows better. journal/bug-no-trace-left.md has the proofs."""
+
+import asyncio
+
+import pytest
+
+from shardline.protocol.coordinator_api import ListSteps, Steps
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Remove
+from simulation.cases.test_catalog_copies import commit, latest_step_at
+from simulation.cases.test_kept import call
+from simulation.cases.test_snapshots import MODEL
+from simulation.cluster import Cluster, Shape
+from simulation.history import History
+from simulation.loop import Loop
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="Only the catalog could store the removal.")
+def test_a_rollback_does_not_undo_a_removal_that_was_made_while_no_node_could_write() -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        for _ in range(2):
+            await commit(cluster, history)
+        await asyncio.sleep(5)
+        backup = dict(cluster.etcd.keys)
+        for drive in cluster.drives.values():
+            drive.is_read_only = True
+        await call(cluster, Remove(MODEL.run, [1], is_dry_run=False), Done)
+        for name in ("coordinator0", *cluster.nodes):
+            cluster.kill(name)
+        cluster.etcd.keys = backup
+        cluster.start_servers()
+        if 1 in (await call(cluster, ListSteps(MODEL.run), Steps)).steps:
+            raise LookupError("The step that was removed is listed again.")
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3)), History()
+    cluster.loop.run(script())
+
+
+_UNNOTICED = pytest.mark.xfail(strict=True, raises=LookupError, reason="All that answers is as before the commit.")
+
+
+@pytest.mark.parametrize("old_disks", [1, pytest.param(2, marks=_UNNOTICED)])
+def test_a_rollback_is_noticed_though_a_node_is_silent_and_others_have_old_disks(old_disks: int) -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        await commit(cluster, history)
+        await asyncio.sleep(5)
+        backup = dict(cluster.etcd.keys)
+        disks = {f"node{number}": cluster.drives[f"node{number}"].root.after_power_cut() for number in range(old_disks)}
+        await commit(cluster, history)
+        await asyncio.sleep(5)
+        for name in ("coordinator0", *cluster.nodes):
+            cluster.kill(name)
+        cluster.etcd.keys = backup
+        for name, disk in disks.items():
+            cluster.drives[name].root = disk
+        for name in ("coordinator0", "node0", "node1"):
+            cluster.start(name)
+        await asyncio.sleep(10)
+        if await latest_step_at(cluster, "coordinator0") == 1:
+            raise LookupError("The store gives step 1 as the latest after step 2 was committed.")
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3)), History()
+    cluster.loop.run(script())
