@@ -22,7 +22,7 @@ def test_a_clock_that_jumps_at_every_commit_wears_no_hourly_step_away(
     hours: list[int], steps: list[int], monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Step 1 is from five hours ago. With each later step, the calendar is off by so many hours."""
-    off = -5
+    cluster, history, off = Cluster(Loop(0), Shape(domains=3)), History(), -5
     monkeypatch.setattr(Process, "calendar_time", lambda _: (500_000 + off) * HOUR + cluster.loop.now)
 
     async def commit() -> None:
@@ -39,5 +39,4 @@ def test_a_clock_that_jumps_at_every_commit_wears_no_hourly_step_away(
             await commit()
         assert (await call(cluster, ListSteps(MODEL.run), Steps)).steps == steps
 
-    cluster, history = Cluster(Loop(0), Shape(domains=3)), History()
     cluster.loop.run(script())
