@@ -150,6 +150,10 @@ class PollNode(Message):
     """The page includes these saves as they are on the disk now, even if the node would not have listed them yet."""
     is_store_busy: bool = False
     """A training job saves or restores, so the node must throttle its rebuilds, including those that have begun."""
+    leader: bytes = b""
+    """The caller's claim to lead, which is new in each term."""
+    versions_mark: int = 0
+    """From the last report that the caller has taken in."""
 
 
 class SaveListing(msgspec.Struct, array_like=True, gc=False):
@@ -187,12 +191,20 @@ class Origin(msgspec.Struct, frozen=True):
     """Where the store's catalog is, as far as the node knows."""
 
 
+class Tenure(msgspec.Struct, frozen=True, array_like=True):
+    """Stays the same for as long as a node runs and only one leader polls it. Unlike a term, that needs no disk."""
+
+    process_id: int = 0
+    changes_of_leader: int = 0
+
+
 class GetOrigin(Message):
     """Answered by `OriginReply`, without a look at the disk."""
 
 
 class OriginReply(Message):
     origin: Origin
+    tenure: Tenure = Tenure()
 
 
 DiskFaultKind = Literal["slow", "full", "failing", "hung", "unreadable"]
@@ -212,6 +224,7 @@ class NodeReport(Message):
     name: str
     origin: Origin
     record_versions: dict[str, int]
+    """With `lists_changes`, only the store's and those that have changed. A run's copy that is gone then has 0."""
     page: Page
     traffic: Traffic
     free_bytes: int
@@ -227,3 +240,8 @@ class NodeReport(Message):
     """What lies in the folders of saves that none of the node's record copies has issued."""
     coordinators: list[str] = []
     """The addresses in the node's `--store`."""
+    versions_mark: int = 0
+    """Names the versions of all its record copies, as they are now."""
+    lists_changes: bool = False
+    """Whether `record_versions` builds on the poll's `versions_mark`."""
+    tenure: Tenure = Tenure()
