@@ -1,11 +1,13 @@
-# One rank's read still stops all saves, beside an open reader that all ranks have used
+# One rank's read stopped all saves, beside an open reader that all ranks have used
 
-A tester of the fixes found this, as `one_rank_reading_after_a_rollback_stops_all_saves`. **It is open.**
+A tester of the fixes found this, as `one_rank_reading_after_a_rollback_stops_all_saves`.
 
-**How it shows.** All ranks restore through a read-only Checkpointer, which stays open. They open a second, only rank 0 reads through it, and all close it. Every later save fails with "could mix two tries". It is loud, and nothing committed is lost.
+**How it showed.** All ranks restored through a read-only Checkpointer, which stayed open. They opened a second, only rank 0 read through it, and all closed it. Every later save failed with "could mix two tries".
 
-**Cause.** A process remembers only its last restore. On rank 0 the second reader's mark has replaced the first's, which the other ranks still send. So `require_one_try` takes rank 0 for one that has yet to make the first restore. The fix in bug-one-rank-reading-stops-all-saves.md excuses only readers that a rank has closed.
+**Cause.** A process remembered only its last restore. On rank 0 the second reader's mark had replaced the first's, so the leader took rank 0 for one that had yet to make the first restore.
 
-**A way out.** Keep the last mark of each open reader.
+**Fix.** A save has a `RestoreMark` for each launch of as many ranks, which says how many restores the process has made through it, and whether it is still open. That also replaces the list of closed launches.
 
-**Test.** `tests/integration/save/test_beside_a_reader.py::test_saves_go_on_after_one_rank_has_read_beside_an_open_reader_that_all_have_used` is expected to fail.
+**Test.** `tests/integration/save/test_beside_a_reader.py::test_saves_go_on_after_one_rank_has_read_beside_an_open_reader_that_all_have_used`.
+
+**Cost.** A save has a few bytes for each such launch that is open, and for up to 17 closed ones.

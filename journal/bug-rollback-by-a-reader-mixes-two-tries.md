@@ -5,13 +5,29 @@ At the second try, that rank's call completed the other's old save. The commit h
 
 **Cause.** An attempt counts only the restores of its own Checkpointer.
 
-**Fix.** A process remembers its last restore of each run, by the epoch of the launch and the restore's number, which are the same on all ranks. A save carries that mark if another launch of the same size
-has made the restore since the saving launch joined. The leader fails a save or a snapshot whose ranks' marks differ (`SaveBarrier.require_one_try`).
+**Fix.** A save says what its process has restored through other Checkpointers (`OtherRestores`). The leader fails it if one rank had made a restore before saving that another rank makes only afterwards (`coordinator/launch/tries.py`).
+The leader knows that in two ways.
 
-A launch of another size does not count. An evaluator in rank 0's process would otherwise fail every later save, and at the time of the save it looks just like a rollback that the other ranks have yet to make.
-So a rollback that each rank makes through a launch of its own is still unseen, like one from memory.
-**That part is open.** `test_a_save_from_before_a_rollback_by_readers_of_one_rank_joins_none_from_after_it` shows it, and is expected to fail.
+- All ranks of a launch make each of its restores. So for a launch of as many ranks, it is enough that the other rank has not made the restore and has not closed that launch.
+- A launch of another size may be an evaluator on one rank. Its restores are counted, from the last save that all ranks made. A rank that makes one while its save still waits for other ranks tells its agent.
+  The save fails if such a rank had made fewer than another when they saved. The leader looks when the last rank has come, and again before the commit, since the host's report cannot overtake that word.
 
-**Tests.** `tests/integration/save/test_rollbacks.py`.
+A job's second try needs a collective after the rollback, so every rank has restored before any rank saves it. The second way therefore catches every rollback of such a job, but for the last two cases below.
 
-**Cost.** `Staged` and `HostSave` have a new field. If a background thread restores the run on all ranks while the main threads save, a save that falls on both sides of that restore now fails.
+**What stays open, and why no fix is possible.** In each pair below the ranks make the same calls in the same order until the outcome is due. Only the bytes differ, and the store cannot tell which try bytes belong to.
+
+| The calls | A sound program | One that mixes | We choose |
+|---|---|---|---|
+| Rank 0 saves step 10. Rank 1 restores alone, and saves step 10. | Rank 1 evaluates before it saves. | The ranks run no collective, and rank 0 has yet to roll back. | To commit. Otherwise an evaluator would fail every save. |
+| The same, through a reader of all ranks that rank 0 has open. | Only rank 1 means to read. | The same as above. | To fail. [That program breaks the rule that all ranks restore.](bug-one-rank-reading-stops-all-saves.md) |
+| Rank 0 restores alone, saves, and restores again. Rank 1 restores alone, and saves. | Both evaluate after each save, and rank 1 is slower. | Rank 0 had evaluated since the last save, and then both roll back. | To commit. Otherwise such evaluators would fail most saves. |
+| Rank 0 saves and restores alone. Rank 1 restores alone, and saves. | Rank 0 evaluates after its save, and rank 1 before. | Both roll back. | To fail. |
+
+Waiting decides none of them: the sound rank 0 of the first row never restores, and the other may do so at any later time. Nor does the memory that a restore fills, since a program may restore into new arrays and copy from them, as JAX always does.
+The counts begin at the job's start under a new leader, so an evaluator's older restores can make the third case of the first save after a failover.
+A rollback that one rank reads and broadcasts is the first row, and for the other ranks it is [one from memory](bug-changes-that-no-call-shows.md).
+
+**Tests.** `tests/integration/save/test_rollbacks.py`. `test_no_tries_mix_if_a_rank_saves_the_second_before_another_has_rolled_back` shows the first row, and is expected to fail.
+
+**Cost.** `Staged` and `HostSave` have a new field, and a worker has the new message `RestoredSince`. Nothing stored has changed. The sound programs of the second and fourth rows lose saves, and are told why.
+If a background thread restores the run on all ranks while the main threads save, a save that falls on both sides of that restore fails.

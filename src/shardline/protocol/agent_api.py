@@ -2,7 +2,7 @@
 
 import msgspec
 
-from shardline.format.records import Attempt, Natural, Pin, RestoreMark, ResumePoint, SaveOutcome
+from shardline.format.records import Attempt, Natural, OtherRestores, Pin, ResumePoint, SaveOutcome
 from shardline.plan.boxes import Tensor
 from shardline.protocol.coordinator_api import CommitFailure, LaunchId, LaunchMember, SnapshotStatus, Steps, Successor
 from shardline.protocol.messages import Done, Failure, Message
@@ -58,8 +58,13 @@ class Staged(Message):
     """How many arenas the rank has taken the memory for. An agent that has replaced another cannot know."""
     stall_seconds: float = 0
     """How long the call held the trainer up. With `overlap`, that leaves the copy out."""
-    restore_by_another: RestoreMark | None = None
-    """The last restore that the process had made, if that was through another Checkpointer of the same ranks."""
+    other_restores: OtherRestores | None = None
+
+
+class RestoredSince(Message):
+    """Sets `has_restored_since` in a save that this rank has staged."""
+
+    attempt: Attempt
 
 
 class Refused(Message):
@@ -237,6 +242,8 @@ class AgentTraffic(Message):
 
 
 Question = Join | Resolve | Read | AskSteps | AskContents | EvictWarmCache
-FromWorker = GetTraffic | Hello | Adopt | Staged | Refused | Closing | Alive | Question | Copied | RestoreDone
+FromWorker = (
+    GetTraffic | Hello | Adopt | Staged | RestoredSince | Refused | Closing | Alive | Question | Copied | RestoreDone
+)
 News = Decided | Whole | LaunchNews | Fenced
 FromAgent = Proof | Greeting | Answer | News

@@ -15,8 +15,8 @@ from shardline.format.records import (
     Checkpoint,
     GivenPin,
     Natural,
+    OtherRestores,
     Pin,
-    RestoreMark,
     ResumePoint,
     SaveId,
     SaveOutcome,
@@ -138,8 +138,8 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """The agent has been told to stop, and waits for this save or snapshot to be committed."""
     stall_seconds: float = 0
     """The longest that the call has held up any of the ranks."""
-    restores_by_others: dict[Rank, RestoreMark] = {}
-    """The `restore_by_another` of each rank that has one."""
+    other_restores: dict[Rank, OtherRestores] = {}
+    """Those of each rank that has any."""
     fingerprints: Fingerprints | None = None
     """A snapshot's. They come with its `layout_digest`, until the host hears that the snapshot is whole."""
 

@@ -4,6 +4,7 @@ One thread listens on the socket. It receives outcomes and replaces an agent tha
 """
 
 import contextlib
+import os
 import queue
 import select
 import socket
@@ -39,6 +40,9 @@ _HELD_BACK_MAX = 4096
 _LOSSES_MIN = 3
 """A read gives up on agents that keep dying only once it has lost this many connections with no block between them."""
 
+_open: set["AgentClient"] = set()
+os.register_at_fork(after_in_child=_open.clear)
+
 
 class _Received(NamedTuple):
     answer: api.Answer
@@ -66,6 +70,7 @@ class AgentClient:
         self._ask: api.Ask | None = None
         self._thread = threading.Thread(target=self._listen, name="shardline", daemon=True)
         self._thread.start()
+        _open.add(self)
 
     def locked(self, job: Callable[[], C]) -> C:
         """Run the job under the lock, and never on the main thread.
@@ -83,6 +88,16 @@ class AgentClient:
     def aside(self, job: Callable[[], C]) -> C:
         """Run the job where no signal handler can land in it. A handler's own jobs come after it."""
         return self._copy_thread.call(job)
+
+    def tell_of_restore(self) -> None:
+        """Let the process's other Checkpointers notice this one's restore. Two locks are never held together."""
+
+        def tell() -> None:
+            for link in _open.copy():
+                with link.lock:
+                    link.protocol.notice_other_restores()
+
+        self.aside(tell)
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> bool:
         """Never blocks or raises. If this fails, the listening thread connects again and repeats what matters.
@@ -140,6 +155,7 @@ class AgentClient:
 
     def close(self) -> None:
         self._closed.set()
+        _open.discard(self)
         self._answers.put(_Received(api.Answer(0, Done()), None, None))  # This wakes an `ask` that a handler has left.
         self.locked(self._hang_up)
         self._copy_thread.close()

@@ -70,6 +70,7 @@ class Chooser:
             point = pin.point
         finally:
             self._link.locked(partial(self._link.protocol.end_restore, point))
+            self._link.tell_of_restore()
             if described:
                 described.release()
 

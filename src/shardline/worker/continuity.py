@@ -1,13 +1,13 @@
 """Tracks what a rank has resumed from, which its launch's first save must continue. See format/resuming.py."""
 
 import os
-from collections import defaultdict, deque
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
 
 from shardline.errors import InvalidInputError, NotSavedError
-from shardline.format.records import RestoreMark, ResumePoint, SaveOutcome
+from shardline.format.records import OtherRestores, RestoreMark, ResumePoint, SaveOutcome
 from shardline.format.resuming import RESUME_POINTS_MAX, why_not_continuing
 from shardline.rpc.config import parse_store
 
@@ -18,16 +18,37 @@ class InvalidSaveError(NotSavedError, InvalidInputError):
     """A refused save. It is both errors, since `commit` and `close` promise the first and a refusal the second."""
 
 
+@dataclass
+class _Launch:
+    """A launch that the process has joined."""
+
+    world_size: int
+    ranks: set["Continuity"] = field(default_factory=set)
+    """Those that are open. A process may have several."""
+    restores: int = 0
+    is_open: bool = True
+
+
 class ProcessMemory:
     """What one process has last done in one run. It lets a program load with one object and save with another."""
 
     def __init__(self) -> None:
         self.cells = np.zeros(5, np.int64)
         """An array, so that DCP's background process can share it. It has `last_writer` and then `point`."""
-        self.last_restores: dict[int, RestoreMark] = {}
-        """By the world size of the launch that made it."""
-        self.closed: defaultdict[int, deque[int]] = defaultdict(lambda: deque(maxlen=_CLOSED_MAX))
-        """By world size, the epochs of the last launches that the process has closed."""
+        self.launches: dict[int, _Launch] = {}
+        """By epoch. Several threads change this, so each works on a copy."""
+
+    def join(self, epoch: int, world_size: int) -> _Launch:
+        """Forget the closed launches that this one stands for: a rank which has joined it has joined them too."""
+        closed = {
+            older: launch
+            for older, launch in self.launches.copy().items()
+            if older < epoch and launch.world_size == world_size and not (launch.is_open or launch.ranks)
+        }
+        kept = sorted(older for older, launch in closed.items() if launch.restores)[-_CLOSED_MAX:]
+        for older in closed.keys() - kept:
+            self.launches.pop(older, None)
+        return self.launches.setdefault(epoch, _Launch(world_size))
 
     @property
     def last_writer(self) -> int:
@@ -59,9 +80,9 @@ class Continuity:
         """What this rank resumed from, by save number. While it is None, the process's last point is used."""
         self._run_has_checkpoints = False
         self._may_be_accepted = False
-        self._epoch = self._world_size = 0
-        self._mark_at_joining: RestoreMark | None = None
-        self._closed_at_joining: tuple[int, ...] = ()
+        self._launch = _Launch(0)
+        self._restores_at_joining: dict[int, int] = {}
+        self._restores_apart = 0.0
         self._refusal: tuple[tuple[ResumePoint, ...], str] | None = None
 
     @property
@@ -76,19 +97,14 @@ class Continuity:
         return self._refusal[1] if self._refusal and self._refusal[0] == self.points else ""
 
     @property
-    def restore_by_another(self) -> RestoreMark | None:
-        """The process's last restore, if another launch of as many ranks has made it since this one joined.
-
-        That may be a rollback, so saves from before it must not join those from after it. A launch of another size
-        does not count. It may be an evaluator on one rank, and the ranks would then never agree again. For the same
-        reason the mark names the launches that the process has closed, through which only other ranks may have read.
-        """
-        mark = self._memory.last_restores.get(self._world_size)
-        mark = mark if mark and mark != self._mark_at_joining and mark.epoch != self._epoch else None
-        closed = self._memory.closed[self._world_size].copy()
-        if left := tuple(epoch for epoch in closed if epoch not in self._closed_at_joining):
-            return msgspec.structs.replace(mark or RestoreMark(0, 0), left=left)
-        return mark
+    def other_restores(self) -> OtherRestores | None:
+        """Any of these may be a rollback, so saves from before it must not join those from after it."""
+        marks = tuple(
+            RestoreMark(epoch, each.restores * (each.restores != self._restores_at_joining.get(epoch)), each.is_open)
+            for epoch, each in self._memory.launches.copy().items()
+            if each.world_size == self._launch.world_size and each is not self._launch
+        )
+        return OtherRestores(marks, self._restores_apart) if marks or self._restores_apart else None
 
     def not_saved(self, message: str) -> NotSavedError:
         return (InvalidSaveError if self.refusal else NotSavedError)(message)
@@ -99,16 +115,20 @@ class Continuity:
         return self.refusal or why_not_continuing(self._run, step, self.points)
 
     def note_joined(self, epoch: int, world_size: int, is_writer: bool, run_has_checkpoints: bool) -> None:
-        self._epoch, self._world_size = epoch, world_size
-        self._mark_at_joining = self._memory.last_restores.get(world_size)
-        self._closed_at_joining = tuple(self._memory.closed[world_size].copy())
+        self._launch = self._memory.join(epoch, world_size)
+        self._launch.ranks.add(self)
+        self._restores_at_joining = {each: launch.restores for each, launch in self._memory.launches.copy().items()}
         self._run_has_checkpoints = run_has_checkpoints
         if is_writer:
             self._memory.last_writer = epoch
 
     def note_restore(self, number: int, point: ResumePoint | None) -> None:
         """The point is None if the restore has raised."""
-        self._memory.last_restores[self._world_size] = RestoreMark(self._epoch, number)
+        if self._launch.restores <= number:
+            self._launch.restores = number + 1
+            for launch in self._memory.launches.copy().values():
+                for rank in (ranks := launch.ranks.copy()) if launch.world_size != self._launch.world_size else ():
+                    rank._restores_apart += 1 / len(ranks)
         self._own = self._own or {}
         if point:
             self._own[point.serial], self._refusal = point, None
@@ -118,8 +138,8 @@ class Continuity:
             del self._own[min(self._own.values(), key=lambda each: (not each.is_stale, each.serial)).serial]
 
     def note_closed(self) -> None:
-        if self._epoch:
-            self._memory.closed[self._world_size].append(self._epoch)
+        self._launch.ranks.discard(self)
+        self._launch.is_open = False
 
     def note_save(self) -> None:
         self._may_be_accepted = True

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Protocol
 
-from shardline.format.records import Attempt, RestoreMark
+from shardline.format.records import Attempt, OtherRestores
 from shardline.limits import ARENAS
 from shardline.protocol.agent_api import Staged
 from shardline.protocol.coordinator_api import SnapshotStatus, Successor
@@ -51,7 +51,7 @@ class Flight:
     status: SnapshotStatus | None = None
     stall_seconds: float = 0
     lacks_stopped_ranks: bool = False
-    restore_by_another: RestoreMark | None = None
+    other_restores: OtherRestores | None = None
 
     @property
     def is_copying(self) -> bool:

@@ -10,7 +10,7 @@ from collections.abc import Callable
 import msgspec
 
 from shardline.errors import InvalidInputError, LaunchError, NotSavedError
-from shardline.format.records import ResumePoint, SaveOutcome
+from shardline.format.records import OtherRestores, ResumePoint, SaveOutcome
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
 from shardline.protocol.messages import Message
@@ -120,7 +120,7 @@ class WorkerProtocol:
             points = self.continuity.points
             staged = api.Staged(flight.attempt, layout, samples, deadline, flight.is_late, points, copied=copied)
             staged.sequence, staged.generation = flight.sequence, arena.generation
-            staged.stall_seconds, staged.restore_by_another = flight.stall_seconds, flight.restore_by_another
+            staged.stall_seconds, staged.other_restores = flight.stall_seconds, flight.other_restores
             staged.arenas, flight.staged = self.flights.count_ready_arenas(), (staged, arena)
             self.flights.move(flight, StateOnWorker.STAGED)
             flight.is_sent = not self.no_agent and self._send(staged, arena)
@@ -189,6 +189,17 @@ class WorkerProtocol:
         self.member.restores_done += 1
         self._attempts, self._is_restoring = self._attempts.after_restore(), False
         self._send(api.RestoreDone(self.member.restores_done, self.member.rolled_back), None)
+
+    def notice_other_restores(self) -> None:
+        """Call this after another Checkpointer's restore. Other ranks may join a save in flight with a later try."""
+        now = self.continuity.other_restores or OtherRestores()
+        for flight in self.flights.undecided():
+            then = flight.other_restores or OtherRestores()
+            if now.apart > then.apart and not then.has_restored_since:
+                flight.other_restores = msgspec.structs.replace(then, has_restored_since=True)
+                if flight.staged:
+                    flight.staged[0].other_restores = flight.other_restores
+                    self._send(api.RestoredSince(flight.attempt), None)
 
     def repeat(self) -> None:
         """Tell a new agent all that its predecessor was told."""
@@ -263,7 +274,7 @@ class WorkerProtocol:
     def _new_flight(self, save: Save, is_snapshot: bool) -> Flight:
         self._sequence += 1
         flight = Flight(save, *self._attempts.begin(save.step, is_snapshot), self._sequence)
-        flight.restore_by_another = self.continuity.restore_by_another
+        flight.other_restores = self.continuity.other_restores
         if is_snapshot:
             self._last_snapshot = flight
         else:

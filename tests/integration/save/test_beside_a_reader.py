@@ -107,7 +107,6 @@ with shardline.Checkpointer(store, run, launch="job", **options) as ckpt:
 """
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A process remembers only its last restore by a reader.")
 def test_saves_go_on_after_one_rank_has_read_beside_an_open_reader_that_all_have_used(healthy: Cluster) -> None:
     run = secrets.token_hex(8)
     argv = [sys.executable, "-c", _ONE_RANK_READS_AFTER_ALL, healthy.store, run, healthy.host("host-0")]

@@ -1,14 +1,18 @@
 """What a restore in the middle of a job does to its saves and snapshots."""
 
+import contextlib
 import secrets
+from collections.abc import Iterator
 from concurrent.futures import wait
 from typing import Any
+from unittest import mock
 
 import pytest
 from harness import PATIENCE, Cluster, Job, eventually, in_background, outcome_of, split, tensor_of
 
 from integration.save.test_snapshots import crash, crashing, snapshot
 from shardline import Admin, Checkpointer, NotFoundError
+from shardline.worker.continuity import ProcessMemory
 
 
 @pytest.mark.parametrize("verb", ["save", "snapshot"])
@@ -92,7 +96,6 @@ def test_a_restore_reads_the_described_step_though_a_commit_has_retired_it(healt
         eventually(lambda: len(healthy.stored_serials(run)) == 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A restore by a launch of another size goes unseen.")
 def test_a_save_from_before_a_rollback_by_readers_of_one_rank_joins_none_from_after_it(healthy: Cluster) -> None:
     def begin(rank: int, seed: int) -> Any:
         return job.ranks[rank].save(10, {"w": split(tensor_of(seed), rank, 2)})
@@ -104,4 +107,66 @@ def test_a_save_from_before_a_rollback_by_readers_of_one_rank_joins_none_from_af
             with healthy.launch(run, 1, read_only=True) as reader:
                 reader.restore_tensor(tensor_of(1))
         outcome = outcome_of([first_try, begin(1, 200)])
+    assert outcome.status != "committed"
+
+
+class TwoProcesses:
+    """A job of two ranks, each with a process's memory of its own."""
+
+    def __init__(self, cluster: Cluster, run: str) -> None:
+        self._cluster, self._run, self._memories = cluster, run, [ProcessMemory(), ProcessMemory()]
+        with mock.patch("shardline.worker.agent_client.memory_of", side_effect=self._memories):
+            self.job = cluster.launch(run, 2)
+        self._memories = [each._protocol.continuity._memory for each in self.job.ranks]
+
+    def read_alone(self, rank: int) -> None:
+        with mock.patch("shardline.worker.agent_client.memory_of", return_value=self._memories[rank]):
+            reader = self._cluster.launch(self._run, 1, read_only=True)
+        with reader:
+            reader.restore_tensor(tensor_of(1))
+
+    def begin(self, verb: str, rank: int, step: int, seed: int) -> Any:
+        return getattr(self.job.ranks[rank], verb)(step, {"w": split(tensor_of(seed), rank, 2)})
+
+
+@contextlib.contextmanager
+def two_processes(cluster: Cluster) -> Iterator[TwoProcesses]:
+    with (both := TwoProcesses(cluster, secrets.token_hex(8))).job:
+        both.job.commit(1)
+        yield both
+
+
+@pytest.mark.parametrize("verb", ["save", "snapshot"])
+def test_readers_of_one_rank_mix_no_tries_though_one_rank_has_often_evaluated(healthy: Cluster, verb: str) -> None:
+    with two_processes(healthy) as both:
+        for step in (2, 3):
+            both.read_alone(0)
+            both.job.commit(step)
+        first_try = both.begin(verb, 0, 10, 100)
+        both.read_alone(1)
+        both.read_alone(0)
+        outcome = outcome_of([first_try, both.begin(verb, 1, 10, 200)])
+        assert outcome.status == "failed" and "by rank 0 before a restore" in outcome.reason
+        both.job.commit(10)
+
+
+@pytest.mark.parametrize("readers", [[0], [1], [0, 1]])
+def test_evaluators_that_read_after_each_save_cost_none(healthy: Cluster, readers: list[int]) -> None:
+    with two_processes(healthy) as both:
+        for step in (2, 3, 4):
+            saves = []
+            for rank in (0, 1):
+                saves.append(both.begin("save", rank, step, step))
+                if rank in readers:
+                    both.read_alone(rank)
+            assert outcome_of(saves).status == "committed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Until the commit, the calls are those of an evaluator.")
+def test_no_tries_mix_if_a_rank_saves_the_second_before_another_has_rolled_back(healthy: Cluster) -> None:
+    with two_processes(healthy) as both:
+        first_try = both.begin("save", 0, 10, 100)
+        both.read_alone(1)
+        outcome = outcome_of([first_try, both.begin("save", 1, 10, 200)])
+        both.read_alone(0)
     assert outcome.status != "committed"

@@ -13,7 +13,7 @@ from shardline.agent.save.memory import require_room_for_snapshots
 from shardline.agent.save.state import HostSaveState, Staging, StateOnHost
 from shardline.agent.save.upload import Uploader, fingerprints
 from shardline.errors import DataLossError, ShardlineError, StagingError
-from shardline.format.records import Attempt, SaveId, SaveOutcome, Status
+from shardline.format.records import Attempt, OtherRestores, SaveId, SaveOutcome, Status
 from shardline.format.timeline import HostTrace
 from shardline.limits import ARENAS, JOB_REQUEST_BYTES_MAX, MIB
 from shardline.plan.ranks import name_ranks
@@ -101,6 +101,15 @@ class HostSaves:
             if other.attempt.is_snapshot and not other.is_unusable and other.is_overwritten:
                 self._give_up(other, _TAKEN, "skipped")
         self._report_status(self._has_everyone(part))
+
+    def note_restored_since(self, rank: int, attempt: Attempt) -> None:
+        """Once the leader has all ranks of a save, no later try can join it."""
+        part = self.own.get(attempt)
+        if part and rank in part.stagings and not (part.upload or part.status):
+            staged = part.stagings[rank].staged
+            others = staged.other_restores or OtherRestores()
+            staged.other_restores = msgspec.structs.replace(others, has_restored_since=True)
+            self._report_status(True)
 
     def refuse(self, outcome: SaveOutcome) -> None:
         self.refusals.append(outcome)

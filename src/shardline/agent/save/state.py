@@ -184,8 +184,8 @@ class HostSaveState:
             has_mirror_failed=self.has_mirror_failed,
             is_urgent=is_urgent,
             stall_seconds=max(each.stall_seconds for each in everyone),
-            restores_by_others={
-                rank: mark for rank, each in self.stagings.items() if (mark := each.staged.restore_by_another)
+            other_restores={
+                rank: others for rank, each in self.stagings.items() if (others := each.staged.other_restores)
             },
             fingerprints=None if self.status else self.fingerprints,
         )

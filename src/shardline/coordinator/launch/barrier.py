@@ -9,9 +9,9 @@ from typing import NamedTuple
 import msgspec
 
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.tries import require_one_try
 from shardline.coordinator.status.traces import TraceBuilder
-from shardline.errors import InvalidInputError
-from shardline.format.records import Attempt, RestoreMark, ResumePoint, SaveOutcome
+from shardline.format.records import Attempt, OtherRestores, ResumePoint, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_absent, name_ranks
 from shardline.protocol.coordinator_api import Fingerprints, HostSave, PartFailure, SlowHost, UploadGrant, UploadResult
@@ -63,7 +63,8 @@ class SaveBarrier:
         self._restored_until: float | None = None
         self._unequal_until: float | None = None
         self._staged: set[int] = set()
-        self._restores_by_others: dict[int, RestoreMark] = {}
+        self._other_restores: dict[int, OtherRestores] = {}
+        self._earlier_restores: dict[int, float] | None = None
         self._part_of: dict[int, bytes] = {}
         self._plan_digest: bytes | None = None
 
@@ -76,7 +77,7 @@ class SaveBarrier:
         self.has_latecomers |= save.latecomers > 0
         self.stall_seconds = max(self.stall_seconds, save.stall_seconds)
         self.resumed.update(save.resumed)
-        self._restores_by_others.update(save.restores_by_others)
+        self._other_restores.update(save.other_restores)
         if save.latecomers < len(save.ranks):
             self._late_until = None
         holder = PartHolder(agent, save.is_mirror)
@@ -106,18 +107,21 @@ class SaveBarrier:
     def unstaged_ranks(self) -> set[int]:
         return set(range(self._world_size)) - self._staged
 
-    def require_one_try(self) -> None:
-        """Raise if some ranks have staged this step before a restore through another Checkpointer, and some after."""
-        marks = self._restores_by_others
-        for made in sorted({(mark.epoch, mark.number) for mark in marks.values() if mark.epoch}, reverse=True):
-            after = {rank for rank, mark in marks.items() if (mark.epoch, mark.number) == made or made[0] in mark.left}
-            if not self._staged - after:
-                continue
-            raise InvalidInputError(
-                f"Step {self.attempt.step} was saved by {name_ranks(self._staged - after)} before a restore through "
-                f"another Checkpointer or a StorageReader, and by {name_ranks(after)} after it. That could mix two "
-                "tries at the step. All ranks must save and restore alike."
-            )
+    @property
+    def was_checked(self) -> bool:
+        return self._earlier_restores is not None
+
+    def require_one_try(self, restores_apart: dict[int, float]) -> None:
+        """Raise if some ranks have staged this step before a restore through another Checkpointer, and some after.
+
+        `restores_apart` has the ranks' counts at the launch's last complete save. The first call puts this one's there.
+        """
+        if self._earlier_restores is None:
+            self._earlier_restores = restores_apart.copy()
+            restores_apart.update((rank, each.apart) for rank, each in self._other_restores.items())
+        if self._other_restores:
+            ranks = dict.fromkeys(self._staged, OtherRestores()) | self._other_restores
+            require_one_try(self.attempt.step, ranks, self._earlier_restores)
 
     def layout_digests(self) -> list[bytes]:
         return sorted(self.parts, key=lambda digest: min(self.parts[digest].ranks))

@@ -86,6 +86,7 @@ class Saves:
         self._figures = context.figures[launch.run]
         self.wake = wake
         self._planner = Planner()
+        self._restores_apart: dict[int, float] = {}
         self._is_accepted = False
         self._forgotten_until = -1, 0
         self._endings: dict[Attempt, SaveOutcome] = {}
@@ -409,7 +410,7 @@ class Saves:
                 # The ranks that are missing may have skipped it in an outage, which is no fault of the program's.
                 return msgspec.structs.replace(outcome, is_invalid=False)
             return outcome
-        barrier.require_one_try()
+        barrier.require_one_try(self._restores_apart)
         if save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
             if plan.digest != barrier.plan_digest() or barrier.failure:  # a host has spoken during the planning
                 return None
@@ -457,6 +458,9 @@ class Saves:
             save.move(StateOnLeader.STAGED)
             return await self._open(save)
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
+            if save.barrier.was_checked:  # otherwise it is a snapshot that an earlier leader has accepted
+                # A host's word of a restore may have been slower than the last rank's save, but not than its report.
+                save.barrier.require_one_try(self._restores_apart)
             self._begin_commit(save, reports)
             return None
         return self._why_upload_fails(save)
