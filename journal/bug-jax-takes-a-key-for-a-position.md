@@ -6,8 +6,13 @@ A tester of the fixes to programs suspected this, and its test confirmed it.
 
 **Cause.** The reader of older lists, whose names have a position before the key, took these keys for such names.
 
-**Fix.** An older list must have the position 0, and a list whose keys look like positions is now saved with a mark that rules them out.
+**Fix.** An older list must have the position 0, and every Checkpointer saves a mark beside a key that begins with "0.", which rules positions out. At first only JAX's did.
 
-**Test.** `tests/trainers/test_jax_restoring.py::test_keys_that_begin_with_a_number_are_not_taken_for_positions`.
+**Tests.** In `tests/trainers/test_jax_restoring.py`, `test_keys_that_begin_with_a_number_are_not_taken_for_positions` and `test_such_keys_are_not_taken_for_positions_if_another_checkpointer_has_saved_them`.
+The second now saves with the NumPy Checkpointer itself. It used to imitate that one's names, and that body is kept, unchanged, as the expected failure below.
 
-**Cost.** Such a list has one more small value. The NumPy and PyTorch Checkpointers save no mark, so JAX can still misread their list if all its keys look like that, one begins with "0.", and it asks for none of them. **That part is open,** and a test that is expected to fail shows it. For that, `tests/trainers/conftest.py` now lets through a strict expected failure that has run and raised the error that it names. Any skip still fails.
+**What stays open, and why no fix is possible.** In commit 9c4015d, the NumPy Checkpointer stored the keys "0.5" and "1.7" under the same names and in the same bytes as JAX stored the keys "5" and "7". A restore of the key "5" must succeed from the second checkpoint, and cannot tell the first from it.
+It is wrong only if the program asks for a key that it never saved, and for none that it did. `test_such_keys_are_not_taken_for_positions_if_an_earlier_version_has_saved_them` shows it.
+For that, `tests/trainers/conftest.py` lets through a strict expected failure that has run and raised the error that it names. Any skip still fails.
+
+**Cost.** Such a list has one more small value.

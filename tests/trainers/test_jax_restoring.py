@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from harness import PATIENCE, Cluster
 
+import shardline
 from shardline import InvalidInputError, Keyed, NotFoundError, PerRank
 from shardline.jax import Checkpointer
 
@@ -71,8 +72,19 @@ def test_keys_that_begin_with_a_number_are_not_taken_for_positions(ckpt: Checkpo
     assert ckpt.restore({"loader": [Keyed(key) for key in keys]}, unexpected="raise") == (1, saved)
 
 
+def test_such_keys_are_not_taken_for_positions_if_another_checkpointer_has_saved_them(healthy: Cluster) -> None:
+    run, saved = f"jax-{secrets.token_hex(4)}", {"loader": [Keyed("0.5", 1), Keyed("1.7", 2)]}
+    with shardline.Checkpointer(healthy.store, run, rank=0, world_size=1, launch="numpy") as other:
+        other.commit(1, saved)
+        other.restore(saved, unexpected="raise")
+    with Checkpointer(healthy.store, run, timeout=PATIENCE) as ckpt:
+        with pytest.raises(NotFoundError):
+            ckpt.restore({"loader": [Keyed("5")]})
+        assert ckpt.restore({"loader": [Keyed("0.5"), Keyed("1.7")]}, unexpected="raise") == (1, saved)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="With no mark, these are an older list's names.")
-def test_such_keys_are_not_taken_for_positions_if_another_checkpointer_has_saved_them(ckpt: Checkpointer) -> None:
-    ckpt.commit(1, {"loader.0.5": 1, "loader.1.7": 2})  # These names are all that it saves for "0.5" and "1.7".
+def test_such_keys_are_not_taken_for_positions_if_an_earlier_version_has_saved_them(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"loader.0.5": 1, "loader.1.7": 2})  # These names are all that it saved for "0.5" and "1.7".
     with pytest.raises(NotFoundError):
         ckpt.restore({"loader": [Keyed("5")]})

@@ -11,9 +11,9 @@ from jax.experimental import multihost_utils
 
 import shardline
 from shardline import InvalidInputError, Pinned, RestoreOptions, Save, State, check_restore_options
-from shardline.adapter import gains_keys, outline_key, require_saved_keys
+from shardline.adapter import gains_keys, require_saved_keys
 from shardline.jax.arrays import is_array
-from shardline.jax.restoring import is_list_of_keyed, look_like_positions, read_leaves
+from shardline.jax.restoring import is_list_of_keyed, read_leaves
 from shardline.jax.saving import shards_of
 
 Tree = TypeVar("Tree")
@@ -76,10 +76,8 @@ class Checkpointer(shardline.Checkpointer):
 
     def adapt(self, state: Any, overlap: bool) -> State:
         leaves = _named_leaves(state)
-        for name, leaf in list(leaves.items()):
-            if is_list_of_keyed(leaf) and look_like_positions(str(each.key) for each in leaf):
-                leaves[f"{name}.{outline_key([])}"] = True  # A restore then takes "1.5" for a key, and not for "5".
-            elif is_array(leaf):
+        for name, leaf in leaves.items():
+            if is_array(leaf):
                 leaves[name] = shards_of(name, leaf, overlap)
             elif overlap and isinstance(leaf, np.ndarray):  # A JAX program has no `wait_staged` before it changes one.
                 leaves[name] = leaf.copy()

@@ -1,7 +1,7 @@
 """Builds a pytree's leaves from a checkpoint. JAX arrays cannot be filled in place, so they go through host memory."""
 
 import copy
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 from typing import Any, Unpack
 
@@ -32,14 +32,11 @@ def is_list_of_keyed(node: object) -> bool:
     return isinstance(node, list | tuple) and type(node) in (list, tuple) and {*map(type, node)} == {Keyed}
 
 
-def look_like_positions(keys: Iterable[str]) -> bool:
-    return all(key.partition(".")[0].isdigit() and "." in key for key in keys)
-
-
 def _room_for_keyed(name: str, leaf: list[Keyed], saved: Collection[str]) -> list[Keyed]:
     """Earlier versions stored each item as `<name>.<position>.<key>`. Now keys like those are saved with a mark."""
     keys = {each.removeprefix(f"{name}.") for each in saved if each.startswith(f"{name}.")}
-    is_by_position = look_like_positions(keys) and any(key.startswith("0.") for key in keys)
+    are_numbered = all(key.partition(".")[0].isdigit() and "." in key for key in keys)
+    is_by_position = are_numbered and any(key.startswith("0.") for key in keys)
     if not is_by_position or any(str(each.key) in keys for each in leaf):
         return list(map(copy.copy, leaf))
     older = {key.partition(".")[2]: key for key in sorted(keys)}

@@ -24,7 +24,8 @@ from torch.distributed.tensor.placement_types import _StridedShard
 from torch_ranks import on_ranks, random_tensor, spread
 
 from integration.torch.test_torch_overlap import save_around
-from shardline import Outcome
+from shardline import Keyed, Outcome
+from shardline.adapter import is_outline
 from shardline.torch import Checkpointer, StorageReader
 from shardline.torch.placements import place_held
 from shardline.torch.tensors import _is_of_fsdp
@@ -319,3 +320,10 @@ CRASHES = pytest.mark.xfail(
 @pytest.mark.parametrize("how", [*list(FREEING)[:-1], pytest.param("grow the tensor", marks=CRASHES)])
 def test_memory_is_not_freed_under_an_overlapped_copy(healthy: Cluster, how: str) -> None:
     on_ranks(healthy, 1, free_during_the_copy, secrets.token_hex(8), how)
+
+
+def test_keys_that_look_like_positions_are_saved_with_a_mark(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"loader": [Keyed("0.5", 1)], "other": [Keyed("a.0.5", 2)]})
+    assert (saved := ckpt.describe()) and [name[:6] for name in saved.values if is_outline(name)] == ["loader"]
+    ckpt.restore({"loader": [first := Keyed("0.5")], "other": [second := Keyed("a.0.5")]}, unexpected="raise")
+    assert (first.value, second.value) == (1, 2)
