@@ -15,6 +15,7 @@ from shardline.rpc.config import parse_store
 from shardline.worker.aliases import Filled, one_object_error
 from shardline.worker.continuity import ProcessMemory, memory_of
 from shardline.worker.devices import Index, PageLocker, Read
+from shardline.worker.filling import keep_from_saves
 from shardline.worker.fitting import numpy_dtype
 from shardline.worker.pinned import Contents, warn_of_passed_over
 from shardline.worker.scalars import SCALAR_TYPES, Scalars
@@ -42,6 +43,7 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "Tensor",
     "gains_keys",
     "is_outline",
+    "keep_from_saves",
     "numpy_dtype",
     "one_object_error",
     "outline_key",

@@ -13,10 +13,10 @@ import pytest
 import torch
 from harness import Cluster
 
-from shardline import Checkpointer
+from shardline import Checkpointer, InvalidInputError
 from shardline.torch.dcp import unpickling
 from trainers.test_torchtitan import TEXT, saved_in, use
-from trainers.torchtitan_jobs import Job
+from trainers.torchtitan_jobs import Job, record
 
 
 class Call:
@@ -82,3 +82,29 @@ def test_a_restart_of_a_finished_job_writes_its_final_weights_only_if_they_are_n
     assert start("second") == first
     (damaged := min(first)).write_bytes(b"")
     assert start("third")[damaged][0] == first[damaged][0]
+
+
+def test_a_handler_cannot_save_before_the_objects_have_their_state(healthy: Cluster, tmp_path: Path) -> None:
+    chosen = *TEXT, *use(healthy, secrets.token_hex(8)), "--training.steps", 2
+    Job(tmp_path / "first", 1, chosen).finish()
+    restart = Job(tmp_path / "second", 1, chosen, setup=save_before_the_model_is_loaded).finish()
+    assert len(restart.records("refused")) == 1 and restart.losses == {}
+
+
+def save_before_the_model_is_loaded() -> None:
+    from shardline.torchtitan import manager
+
+    kind: Any = manager.CheckpointManager
+    restore = kind._restore
+
+    def restore_with_a_signal(self: Any, source: Checkpointer, *arguments: Any, **options: Any) -> None:
+        def save_and_load(state: Any) -> None:
+            with pytest.raises(InvalidInputError, match="still filling"):
+                source.save(3, {"step": 3})
+            record("refused")
+            load(state)
+
+        load, self.states["model"].load_state_dict = self.states["model"].load_state_dict, save_and_load
+        restore(self, source, *arguments, **options)
+
+    kind._restore = restore_with_a_signal

@@ -138,11 +138,15 @@ class CheckpointManager(stock.CheckpointManager):
             _warn_of_excluded_loader()
         if OPTIMIZER in state:  # Given the object itself, a restore would warn of other pipeline stages' entries.
             state[OPTIMIZER] = self.states[OPTIMIZER].state_dict()
-        source.restore(state, saved.step, rewind=rewind, cast=True)
-        if OPTIMIZER in state:
-            self.states[OPTIMIZER].load_state_dict(state[OPTIMIZER])
-        # Some entries are only copies, such as those cut from a fused attention weight. This puts them in the model.
-        self.states[MODEL].load_state_dict(state)
+        # The restore lasts until the objects have their state, so that a signal handler cannot save them before.
+        with source.pin(saved.step, rewind=rewind) as pinned:
+            assert pinned, "A step that is named is found, or `pin` raises."
+            with pinned.filling():
+                source.fill(pinned, state, cast=True)
+                if OPTIMIZER in state:
+                    self.states[OPTIMIZER].load_state_dict(state[OPTIMIZER])
+                # Some entries are only copies, such as those cut from a fused attention weight. This puts them in.
+                self.states[MODEL].load_state_dict(state)
         what = "the model of step" if model_only else "step"
         logger.info(f"Restored {what} {saved.step} of run {source.run!r} in {time.monotonic() - began:.2f} seconds.")
 

@@ -139,11 +139,13 @@ class Aliases:
 class Filled:
     """The memory that a restore has filled. An array within a plain value may be filled in place only outside it."""
 
-    def __init__(self, arrays: Iterable[Array | Typed | DeviceArray]) -> None:
-        """`arrays` is read only if it is needed."""
+    def __init__(self, arrays: Iterable[Array | Typed | DeviceArray], spans: Iterable[Span] = ()) -> None:
+        """`arrays` is read only if it is needed. `spans` adds the memory of other arrays."""
         self._unread = iter(arrays)
         self._spans: defaultdict[Hashable, list[Span]] = defaultdict(list)
         self._bounds: dict[Hashable, NDArray[np.int64]] = {}
+        for span in spans:
+            self._spans[span.memory].append(span)
 
     def claim(self, array: Array | Typed | DeviceArray) -> bool:
         """Return whether the array has its memory to itself. If so, that counts as filled from now on."""
@@ -156,15 +158,18 @@ class Filled:
         return True
 
     def overlaps(self, span: Span) -> bool:
-        for each in map(_untyped, self._unread):
-            if _has_bytes(each):
-                self._spans[(other := Span.of(each)).memory].append(other)
+        for other in spans_of(self._unread):
+            self._spans[other.memory].append(other)
         spans = self._spans[span.memory]
         if span.memory not in self._bounds:
             self._bounds[span.memory] = np.array([(each.start, each.stop) for each in spans], np.int64).reshape(-1, 2)
         bounds = self._bounds[span.memory]
         near = np.flatnonzero((bounds[:, 0] < span.stop) & (span.start < bounds[:, 1]))
         return any(span.may_overlap(spans[number]) for number in near)
+
+
+def spans_of(arrays: Iterable[Array | Typed | DeviceArray]) -> list[Span]:
+    return [Span.of(each) for each in map(_untyped, arrays) if _has_bytes(each)]
 
 
 def one_object_error(first: str, other: str) -> InvalidInputError:

@@ -19,7 +19,7 @@ from harness import PATIENCE, Cluster
 from torch.distributed.tensor import Shard
 from torch_ranks import mesh_of, on_ranks, spread
 
-from shardline import InvalidInputError
+from shardline import InvalidInputError, NotSavedError
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
 from shardline.torch.dcp.launches import job_of
 
@@ -184,3 +184,27 @@ def test_dcp_loads_a_numpy_array_that_the_checkpointer_saved(healthy: Cluster) -
     with contextlib.suppress(dcp.CheckpointException):
         dcp.load(state, storage_reader=StorageReader(healthy.store, run, host=host))
     assert state["order"].tolist() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("raises", [False, True])
+def test_a_handler_cannot_commit_before_dcp_has_given_the_objects_their_state(healthy: Cluster, raises: bool) -> None:
+    class Trainer:
+        weight, rate = torch.ones(2), 0.5
+
+        def state_dict(self) -> dict[str, Any]:
+            return {"weight": self.weight, "rate": self.rate}
+
+        def load_state_dict(self, loaded: dict[str, Any]) -> None:
+            with pytest.raises(NotSavedError, match="is still filling"):
+                ckpt.commit(2, state)
+            if raises:
+                raise KeyError
+            self.rate = loaded["rate"]
+
+    run, host, state = secrets.token_hex(8), healthy.host("host-0"), {"trainer": Trainer()}
+    with Checkpointer(healthy.store, run, host=host) as ckpt:
+        ckpt.commit(1, state)
+        with pytest.raises(KeyError) if raises else contextlib.nullcontext() as _keeps_the_frames:
+            dcp.load(state, storage_reader=StorageReader(healthy.store, run, host=host))
+        ckpt.commit(3, state)
+        assert ckpt.steps() == [1, 3]

@@ -1,15 +1,17 @@
 """A backend for `dcp.save`, `dcp.async_save` and `dcp.load`. DCP still plans; Shardline stores and commits."""
 
 import contextlib
+import inspect
 import io
 import os
 import secrets
 import time
 import traceback
 from collections import defaultdict
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from dataclasses import replace
 from functools import cached_property, partial
+from types import FrameType
 from typing import Any, TypeVar, cast
 
 import torch
@@ -31,6 +33,7 @@ from shardline.adapter import (
     check_run_name,
     gains_keys,
     is_outline,
+    keep_from_saves,
     parse_store,
     require_saved_keys,
 )
@@ -193,8 +196,10 @@ class StorageReader(dcp.StorageReader):
                     raise NotFoundError(f"Run {self._run!r} has no checkpoint any more.")
                 if (pinned.step, pinned.committed_at) != (self._planned_by.step, self._planned_by.committed_at):
                     self._refuse_unplanned({*pinned.tensors, *pinned.values}, pinned.step, planner, branches)
-                cast_into = [data_of(item.storage_index.fqn, to) for item, to, filled in tensors if filled is not to]
-                with pinned.filling(cast_into):
+                targets = [data_of(item.storage_index.fqn, target) for item, target, _ in tensors]
+                with pinned.filling(targets):
+                    if load := _frame_of(dcp.load):  # It calls the objects' `load_state_dict` after this has returned.
+                        keep_from_saves(load, targets)
                     pinned.fill(state)
                     for name, branch in branches:
                         refuse_reordered_groups(name, branch, state)
@@ -284,6 +289,12 @@ def _ranks_of_this_save() -> _DistWrapper:
                 if isinstance(each, _DistWrapper):
                     return each
     return _DistWrapper(None, dist.is_initialized(), 0)  # The program takes DCP's steps by itself.
+
+
+def _frame_of(function: Callable[..., Any]) -> FrameType | None:
+    """Find the call that led here, since DCP tells a reader nothing of it."""
+    code = inspect.unwrap(function).__code__
+    return next((frame for frame, _ in traceback.walk_stack(None) if frame.f_code is code), None)
 
 
 def _seat_in(plan: dcp.SavePlan, planner: object) -> RankInfo:
