@@ -39,6 +39,13 @@ class Regrown(dict[str, Any]):
         _add_absent(branch := _map_leaves(self[key][0], self._leaf, in_outline=True), self.kept)
         return branch
 
+    def fill(self, held: Any) -> None:
+        """Give the branch as it was the restored leaves too, wherever it has a place for them."""
+        (key,) = filter(is_outline, self)
+        restored: dict[str, Any] = {}
+        _map_leaves(self[key][0], lambda path, kind: restored.setdefault(path, self._leaf(path, kind)), in_outline=True)
+        _put_leaves(held, restored)
+
     def _leaf(self, path: str, is_array: bool) -> Any:
         return np.asarray(self[path]) if is_array else self[path]
 
@@ -126,6 +133,15 @@ def _beginnings(path: str) -> Iterator[str]:
     while path:
         yield path
         path = path.rpartition(".")[0]
+
+
+def _put_leaves(held: Any, restored: Mapping[str, Any], prefix: str = "") -> None:
+    if _is_branch(held):
+        for key, item in list(enumerate(held) if type(held) is list else held.items()):
+            if (path := f"{prefix}{key}") in restored:
+                held[key] = restored[path]
+            else:
+                _put_leaves(item, restored, f"{path}.")
 
 
 def _add_absent(branch: Any, held: Any) -> None:

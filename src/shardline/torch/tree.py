@@ -406,7 +406,7 @@ class Template(Tree):
 
     def _settle(self, name: str, value: Any) -> Any:
         """Return what belongs where `value` is."""
-        value = self._stand_ins.get(name, value)
+        held, value = value, self._stand_ins.get(name, value)
         if (name, id(value)) in self._wholes:
             return settle_whole(name, value, self.flat[name], self._filled)
         is_branch = (name, id(value)) in self._entered
@@ -425,7 +425,9 @@ class Template(Tree):
         elif is_branch:
             self._settle_branch(f"{name}.", value)
             if isinstance(value, Regrown):
-                return value.branch()
+                branch = value.branch()
+                value.fill(held)  # DCP fills extra state in place, so its owner may not take the new branch.
+                return branch
             if entry := self._key_orders.get((name, id(value))):
                 reorder(value, self.flat[entry])
         else:

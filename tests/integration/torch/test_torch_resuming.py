@@ -327,3 +327,30 @@ def test_keys_that_look_like_positions_are_saved_with_a_mark(ckpt: Checkpointer)
     assert (saved := ckpt.describe()) and [name[:6] for name in saved.values if is_outline(name)] == ["loader"]
     ckpt.restore({"loader": [first := Keyed("0.5")], "other": [second := Keyed("a.0.5")]}, unexpected="raise")
     assert (first.value, second.value) == (1, 2)
+
+
+def refill(own: Any, state: Any) -> None:
+    own.clear()
+    own.update(state)
+
+
+SETTERS: dict[str, Callable[[Any, Any], None]] = {
+    "none": lambda own, state: None,
+    "refill": refill,
+}
+
+
+@pytest.mark.parametrize("setter", [*SETTERS, "no load"])
+def test_a_module_s_own_dict_of_extra_state_is_filled(ckpt: Checkpointer, setter: str) -> None:
+    ckpt.commit(1, {"m": Logging(saved := {"mean": ONES, "seen": {"web": 7}, "log": [1]}, copy.copy)})
+    module = Logging(own := {"mean": torch.zeros(2), "seen": {"web": 0}, "log": []}, copy.copy)
+    with mock.patch.object(Logging, "set_extra_state", lambda self, state: SETTERS[setter](self.extra, state)):
+        ckpt.restore({"m": module.state_dict() if setter == "no load" else module})
+    assert module.extra is own and repr(own) == repr(saved)
+
+
+def test_what_set_extra_state_puts_in_its_own_dict_stays(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"m": Logging({"seen": 7, "is_warm": True}, copy.copy)})
+    with mock.patch.object(Logging, "set_extra_state", lambda self, state: self.extra.update(state, is_warm=False)):
+        ckpt.restore({"m": (module := Logging({"seen": 0, "is_warm": False}, copy.copy))})
+    assert module.extra == {"seen": 7, "is_warm": False}
