@@ -170,7 +170,6 @@ def test_a_warm_up_schedule_that_dcp_saved_resumes(healthy: Cluster, tmp_path: P
         assert (state["schedule"].last_epoch, state["order"].tolist()) == (5, [5, 6, 7])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DCP asks for an array as a value, and it is a tensor.")
 def test_dcp_loads_a_numpy_array_that_the_checkpointer_saved(healthy: Cluster) -> None:
     run, host, state = secrets.token_hex(8), healthy.host("host-0"), {"order": np.zeros(3, np.int64)}
     with Checkpointer(healthy.store, run, host=host) as ckpt:
@@ -208,3 +207,14 @@ def test_a_handler_cannot_commit_before_dcp_has_given_the_objects_their_state(he
             dcp.load(state, storage_reader=StorageReader(healthy.store, run, host=host))
         ckpt.commit(3, state)
         assert ckpt.steps() == [1, 3]
+
+
+def test_dcp_loads_arrays_at_any_depth_beside_tensors(healthy: Cluster) -> None:
+    def state(scale: int) -> Any:
+        return {"a": {"rows": np.eye(2, dtype="f4") * scale, "mixed": [torch.ones(2) * scale, np.arange(2) * scale]}}
+
+    run, host = secrets.token_hex(8), healthy.host("host-0")
+    with Checkpointer(healthy.store, run, host=host) as ckpt:
+        ckpt.commit(1, state(3))
+    dcp.load(loaded := state(0), storage_reader=StorageReader(healthy.store, run, host=host))
+    assert repr(loaded) == repr(state(3))

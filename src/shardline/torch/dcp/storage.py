@@ -14,6 +14,7 @@ from functools import cached_property, partial
 from types import FrameType
 from typing import Any, TypeVar, cast
 
+import numpy as np
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
@@ -34,6 +35,7 @@ from shardline.adapter import (
     gains_keys,
     is_outline,
     keep_from_saves,
+    numpy_dtype,
     parse_store,
     require_saved_keys,
 )
@@ -162,6 +164,8 @@ class StorageReader(dcp.StorageReader):
         self._planned_names = {tensor.name for tensor in tensors}
         self._saved = {each.name: each for each in tensors if each.dtype != PER_RANK and not is_outline(each.name)}
         described = _Entries((name, _describe(tensor)) for name, tensor in self._saved.items())
+        for name in _arrays_to_load() & self._saved.keys():
+            described[name] = dcp.BytesStorageMetadata()
         paths = {name: _path_of(name, self._saved) for name in described}
         name = f"{self._run}/{found.step}"
         meta = dcp.metadata.StorageMeta(checkpoint_id=name, save_id=f"{name}/{found.epoch}", load_id=self.load_id)
@@ -190,7 +194,7 @@ class StorageReader(dcp.StorageReader):
             state: dict[str, Any] = defaultdict(list)
             tensors = [self._aim(item, planner, state) for item in plan.items if item.type == LoadItemType.TENSOR]
             values = [item for item in plan.items if item.type == LoadItemType.BYTE_IO]
-            state.update((item.storage_index.fqn, None) for item in values)
+            state.update((item.storage_index.fqn, self._room_for_value(item.storage_index.fqn)) for item in values)
             with checkpointer.pin(self._asked_step) as pinned:  # it counts as a restore only if nothing raises
                 if pinned is None:
                     raise NotFoundError(f"Run {self._run!r} has no checkpoint any more.")
@@ -245,6 +249,10 @@ class StorageReader(dcp.StorageReader):
                     f"{self._planned_by.step}, which has no {name!r}. Nothing was loaded. Load again."
                 )
 
+    def _room_for_value(self, name: str) -> Any:
+        saved = self._saved[name]
+        return np.empty(saved.shape, numpy_dtype(saved.dtype)) if saved.is_array else None
+
     def _aim(
         self, item: dcp.ReadItem, planner: dcp.LoadPlanner, state: dict[str, Any]
     ) -> tuple[dcp.ReadItem, torch.Tensor, torch.Tensor]:
@@ -295,6 +303,18 @@ def _frame_of(function: Callable[..., Any]) -> FrameType | None:
     """Find the call that led here, since DCP tells a reader nothing of it."""
     code = inspect.unwrap(function).__code__
     return next((frame for frame, _ in traceback.walk_stack(None) if frame.f_code is code), None)
+
+
+def _arrays_to_load() -> set[str]:
+    """DCP asks for these NumPy arrays as values, though a Checkpointer stores them as tensors."""
+    frame = _frame_of(dcp.state_dict_loader._load_state_dict)
+    state = frame.f_locals.get("state_dict", {}) if frame else {}
+    return {
+        f"{prefix}{key}"
+        for prefix, branch in [("", state), *((f"{name}.", branch) for name, branch in _branches_of("", state))]
+        for key, value in (branch.items() if isinstance(branch, Mapping) else enumerate(branch))
+        if isinstance(value, np.ndarray)
+    }
 
 
 def _seat_in(plan: dcp.SavePlan, planner: object) -> RankInfo:
