@@ -4,9 +4,8 @@
 
 **Cause.** Nothing read the clock while plain values were searched for arrays and encoded.
 
-**Fix.** Both now read it at each item, and the save fails as it does when its copy overruns. What an adapter does in `adapt` still comes before the limit begins.
-**That part is open.** `test_a_save_whose_adapter_overruns_the_stall_limit_fails` shows it, and is expected to fail. Counting that time would only fail the save afterwards, since the adapters do not read the clock.
+**Fix.** Both now read it at each item, and the save fails as it does when its copy overruns. The limit runs from the call, so what an adapter does in `adapt` counts too. An adapter is not interrupted, since other ranks may wait in its collectives, so that save fails only when `adapt` has returned.
 
-**Test.** `tests/integration/save/test_long_values.py`.
+**Test.** `tests/integration/save/test_long_values.py`. The adapter's case now reads the status before it closes, since `close` rightly raises for a failure that nobody has looked at.
 
-**Cost.** One reading of the clock for each item of a plain value.
+**Cost.** One reading of the clock for each item of a plain value. A job whose `state_dict` hooks take longer than `stall_limit`, or wait that long for another rank, used to commit and must now raise the limit.

@@ -113,7 +113,7 @@ class Checkpointer:
     commit_every: how often the store commits a snapshot while nothing fails.
     mirror: whether each host's part of a snapshot is copied to a second host. That takes twice the memory.
     may_differ: glob patterns for the tensors of which one rank's copy will do. Other copies that differ fail the save.
-    stall_limit: a save fails if copying the state to shared memory takes longer than this.
+    stall_limit: a save fails if converting the state and copying it to shared memory take longer than this.
     save_deadline: the store aborts a save that is not complete this long after the call.
     timeout: how long to wait for all ranks to join, and for a restore that makes no progress.
     """
@@ -439,14 +439,14 @@ class Checkpointer:
         return not self._protocol.member.read_only and self._protocol.flights.is_free(0)
 
     def _save(self, step: int, state: State, overlap: bool, is_snapshot: bool) -> Save:
-        self._called_at = time.monotonic()
+        self._called_at = started = time.monotonic()
         note_exceptions_in_progress(self._called_at)
         self._require_writer("save")
         self._chooser.forget_description()
         step = _integer("step", step, _INT64)
         # A signal handler's save must not be held to the limit of the save that it has interrupted.
         state = _checking_time(lambda: None, partial(self._adapt_or_decline, step, state, overlap, is_snapshot))
-        copying = _Copying(save := Save(step), started := time.monotonic())
+        copying = _Copying(save := Save(step), started)
         try:
             earlier, flight = self._link.locked(partial(self._begin_save, copying, is_snapshot))
             if isinstance(flight, SaveOutcome):

@@ -30,7 +30,6 @@ def test_a_save_stops_encoding_at_its_stall_limit(healthy: Cluster) -> None:
         assert Slow.encoded <= 21
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The limit begins only when `adapt` has returned.")
 def test_a_save_whose_adapter_overruns_the_stall_limit_fails(healthy: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     def adapt(state: object, overlap: bool) -> object:
         time.sleep(3.1)
@@ -39,4 +38,4 @@ def test_a_save_whose_adapter_overruns_the_stall_limit_fails(healthy: Cluster, m
     with healthy.launch(secrets.token_hex(8), 1, stall_limit=3) as job:
         monkeypatch.setattr(job.ranks[0], "adapt", adapt)
         outcome = job.ranks[0].save(1, {"step": 1}).wait(PATIENCE)
-    assert outcome.status == "failed"
+        assert outcome.status == "failed" and "stall_limit" in outcome.reason
