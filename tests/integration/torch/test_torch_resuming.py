@@ -299,6 +299,8 @@ FREEING: dict[str, Callable[[Any], object]] = {
     "share": lambda weight: weight.share_memory_(),
     "send": lambda weight: torch.multiprocessing.reductions.reduce_storage(weight.untyped_storage()),
     "grow the tensor": lambda weight: weight.data.resize_(1 << 27),
+    "grow like another": lambda weight: weight.data.resize_as_(torch.empty(1 << 27)),
+    "grow as an output": lambda weight: torch.empty(1 << 27, out=weight.data[:0]),
 }
 
 
@@ -313,11 +315,11 @@ def free_during_the_copy(store: str, run: str, how: str) -> None:
 
 
 CRASHES = pytest.mark.xfail(
-    strict=True, raises=BrokenProcessPool, reason="`Tensor.resize_` does not wait for the copy."
+    strict=True, raises=BrokenProcessPool, reason="An operator that grows its output does not wait for the copy."
 )
 
 
-@pytest.mark.parametrize("how", [*list(FREEING)[:-1], pytest.param("grow the tensor", marks=CRASHES)])
+@pytest.mark.parametrize("how", [*list(FREEING)[:-1], pytest.param("grow as an output", marks=CRASHES)])
 def test_memory_is_not_freed_under_an_overlapped_copy(healthy: Cluster, how: str) -> None:
     on_ranks(healthy, 1, free_during_the_copy, secrets.token_hex(8), how)
 
