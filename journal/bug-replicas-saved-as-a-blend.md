@@ -9,6 +9,9 @@ So the stored box equals the first writer's copy, and every stored byte has been
 
 Hashing every replica whole would read 26 GB on each rank at the full size. Having each replica check only its neighbour's part is as cheap as this, but two pairs that agree within themselves would still blend.
 
+**What the sample still decides.** It decides only whether a difference in bytes that are not stored is reported. A third replica may differ unseen outside the part that it writes, and the stored box is still the first writer's whole copy.
+That keeps both promises: a committed box is some rank's copy, and a save that finds a difference fails. A test tries every way in which three replicas can differ in two parts, with the sample switched off.
+
 **Tests.** `tests/unit/test_blends.py`, and `test_a_difference_that_no_sample_finds_fails_the_save`.
 That replaces `test_a_lasting_difference_is_found_by_a_later_save`, which expected a commit at the steps whose sample missed the difference. It now demands a failure at such a step.
 The helpers of `test_planner.py`, `test_many_names.py` and `test_copies.py` follow the new calls, and check what they did before.

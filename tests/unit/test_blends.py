@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from itertools import product
 from typing import Any
 from unittest import mock
 
@@ -76,3 +77,12 @@ def test_what_is_stored_is_one_rank_s_copy_and_two_ranks_have_each_item(
 
 def test_the_differences_of_two_parts_do_not_cancel() -> None:
     assert stored([np.zeros(SHAPE, np.int32), np.ones(SHAPE, np.int32)], 2, 1) is None
+
+
+@pytest.mark.parametrize("rows", [(0, 4), (0, 8), (4, 8)])
+def test_no_way_in_which_three_replicas_differ_in_two_parts_gives_a_blend(rows: tuple[int, int]) -> None:
+    for changes in product(product((0, 1), repeat=2), repeat=3):
+        arrays = np.zeros((3, *SHAPE), np.int32)
+        arrays[:, rows, 0] = changes
+        box = stored(list(arrays), 3, 2)
+        assert box is None or any(np.array_equal(box, each) for each in arrays)
