@@ -107,10 +107,6 @@ class SaveBarrier:
     def unstaged_ranks(self) -> set[int]:
         return set(range(self._world_size)) - self._staged
 
-    @property
-    def was_checked(self) -> bool:
-        return self._earlier_restores is not None
-
     def require_one_try(self, restores_apart: dict[int, float]) -> None:
         """Raise if some ranks have staged this step before a restore through another Checkpointer, and some after.
 

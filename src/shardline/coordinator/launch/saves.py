@@ -397,6 +397,8 @@ class Saves:
             return self._why_upload_fails(save) or await self._open(save)
         elif save.state is StateOnLeader.UPLOADING:
             return await self._follow_upload(save)
+        elif save.state is StateOnLeader.STAGED and save.barrier.is_complete and not save.outcome:
+            save.barrier.require_one_try(self._restores_apart)  # once it is held, the hosts drop the one before it
         return None
 
     async def _collect(self, save: LeaderSave) -> SaveOutcome | None:
@@ -458,9 +460,8 @@ class Saves:
             save.move(StateOnLeader.STAGED)
             return await self._open(save)
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
-            if save.barrier.was_checked:  # otherwise it is a snapshot that an earlier leader has accepted
-                # A host's word of a restore may have been slower than the last rank's save, but not than its report.
-                save.barrier.require_one_try(self._restores_apart)
+            # A host's word of a restore may have been slower than the last rank's save, but not than its report.
+            save.barrier.require_one_try(self._restores_apart)
             self._begin_commit(save, reports)
             return None
         return self._why_upload_fails(save)
