@@ -7,7 +7,7 @@
 **Fix.** The pin still bars the snapshots from being committed, but the hosts keep them until the leader hears that the restore has returned on some rank. If instead it has raised on some, and all others have
 raised, closed or died, the write that releases the pin lifts the bar (`release_pins`). A restart waits up to 10 s for that. It makes no difference how much the restore had filled, since the snapshot is in the arenas.
 
-A rewind still discards at once. So does, in effect, a job that is killed in the middle of a restore, or that loses a host then, since a rank there may have returned.
+A rewind still discards at once. So does, in effect, a job that is killed in the middle of a restore that has raised on no rank. [Another page](bug-raised-restore-and-lost-host-lose-a-snapshot.md) has the job that loses a host then.
 
 **Tests.** `test_a_restore_that_raises_on_every_rank_discards_no_snapshot` and the three after it, in `tests/integration/save/test_rollbacks.py`.
 

@@ -1,16 +1,30 @@
 # A restore that raised, and a lost host, cost a held snapshot
 
-**This bug is open.** Found by a tester of the fixes to snapshots (`raised_restore_and_lost_host_lose_a_snapshot`).
+Found by a tester of the fixes to snapshots (`raised_restore_and_lost_host_lose_a_snapshot`).
 
-A job with a held snapshot called `restore` itself. The store chose the step and then went out of reach, so the call raised on every rank. The job died, and one host was lost before it could report that. The restart resumed from the last commit, with no warning.
+**How it showed.** A job with a held snapshot called `restore` itself. The store chose the step and then went out of reach, so the call raised on every rank. The job died, and one host was lost before it could report that.
+The restart resumed from the last commit. The same happened with no lost host if the outage outlasted the restore's pin.
 
-A restore that returns on any rank discards the launch's earlier snapshots, and one that raises on all ranks does not. Only the lost host knew which had happened: the leader and the other hosts see the same in both cases.
-So either answer breaks a promise in one of them, and the leader keeps to the one that never commits a step which a job has rolled back.
-A fix would have each rank's `restore` wait, before it returns, until the catalog or another host has recorded that. That was not tried.
+**Cause.** A restore that returns on any rank discards the launch's earlier snapshots, and one that raises on all ranks does not. Only the lost host knew which had happened.
 
-The restart is now warned, on every rank, with the step and the reason. That is no fix.
+**Fix.** A restore that would discard a snapshot asks before it returns (`MayReturn`), and waits until the launch's record says that it may (`Launch.returning`). Without that record it has returned nowhere.
+So if it has raised on some rank, the leader gives the snapshot back once the job has lost a host, or a restart has waited for 10 s (`rules.give_back`). That no longer needs the pin.
+A rank that was only slow or cut off, and asks later, bars the snapshot again with the same write, unless it has been committed by then.
 
-One part of it is fixed. The leader took a host for lost after any 10 s of silence, so the snapshot also went when the hosts returned from the outage one by one.
-Now only a restart or an agent that must stop gives that host up, after its own 10 s, or else the expiry of the pin does.
+**Tests.** `tests/simulation/cases/test_raised_restores.py`, and `test_a_restore_that_raised_on_every_rank_and_a_lost_host_do_not_cost_a_held_snapshot` in `test_serving.py`.
 
-`tests/simulation/cases/test_serving.py` has tests of that part and of the warning, and the expected failure `test_a_restore_that_raised_on_every_rank_and_a_lost_host_do_not_cost_a_held_snapshot`.
+**Replaced check.** The simulator allowed a snapshot to commit after a later pin only once that pin had gone. A lost host's pin must stay for ten minutes, so it now also allows that if the restore has raised on some rank,
+and the job has lost a rank or another launch has begun to restore. It still allows no such commit after the restore has returned on any rank.
+
+**Cost.** The first restore after a snapshot that is not committed takes one more write to the catalog, and a round trip. It needs the leader at its end too, and raises after `timeout` without one. Other restores ask nothing.
+Format: a launch gains `returning`, which may be absent. Protocol: `MayReturn` is new, and `LaunchMember` and `LaunchView` gain a field.
+
+## What is left, and why no fix is possible
+
+The snapshot is still lost if a rank has filled its state, the catalog has recorded that it may return, the outage begins before any rank hears so and outlasts `timeout`, and a host is then lost. The window was the whole restore, and is now one message. The restart warns.
+
+Take any protocol, and a run in which the restore returns on a rank of host B. Consider the last message that B must receive before it returns. In one run that message arrives, the restore returns, and B is lost before it sends anything more.
+In another the message is dropped, the restore raises, and B is lost. The restore raises on the other hosts in both. The leader and those hosts see the same in both runs, so they either commit a snapshot that a restore has discarded, or give up one that none has.
+A further acknowledgement only makes another message the last. The leader chooses the second, since the job had asked to go back, perhaps because that state was bad.
+
+The expected failure is `test_the_snapshot_is_committed_if_no_rank_heard_that_it_may_return`.

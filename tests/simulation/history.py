@@ -104,6 +104,7 @@ class Restore:
     version: Version | None = None
     has_found_nothing: bool = False
     """Whether it has raised because its step is not there."""
+    has_raised: bool = False
 
 
 @dataclass

@@ -284,7 +284,7 @@ class Job:
         try:
             step = await worker.restore(state, action.step, action.verb == "rewind")
         except errors.ShardlineError as error:
-            restore.has_found_nothing = isinstance(error, errors.NotFoundError)
+            restore.has_raised, restore.has_found_nothing = True, isinstance(error, errors.NotFoundError)
             detail = f"restore {restore.number} of {launch} raised {error!r}"
             if isinstance(error, errors.DataLossError) and not cluster.excuses(
                 "bits flipped during the restore", cluster.network.garbled > garbled

@@ -108,7 +108,8 @@ class SnapshotChecks:
             # Only a restore that was answered with an error leaves the snapshots alone.
             answered = [pin for pin in record.pins if pin.checkpoint or (pin.asked_step is None and not pin.refusal)]
             discarding = max([min(self._discarding[launch], record.restores), *(pin.number + 1 for pin in answered)])
-            if not answered:  # nor does one that has ended, and has returned on no rank
+            # Nor does one that has ended or been abandoned, and has returned on no rank.
+            if not answered or self._has_abandoned(launch, record.restores - 1):
                 own = (each for each in self._history.restores if each.launch is launch and each.ended < math.inf)
                 discarding = min(discarding, max([record.rewound, *(each.number + 1 for each in own)]))
             self._discarding[launch] = discarding
@@ -120,6 +121,13 @@ class SnapshotChecks:
                 rescued = [each for each in run.checkpoints if each.is_rescue and each.step not in run.kept_steps]
                 if len(rescued) > run.retention.keep_last + 1:  # a rewind may rank the latest below the others
                     self._violate("retention", f"{run.name} keeps {len(rescued)} rescued commits")
+
+    def _has_abandoned(self, launch: Launch, number: int) -> bool:
+        """Whether that restore has raised on some rank, and the job has lost a rank or is being replaced."""
+        calls = [each for each in self._history.restores if each.launch.run == launch.run]
+        raised = [each.began for each in calls if each.launch is launch and each.number == number and each.has_raised]
+        is_replaced = any(each.launch is not launch and each.began > min(raised, default=math.inf) for each in calls)
+        return bool(raised) and (launch.failed < math.inf or is_replaced)
 
     def check_record(self) -> None:
         """Call this at the end."""

@@ -16,7 +16,7 @@ from shardline.format.records import Attempt, SaveOutcome
 from shardline.format.tables import pack_layout
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
-from shardline.protocol.messages import Failure, Message
+from shardline.protocol.messages import Done, Failure, Message
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier
@@ -146,6 +146,8 @@ class Worker:
                 filling.finish()
             elif step is not None:
                 raise NotFoundError(f"The run has no committed step {step}.")
+            if self.protocol.must_ask_to_return(pin):
+                await self._ask(api.MayReturn, Done)
             point = pin.point
         finally:
             self.protocol.end_restore(point)

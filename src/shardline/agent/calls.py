@@ -23,6 +23,7 @@ from shardline.format.records import GivenPin, SaveId
 from shardline.limits import RETRY_SECONDS
 from shardline.protocol.agent_api import Admitted, Contents, Resolve, Resolved
 from shardline.protocol.coordinator_api import ListSteps, OperationId, PutTrace, RestoreId, Steps
+from shardline.protocol.messages import Done
 from shardline.rpc.manifests import list_tensors
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope
@@ -98,6 +99,21 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
     if pin.refusal:
         raise LaunchError(pin.refusal) if launch.view.fenced else InvalidInputError(pin.refusal)
     call.answer(Resolved(pin))
+
+
+async def may_return(launch: HostLaunch, worker: Worker, call: Call) -> None:
+    def is_answered() -> bool:
+        view = launch.view
+        return view is not None and (view.returning > worker.member.restores_done or bool(view.fenced))
+
+    if not is_answered():
+        is_asked = any(other.member.is_returning for other in launch.present())
+        worker.member.is_returning = True
+        launch.report_status(urgently=not is_asked)
+    while not await launch.changed.until(is_answered, _LOOK_SECONDS):
+        why = "The store has yet to record that this restore discards the launch's snapshots. See `shardline status`."
+        call.still_waiting(_passing_trouble(launch) or UnavailableError(why))
+    call.answer(Done())
 
 
 async def list_steps(context: AgentContext, run: str, call: Call) -> None:

@@ -285,6 +285,7 @@ class Conversation:
             case api.RestoreDone(count, rolled_back):
                 self._stop_answering()
                 worker.member.restores_done, worker.member.rolled_back = count, rolled_back
+                worker.member.is_returning = False
                 launch.report_status(urgently=all(each.member.restores_done >= count for each in launch.present()))
             case api.Ask():
                 self._stop_answering()
@@ -311,6 +312,8 @@ class Conversation:
                     restore = RestoreId(launch.id, ask.number, member.world_size)
                     self._reader = Reader(call, member.rank, ask.layout, ask.timeout, ask.copied)
                     await self._batches.read(launch, restore, SaveId(launch.id.run, ask.serial), self._reader)
+                case api.MayReturn():
+                    await calls.may_return(launch, self._worker, call)
                 case api.AskSteps():
                     await calls.list_steps(self._context, launch.id.run, call)
                 case api.AskContents():

@@ -108,6 +108,10 @@ class Read(Ask):
     """
 
 
+class MayReturn(Ask):
+    """The rank's restore has filled the state. It is answered once the catalog says that this discards snapshots."""
+
+
 class AskSteps(Ask):
     pass
 
@@ -236,7 +240,7 @@ class AgentTraffic(Message):
     """By run. Read from a save kept in memory, for peers or for this host."""
 
 
-Question = Join | Resolve | Read | AskSteps | AskContents | EvictWarmCache
+Question = Join | Resolve | Read | MayReturn | AskSteps | AskContents | EvictWarmCache
 FromWorker = GetTraffic | Hello | Adopt | Staged | Refused | Closing | Alive | Question | Copied | RestoreDone
 News = Decided | Whole | LaunchNews | Fenced
 FromAgent = Proof | Greeting | Answer | News

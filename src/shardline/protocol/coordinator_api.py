@@ -68,6 +68,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     restores_begun: int = 0
     """Counted by the agent. A restore that raised before it asked the agent shows only in `restores_done`."""
     last_pin: GivenPin | None = None
+    is_returning: bool = False
+    """Its restore has filled the state, and waits for `Launch.returning`. This is set by the agent."""
 
 
 class UploadGrant(msgspec.Struct, frozen=True):
@@ -312,6 +314,8 @@ class LaunchView(msgspec.Struct):
     """
     summons: int = 0
     """A change ends the hosts' held calls, so that their next ones tell somebody who waits that they have no news."""
+    returning: int = 0
+    """As in the launch's record."""
     hindrance: str = ""
     """What the restore in `awaits_upload` waits for, unless that is making progress."""
 

@@ -10,7 +10,7 @@ from collections.abc import Callable
 import msgspec
 
 from shardline.errors import InvalidInputError, LaunchError, NotSavedError
-from shardline.format.records import ResumePoint, SaveOutcome
+from shardline.format.records import Pin, ResumePoint, SaveOutcome
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
 from shardline.protocol.messages import Message
@@ -174,6 +174,10 @@ class WorkerProtocol:
         """Return the restore's number. Every call counts, even one that raises, so that all ranks count alike."""
         self._is_restoring = True
         return self.member.restores_done
+
+    def must_ask_to_return(self, pin: Pin) -> bool:
+        """Whether this restore discards a snapshot by returning. If the host is then lost, the store must know that."""
+        return self.unsaved_snapshot is not None and not pin.is_rewind
 
     def end_restore(self, point: ResumePoint | None) -> None:
         """The point is None if the restore raises. `close` then still commits the newest snapshot, or says why not."""

@@ -332,7 +332,6 @@ def test_a_restart_is_warned_if_a_restore_that_raised_and_a_lost_host_have_cost_
     play(script, Shape(domains=3, hosts=2, is_warm=False))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The lost host's restore may have returned.")
 def test_a_restore_that_raised_on_every_rank_and_a_lost_host_do_not_cost_a_held_snapshot() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         assert await step_of(await raise_in_a_restore_and_lose_a_host(cluster, history), history, 20) == 2

@@ -44,6 +44,8 @@ class Membership:
         self.closing: set[int] = set()
         self.restores_done = self.rolled_back = 0
         """The highest that any member has reported."""
+        self.returning: dict[int, int] = {}
+        """For each rank that waits for it, the value that `Launch.returning` must have."""
         self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
         self._agents: dict[int, _Agent] = {}
         self._agent_of: dict[int, int] = {}
@@ -74,6 +76,10 @@ class Membership:
             self.wants_mirror &= member.mirror
         self.restores_done = max(self.restores_done, member.restores_done)
         self.rolled_back = max(self.rolled_back, member.rolled_back)
+        if member.is_returning and not member.left:
+            self.returning[member.rank] = member.restores_done + 1
+        else:
+            self.returning.pop(member.rank, None)
         if member.is_closing:
             self.closing.add(member.rank)
         if member.left:

@@ -123,6 +123,8 @@ class _Wait:
         saves = self.saves
         if not (saves.may_hide_work(now) or saves.may_hide_a_save(self._began)):
             return False
+        if self._streak.is_long(now) and saves.hasten_giving_back(is_restart=not self.is_read_only):
+            return True
         if self._streak.is_long(now) and not self.is_read_only:
             saves.give_up_hidden_work()
         if self._streak.is_long(now) and saves.are_holders_unheard and not saves.uncommitted_snapshots():
@@ -258,7 +260,7 @@ def _why_too_early(run: Run, saves: Saves, now: float) -> str:
     """Say why a flush cannot tell yet what this launch has staged, if so."""
     has_waited, token = saves.flushing.is_long(now), saves.record.token
     if saves.may_hide_work(now):
-        if not has_waited:
+        if not has_waited or saves.hasten_giving_back(is_restart=False):
             return f"The hosts of launch {token!r} have not told this leader what they hold."
         if saves.are_holders_unheard or saves.snapshot_in_doubt():
             raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer.")

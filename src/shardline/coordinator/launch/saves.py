@@ -50,7 +50,7 @@ log = logging.getLogger(__name__)
 
 _ENDINGS_REMEMBERED = 4096
 _NEWS_KEPT = 32
-_IN_DOUBT = "Its job's own restore raised, but may have returned on a host that is silent."
+_IN_DOUBT = "Its job's own restore raised on some ranks, but may have returned on others."
 
 
 class Saves:
@@ -80,6 +80,8 @@ class Saves:
         self._hosts_due: float | None = None
         """None unless the launch began under another leader. With snapshots, it is infinite until a host calls."""
         self._keeps_all_snapshots = self._are_hosts_given_up = False
+        self._hastened = 0
+        """The count of the launch's restores when somebody last gave up waiting for the end of one."""
         self._launch = launch
         self._context = context
         self._records = context.records
@@ -173,6 +175,15 @@ class Saves:
         """A restart goes on without word from the hosts. Others need not wait either, until some host calls."""
         self._are_hosts_given_up = True
         self.give_up(self._snapshots_in_doubt(), _IN_DOUBT)
+
+    def hasten_giving_back(self, is_restart: bool) -> bool:
+        """Stop waiting for the ranks that are still in a restore. Return whether some snapshot will be given back.
+
+        Only a restart may do this to a job that has lost no rank.
+        """
+        if is_due := bool(is_restart or self.membership.departed) and any(map(self._is_due_back, self.snapshots())):
+            self._hastened = self.record.restores
+        return is_due and not (self.is_stuck or rules.why_fenced(self._records.run(self._launch.run), self.record))
 
     @property
     def are_holders_unheard(self) -> bool:
@@ -273,7 +284,7 @@ class Saves:
 
     def unsaved(self) -> Unsaved | None:
         """What a restart must still know of this launch once the leader has dropped the rest."""
-        if self.uncommitted_snapshots() or self.are_holders_unheard:
+        if self._snapshots_kept() or self.are_holders_unheard:
             return self._what_silent_hosts_have()
         return self.lost_snapshot()
 
@@ -292,8 +303,12 @@ class Saves:
 
     def uncommitted_snapshots(self) -> list[LeaderSave]:
         record = self.record
-        newer = (each for each in self.snapshots() if each.sequence > record.committed_sequence)
-        return [each for each in newer if not (each.is_given_up or rules.why_undone(record, each.attempt))]
+        return [each for each in self._snapshots_kept() if not rules.why_undone(record, each.attempt)]
+
+    def _snapshots_kept(self) -> list[LeaderSave]:
+        """The uncommitted ones, and those that a restore has barred but may yet give back."""
+        committed = self.record.committed_sequence
+        return [each for each in self.snapshots() if each.sequence > committed and not each.is_given_up]
 
     def barred_sequence(self) -> int:
         """The newest snapshot's sequence, if its commit has failed and will fail until an operator acts. Else 0."""
@@ -336,6 +351,8 @@ class Saves:
         )
 
     async def advance(self, fenced: str) -> None:
+        if not fenced and any(map(self._is_due_back, self.snapshots())) and self._is_restore_over():
+            await self._update(lambda run: rules.give_back(run, self._launch.token, self.membership.rolled_back))
         for save in list(self.live.values()):
             await self._step(save, fenced)
         if not fenced:
@@ -377,9 +394,8 @@ class Saves:
             return None
         # If only some ranks have restored, the others' snapshots look rolled back. Let the barrier diagnose that case.
         lacks_ranks = save.is_snapshot and save.state is StateOnLeader.COLLECTING and not save.barrier.is_complete
-        if reason := fenced or (
-            "" if lacks_ranks or self._may_be_given_back(save) else rules.why_undone(self.record, save.attempt)
-        ):
+        undone = "" if lacks_ranks else rules.why_undone(self.record, save.attempt)
+        if reason := fenced or ("" if undone and self._may_be_given_back(save) else undone):
             if not (fenced or save.is_snapshot):
                 return SaveOutcome(save.attempt, "failed", reason)
             if not fenced and self._is_in_doubt(save):
@@ -574,8 +590,8 @@ class Saves:
             self._unsaved = Unsaved(save.attempt.step, save.sequence, reason or "A part of it has been lost.")
 
     def _what_silent_hosts_have(self) -> Unsaved:
-        if uncommitted := self.uncommitted_snapshots():
-            return Unsaved(uncommitted[-1].attempt.step, uncommitted[-1].sequence)
+        if kept := self._snapshots_kept():
+            return Unsaved(kept[-1].attempt.step, kept[-1].sequence)
         return self._unsaved or Unsaved(None, self.record.committed_sequence + 1)
 
     def _note_failure(self, save: LeaderSave, outcome: SaveOutcome) -> None:
@@ -589,14 +605,35 @@ class Saves:
         """The hosts keep a snapshot that a restore has discarded until that restore returns, since it may raise."""
         if save.state is StateOnLeader.COLLECTING or save.is_given_up:
             return False
-        is_possible = rules.may_be_given_back(self.record, save.attempt, self.membership.rolled_back)
+        record, attempt = self.record, save.attempt
+        if not rules.may_be_given_back(record, attempt, self.membership.rolled_back):
+            return False
+        if self._is_due_back(save):
+            return True
+        if not any(pin.number >= attempt.restores and not pin.is_fruitless for pin in record.pins):
+            return record.returning <= attempt.restores and not self._is_restore_over()  # the pin may have expired
         if self._is_in_doubt(save) and not save.has_held_up_a_stop(clock.now()):
-            return is_possible  # only somebody who waits may give a silent host up
-        # A new leader knows nothing of the ranks whose host was lost before it came.
-        lacks_a_host = (
-            self.membership.departed and self.membership.digest is None and not self.awaits_hosts(clock.now())
-        )
-        return is_possible and not (lacks_a_host or self.membership.has_lost_a_host(clock.now()))
+            return True  # only somebody who waits may give a silent host up
+        return not self._has_lost_a_host()
+
+    def _is_due_back(self, save: LeaderSave) -> bool:
+        """Whether the restore that bars this snapshot has raised on some rank, and cannot have returned on any."""
+        if save.is_given_up or not self._is_in_doubt(save):
+            return False
+        record = self.record
+        return self.membership.restores_done >= record.restores and record.returning <= save.attempt.restores
+
+    def _is_restore_over(self) -> bool:
+        """Whether to wait no longer for any rank to say how the launch's last restore has ended."""
+        record = self.record
+        has_ended = self.membership.have_finished_restore(record.restores - 1, record)
+        return has_ended or self._hastened == record.restores or self._has_lost_a_host()
+
+    def _has_lost_a_host(self) -> bool:
+        """A new leader knows nothing of the ranks whose host was lost before it came."""
+        membership, now = self.membership, clock.now()
+        lacks_a_host = bool(membership.departed) and membership.digest is None and not self.awaits_hosts(now)
+        return lacks_a_host or membership.has_lost_a_host(now)
 
     def _is_in_doubt(self, save: LeaderSave) -> bool:
         """Whether a restore has discarded this snapshot, and has raised on every rank that has said how it ended."""

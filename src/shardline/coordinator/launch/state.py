@@ -190,6 +190,7 @@ class LaunchState:
             self._membership.stalled_seconds(clock.now())
             await self._finish_joining()
             await self._settle_pins()
+            await self._let_restores_return()
             if len(self._membership.members) > len(self._membership.departed):
                 await self._set_ended(False)
             await self.saves.advance(self._why_fenced())
@@ -263,6 +264,11 @@ class LaunchState:
                 has_ended = not are_gone and self._membership.restores_done > max(spent)
                 rolled_back = self._membership.rolled_back if has_ended else None
                 await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent, rolled_back))
+
+    async def _let_restores_return(self) -> None:
+        launch, wanted = self._launch, max(self._membership.returning.values(), default=0)
+        if launch and wanted > launch.returning:
+            await self._records.update(self._id.run, partial(rules.let_return, token=launch.token, restores=wanted))
 
     def _awaits_members(self) -> bool:
         """Whether a host that has yet to find this leader may know of a pin that the catalog has lost."""
@@ -338,6 +344,7 @@ class LaunchState:
             is_forgotten=bool(fenced) and self._launch is None,
             barred_sequence=self.saves.unawaited_sequence(clock.now()),
             summons=self.saves.summons,
+            returning=launch.returning,
             hindrance=self._rescue.hindrance if self._rescue else self.saves.trouble if self.only_listens else "",
         )
 

@@ -97,9 +97,8 @@ def why_undone(launch: Launch, attempt: Attempt) -> str:
 
 
 def may_be_given_back(launch: Launch, attempt: Attempt, rolled_back: int) -> bool:
-    """Whether only restores that are still under way have discarded this snapshot. See `LaunchMember.rolled_back`."""
-    is_under_way = any(pin.number >= attempt.restores and not pin.is_fruitless for pin in launch.pins)
-    return is_under_way and attempt.is_snapshot and attempt.restores >= max(launch.rewound, rolled_back)
+    """Whether no restore since this snapshot is known to have returned. See `LaunchMember.rolled_back`."""
+    return attempt.is_snapshot and attempt.restores >= max(launch.rewound, rolled_back)
 
 
 def may_have_staged_work(run: Run, launch: Launch) -> bool:
@@ -424,6 +423,21 @@ def release_pins(run: Run, token: str, numbers: Collection[int], rolled_back: in
             launch.marks = b""
         if rolled_back is not None and all(pin.is_fruitless for pin in launch.pins):
             launch.fruitless = max(launch.fruitless, launch.restores - max(rolled_back, launch.rewound))
+
+
+def let_return(run: Run, token: str, restores: int) -> None:
+    """Let that restore of the launch return, counted from 1. It bars again any snapshot that was given back."""
+    if launch := find_launch(run, token):
+        launch.returning = max(launch.returning, restores)
+        launch.fruitless = min(launch.fruitless, max(launch.restores - restores, 0))
+        if launch.open and launch.open.attempt.is_snapshot and why_undone(launch, launch.open.attempt):
+            launch.open = None
+
+
+def give_back(run: Run, token: str, rolled_back: int) -> None:
+    """Let the snapshots commit again that no restore has discarded by returning, whatever silent ranks have done."""
+    if launch := find_launch(run, token):
+        launch.fruitless = max(launch.fruitless, launch.restores - max(rolled_back, launch.rewound, launch.returning))
 
 
 def readable(run: Run) -> dict[int, Checkpoint]:

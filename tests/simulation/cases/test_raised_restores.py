@@ -1,0 +1,137 @@
+"""A job's own restore discards its snapshots by returning, and the store knows of that before it does."""
+
+import asyncio
+
+import pytest
+
+from shardline.agent import calls
+from shardline.agent.launch import HostLaunch, Worker
+from shardline.agent.worker_channel import Call
+from shardline.errors import NotSavedError
+from simulation.cases.test_outages import change_leader, cut_off, flush, restart, step_of, warnings_of
+from simulation.cases.test_serving import heal, raise_in_a_restore_unheard
+from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
+from simulation.cluster import Cluster, Shape
+from simulation.history import History
+from simulation.programs import Action, Job, Program
+from simulation.scenario import play
+
+SHAPE = Shape(domains=3, hosts=2, is_warm=False)
+
+
+async def roll_back_soon(cluster: Cluster, history: History) -> Job:
+    actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
+    job = Job(cluster, history, MODEL, Program(actions, 2, timeout=4, uses_all_hosts=True))
+    assert await outcomes(job, 2) == ["committed", "held"]
+    return job
+
+
+async def lose_host_1(cluster: Cluster, job: Job) -> None:
+    cluster.power_off("host1")
+    job.kill()
+    cluster.network.cuts.clear()
+    cluster.network.retransmit()
+    cluster.hosts = ["host0"]
+
+
+@pytest.mark.parametrize("comes", ["a restart", "a reader", "a flush", "a stop"])
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_the_snapshot_is_committed_though_the_lost_host_never_said_that_its_restore_raised(
+    comes: str, changes_leader: bool
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await raise_in_a_restore_unheard(cluster, history)
+        cluster.power_off("host1")
+        if changes_leader:
+            change_leader(cluster)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        cluster.hosts = ["host0"]
+        if comes == "a flush":
+            assert await asyncio.wait_for(flush(cluster), 40) == 2
+        elif comes == "a stop":
+            cluster.stop_agent("host0")
+            await asyncio.sleep(40)
+        new = restart(cluster, history, read_only=comes == "a reader")
+        assert await step_of(new, history, 40) == 2 and not warnings_of(cluster, new)
+
+    play(script, SHAPE)
+
+
+def test_the_snapshot_outlasts_an_outage_in_which_the_restore_raises_and_its_pin_expires() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await raise_in_a_restore_unheard(cluster, history)
+        await asyncio.sleep(700)
+        cluster.hosts = ["spare"]
+        new = restart(cluster, history)
+        await asyncio.sleep(4)
+        heal(cluster)
+        assert await step_of(new, history, 20) == 2
+
+    play(script, SHAPE)
+
+
+def test_a_restore_that_returned_only_on_the_lost_host_has_discarded_the_snapshot() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await roll_back_soon(cluster, history)
+        cluster.network.cuts.append(({"host0"}, {*cluster.nodes.values(), "host1"}))
+        cluster.network.cuts.append(({"host1"}, {"host0"}))
+        while all(each.ended > cluster.loop.now for each in history.restores):
+            await asyncio.sleep(0.0001 if history.restores else 0.01)
+        cluster.power_off("host1")
+        assert await job.changed.until(lambda: bool(job.errors), 10)
+        await lose_host_1(cluster, job)
+        assert await step_of(restart(cluster, history), history, 20) == 1
+
+    play(script, SHAPE)
+
+
+def test_a_restore_that_the_store_cannot_record_raises_and_discards_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def ask_in_an_outage(launch: HostLaunch, worker: Worker, call: Call) -> None:
+            cut_off(cluster, cluster.hosts)
+            await may_return(launch, worker, call)
+
+        job, may_return = await roll_back_soon(cluster, history), calls.may_return
+        with monkeypatch.context() as patch:
+            patch.setattr(calls, "may_return", ask_in_an_outage)
+            assert await job.changed.until(lambda: len(job.errors) == 2, 20)
+        await asyncio.sleep(10)
+        await lose_host_1(cluster, job)
+        assert await step_of(restart(cluster, history), history, 20) == 2
+
+    play(script, SHAPE)
+
+
+async def miss_the_answer_and_lose_a_host(cluster: Cluster, history: History, monkeypatch: pytest.MonkeyPatch) -> Job:
+    """The store lets the restore return, and no rank hears that. Return the restart."""
+
+    async def ask_unanswered(launch: HostLaunch, worker: Worker, call: Call) -> None:
+        worker.member.is_returning = True
+        launch.report_status(urgently=True)
+        await asyncio.sleep(1)
+        cut_off(cluster, cluster.hosts)
+
+    job = await roll_back_soon(cluster, history)
+    with monkeypatch.context() as patch:
+        patch.setattr(calls, "may_return", ask_unanswered)
+        assert await job.changed.until(lambda: len(job.errors) == 2, 20)
+    await lose_host_1(cluster, job)
+    return restart(cluster, history)
+
+
+def test_a_restart_is_warned_if_the_restore_may_have_returned_on_the_lost_host(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await step_of(new := await miss_the_answer_and_lose_a_host(cluster, history, monkeypatch), history, 20)
+        assert ["snapshot of step 2" in each for each in warnings_of(cluster, new)] == [True, True]
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Nobody can know whether the last answer has arrived.")
+def test_the_snapshot_is_committed_if_no_rank_heard_that_it_may_return(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        if await step_of(await miss_the_answer_and_lose_a_host(cluster, history, monkeypatch), history, 20) != 2:
+            raise NotSavedError("The restart has resumed from the last commit.")
+
+    play(script, SHAPE)
