@@ -66,9 +66,7 @@ RESCUE_PATIENCE_SECONDS = 300.0
 """A restart goes on without a snapshot whose commit has got no further for this long."""
 SNAPSHOT_KEPT_SECONDS = 600.0
 """The least that agents keep a dead job's snapshot while nobody waits for it, and its commit gets no further."""
-STRANDED_KEPT_SECONDS = 3600.0
-"""How long they keep a held snapshot whose other hosts are out of reach, unless another run needs the host."""
-assert RESCUE_PATIENCE_SECONDS < SNAPSHOT_KEPT_SECONDS < STRANDED_KEPT_SECONDS
+assert RESCUE_PATIENCE_SECONDS < SNAPSHOT_KEPT_SECONDS
 
 PEER_KEEPALIVE_SECONDS = 0.5
 """How often an agent tells the hosts that wait for its blocks that it is alive."""

@@ -363,7 +363,8 @@ class Drill:
                 member = next(iter(launch.workers.values())).member
                 idle_seconds = cluster.processes[f"agent@{host}"].now() - launch._last_worker_left
                 kept_seconds = max(member.save_deadline, SNAPSHOT_KEPT_SECONDS) + _ABANDON_SECONDS
-                may_return = len(ranks) < member.world_size and idle_seconds < kept_seconds
+                # One that was whole stays until its memory is needed, and no host here ever lacks any.
+                may_return = len(ranks) < member.world_size and (idle_seconds < kept_seconds or bool(part.status))
                 failure = launch.view.commit_failure if launch.view else None
                 is_refused = failure is not None and f"has kept step {part.attempt.step} " in failure.outcome.reason
                 if not (

@@ -1,17 +1,19 @@
 """A launch's workers on this host: tells the coordinator about them, and acts on what it decides."""
 
 import asyncio
+import logging
 from dataclasses import dataclass, field
 
 from shardline.agent.context import AgentContext
 from shardline.agent.reach import NodeReach
+from shardline.agent.save import memory
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import AuthenticationError, CatalogLostError, InternalError, ShardlineError, VersionError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
-from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS, STRANDED_KEPT_SECONDS
+from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
 from shardline.protocol.agent_api import Contents, Decided, Fenced, LaunchNews, Resolve
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -26,6 +28,8 @@ from shardline.protocol.coordinator_api import (
 from shardline.protocol.messages import Failure, as_shardline_error
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
+
+log = logging.getLogger(__name__)
 
 _LINGER_SECONDS = 0.25
 """How long the agent delays one worker's news, so that the others' can go in the same `HostStatus`."""
@@ -89,7 +93,7 @@ class HostLaunch:
         self._seconds_counted = 0.0
         """How much time has counted against the launch's snapshots since its last worker left this host."""
         self._seconds_stranded = 0.0
-        """The time in which the store served this host, but not others that a held snapshot needs."""
+        """The time in which the store served this host, but not others that a snapshot needs."""
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -112,6 +116,16 @@ class HostLaunch:
         self._background.keep_running(lambda: self._context.leader.send_heartbeats(self._hold_seconds))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
             self._fail_stranded_saves()
+            if self._may_give_way() and memory.is_short(self._bytes_to_leave_free()):
+                self.give_way()
+
+    def give_way(self) -> None:
+        """The host lacks memory. Free a dead job's snapshots now, if they are only kept for hosts that may be lost."""
+        if self._may_give_way():
+            log.warning("This host lacks memory, and frees a snapshot of run %r that lacks other hosts", self.id.run)
+            self.saves.drop_parts()
+            self._context.warm_cache.mark_launch_ended(self.id)
+            self.changed.fire()
 
     async def close(self) -> None:
         await self._background.close()
@@ -327,16 +341,29 @@ class HostLaunch:
         if self.trouble:
             self.saves.give_up_unreported(reason)
 
+    def _has_snapshots(self) -> bool:
+        return any(part.attempt.is_snapshot for part in self.saves.parts())
+
+    def _seconds_to_keep(self) -> float:
+        return max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
+
+    def _may_give_way(self) -> bool:
+        """An outage of other hosts counts only if the memory is needed. They look the same as hosts that are lost."""
+        if not self._seconds_stranded or self.present() or not self._has_snapshots():
+            return False
+        return self._seconds_counted + self._seconds_stranded >= self._seconds_to_keep()
+
+    def _bytes_to_leave_free(self) -> int:
+        """A job that is about to save must find room at once. Any other program needs only time for us to notice."""
+        sizes = [sum(arena.capacity for arena in part.arenas.values()) for part in self.saves.parts()]
+        return 2 * sum(sizes) if self._context.another_run_saves(self.id.run) else max(sizes)
+
     def _is_finished(self) -> bool:
         if self.present():
             return False
         parts, left = self.saves.parts(), self._last_worker_left
-        # A snapshot's commit begins only when the workers have gone, and an outage of the store does not count.
-        patience = max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
-        # Nor does an outage of other hosts. But those may be lost, so it does once the memory is wanted, or in the end.
-        counts_all = self._seconds_stranded > STRANDED_KEPT_SECONDS or self._context.another_run_saves(self.id.run)
-        seconds = self._seconds_counted + (self._seconds_stranded if counts_all else 0)
-        if any(part.attempt.is_snapshot for part in parts) and seconds < patience:
+        # A snapshot's commit begins only when the workers have gone, and an outage does not count.
+        if self._has_snapshots() and self._seconds_counted < self._seconds_to_keep():
             return False
         last_hope = max([left, *(part.deadline for part in parts if not part.attempt.is_snapshot)])
         is_settled = not parts and not self._has_news.is_set() and not self._is_reporting

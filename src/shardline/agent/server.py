@@ -78,6 +78,7 @@ class Agent:
             for name, launch in self._launches.items()
             if name != own
         )
+        self._context.free_stranded_snapshots = self._free_stranded_snapshots
         self._context.another_run_saves = lambda run: any(
             not worker.member.read_only
             for name, launch in self._launches.items()
@@ -133,6 +134,10 @@ class Agent:
         yield Metric("agent_fetched_bytes_total", "For restores, from nodes and peers.", traffic.bytes_in)
         yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
         yield Metric("agent_warm_bytes_total", "Read from a save kept in memory.", traffic.bytes_warm, "run")
+
+    def _free_stranded_snapshots(self) -> None:
+        for launch in self._launches.values():
+            launch.give_way()
 
     def _news_for_a_stop(self) -> Notifier:
         """A job that saves without a pause leaves only the moment after each outcome in which to stop."""
@@ -319,7 +324,7 @@ class Conversation:
                 case api.AskContents():
                     await calls.list_contents(self._context, launch, ask.serial, call)
                 case api.EvictWarmCache():
-                    self._context.warm_cache.forget_ended_launches()
+                    self._context.free_spare_memory()
                     await freeing.until_freed()
                     call.answer(Done())
         except Exception as error:

@@ -121,7 +121,7 @@ class AskContents(Ask):
 
 
 class EvictWarmCache(Ask):
-    """The worker is short of memory, so the agent should evict the cached saves of launches that have ended."""
+    """The worker is short of memory, so the agent should free what it can spare of launches that have ended."""
 
 
 class Copied(Message):

@@ -330,7 +330,7 @@ class Watched(Message):
     time_counts: bool = False
     """Whether the store is serving, while nobody waits for the launch's snapshots and their commit gets no further."""
     is_stranded: bool = False
-    """A held snapshot needs other hosts, which do not reach the store."""
+    """A snapshot needs other hosts, which do not reach the store."""
 
 
 class GetUploadAssignment(Message):

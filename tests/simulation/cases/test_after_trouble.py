@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from shardline.agent.save import memory
 from simulation.cases.test_outages import SHAPE, cut_off, hold_step_2
 from simulation.cases.test_snapshots import MODEL, outcomes, restored_step, start
 from simulation.cluster import Cluster
@@ -34,7 +35,9 @@ def test_an_agent_that_must_stop_does_so_between_two_saves_of_a_job_that_saves_w
 
 
 @pytest.mark.parametrize("returns", [True, False])
-def test_a_snapshot_with_a_damaged_mirror_is_kept_while_the_host_of_that_part_may_return(returns: bool) -> None:
+def test_a_snapshot_with_a_damaged_mirror_is_kept_while_the_host_of_that_part_may_return(
+    returns: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         job = await hold_step_2(cluster, history)
         cut_off(cluster, ["host1"])
@@ -49,7 +52,8 @@ def test_a_snapshot_with_a_damaged_mirror_is_kept_while_the_host_of_that_part_ma
             assert await restored_step(cluster, history) == 2
         else:
             await Drill(cluster, history, MODEL).run([])  # its check of memory took the damaged mirror for a copy
-            await asyncio.sleep(3575)  # the host may only be cut off, so the other keeps its part for an hour
+            monkeypatch.setattr(memory, "available_bytes", lambda: 0)
+            await asyncio.sleep(575)  # the host may only be cut off, so the other keeps its part until memory is short
             assert not launches_on(cluster, "host0")
 
     play(script, SHAPE)

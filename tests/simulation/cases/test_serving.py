@@ -24,7 +24,6 @@ from simulation.network import Pipe
 from simulation.outages import begin_outage, end_outage
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
-from simulation.snapshot_checks import launches_on
 
 
 def lose_the_hosts(cluster: Cluster, job: Job) -> None:
@@ -254,22 +253,6 @@ def test_the_hosts_that_the_store_serves_keep_a_held_snapshot_while_the_others_a
     play(script, Shape(domains=3, hosts=4))
 
 
-def test_a_held_snapshot_whose_other_hosts_never_return_is_freed_for_another_run() -> None:
-    async def script(cluster: Cluster, history: History) -> None:
-        job = await hold_step_2(cluster, history)
-        cluster.power_off("host1")
-        cluster.power_off("host2")
-        job.kill()
-        await asyncio.sleep(650)
-        (old,), cluster.hosts = launches_on(cluster, "host0"), ["host0"]
-        Job(cluster, history, Model("other"), Program([Action("save", after_seconds=5)], 1))
-        await asyncio.sleep(3)
-        assert old not in launches_on(cluster, "host0")
-
-    play(script, Shape(domains=3, hosts=3))
-
-
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Hosts that are cut off for long look like lost ones.")
 def test_a_held_snapshot_outlasts_a_long_outage_of_some_hosts_though_another_run_comes() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         job, hosts = await hold_step_2(cluster, history), cluster.hosts

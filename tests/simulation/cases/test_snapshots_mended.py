@@ -6,6 +6,7 @@ from collections.abc import Callable
 import pytest
 
 from shardline.admin.client import until_committed
+from shardline.agent.save import memory
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.records.store import Records
 from shardline.errors import NotSavedError
@@ -219,8 +220,8 @@ def test_a_rescue_turns_to_the_held_snapshot_as_soon_as_the_newest_lacks_a_host(
     play(script, Shape(domains=3, hosts=3))
 
 
-def test_hosts_give_back_the_memory_of_a_snapshot_that_no_host_can_complete() -> None:
-    """The drills excuse such a snapshot for ten minutes, and none of them lasts that long."""
+def test_hosts_give_back_the_memory_of_a_snapshot_that_no_host_can_complete(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The drills excuse such a snapshot, since their hosts never lack memory."""
 
     async def script(cluster: Cluster, history: History) -> None:
         program = Program([Action("snapshot"), FOR_GOOD], 2, mirror=False, save_deadline=60, uses_all_hosts=True)
@@ -229,6 +230,7 @@ def test_hosts_give_back_the_memory_of_a_snapshot_that_no_host_can_complete() ->
         job.kill()
         await asyncio.sleep(5)
         assert any(launch.saves.parts() for launch in launches_on(cluster, "host1"))
+        monkeypatch.setattr(memory, "available_bytes", lambda: 0)
         await asyncio.sleep(630)
         assert not any(launch.saves.parts() for launch in launches_on(cluster, "host1"))
 

@@ -87,6 +87,15 @@ class HostSaves:
         self.own.clear()
         await self._background.close()
 
+    def drop_parts(self) -> None:
+        """For a launch with no workers left. The leader hears of this from `released`."""
+        self.mirrors.close()
+        for part in self.own.values():
+            part.move(StateOnHost.DONE)
+        self.own.clear()
+        if self._view:
+            self.follow(self._view, "")
+
     def stage(self, rank: int, staging: Staging, trouble: Exception | None = None) -> None:
         """`trouble` is why the arena could not be mapped."""
         attempt = staging.staged.attempt
@@ -260,7 +269,7 @@ class HostSaves:
         try:
             require_room_for_snapshots(share, taken, is_mirrored)
         except StagingError:
-            self._context.warm_cache.forget_ended_launches()
+            self._context.free_spare_memory()
             require_room_for_snapshots(share, taken, is_mirrored)
         self._share_with_room = share
 

@@ -72,7 +72,7 @@ class Saves:
         self.time_counts = False
         """Whether the hosts should count the time against the snapshots that they keep."""
         self.is_stranded = False
-        """Whether a held snapshot cannot be tried, since some of its hosts do not reach the store."""
+        """Whether a snapshot cannot be tried, since some of its hosts do not reach the store."""
         self._patience, self._hearing = Patience(), Streak()
         self._looked_at = self._awaited_at = -math.inf
         self._was_readable = True
@@ -217,8 +217,7 @@ class Saves:
         subject = self.record.committed_sequence, self.schedule.is_requested, rescued
         self._patience.look(subject, opened.mark if opened else 0, is_readable and is_due, now)
         self.time_counts = is_readable and not is_awaited and not (opened and self._patience.is_advancing)
-        held = [each for each in self.uncommitted_snapshots() if each.outcome == "held"]
-        self.is_stranded = bool(held) and not self._can_be_tried(held[-1], now)
+        self.is_stranded = not all(self._can_be_tried(each, now) for each in self._snapshots_kept())
 
     def is_readable(self, step: int | None = None) -> bool:
         """Whether a restore that gave up waiting would get an answer from the nodes, be it that its step is lost."""
