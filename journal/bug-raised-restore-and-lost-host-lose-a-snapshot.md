@@ -17,7 +17,7 @@ A rank that was only slow or cut off, and asks later, bars the snapshot again wi
 and the job has lost a rank or another launch has begun to restore. It still allows no such commit after the restore has returned on any rank.
 
 **Cost.** The first restore after a snapshot that is not committed takes one more write to the catalog, and a round trip. It needs the leader at its end too, and raises after `timeout` without one. Other restores ask nothing.
-Format: a launch gains `returning`, which may be absent. Protocol: `MayReturn` is new, and `LaunchMember` and `LaunchView` gain a field.
+Format: a launch gains `returning`, which may be absent, so records have format 4. Protocol: `MayReturn` is new, and `LaunchMember` and `LaunchView` gain a field.
 
 ## What is left, and why no fix is possible
 

@@ -12,4 +12,4 @@ A read-only launch waits for a save until it has heard from all workers of the o
 
 **Test.** `tests/simulation/cases/test_staged_saves.py`.
 
-**Cost.** A restore beside a live job that has a save in flight can wait up to 4 s longer. A restart waits 10 s if a host was lost in the middle of a save. `Watch` has one more field.
+**Cost.** A restore beside a live job's save waited up to 4 s longer, until [that was fixed](bug-restore-waits-for-heartbeats.md). A restart waits 10 s if a host was lost in the middle of a save. `Watch` has one more field.

@@ -285,7 +285,7 @@ def _run(client: Client, job: Coroutine[Any, Any, T]) -> T:
 
 async def until_committed(leader: LeaderClient, run: str) -> Flushed:
     """Wait for as long as the commit makes progress, and otherwise for as long as `leader` waits for an answer."""
-    reply = await leader.call(Flush(run), Flushed)
+    reply = await leader.call(Flush(run, None, own := clock.new_id()), Flushed)
     progress_at = clock.now()
     while not reply.is_done:
         if not reply.reason:
@@ -293,7 +293,7 @@ async def until_committed(leader: LeaderClient, run: str) -> Flushed:
         elif clock.now() - progress_at > leader.patience:
             raise UnavailableError(f"The newest snapshot or save of run {run!r} is not committed yet. {reply.reason}")
         await asyncio.sleep(RETRY_SECONDS)
-        reply = await leader.call(Flush(run, reply.target), Flushed)
+        reply = await leader.call(Flush(run, reply.target, own), Flushed)
     return reply
 
 

@@ -14,7 +14,7 @@ from shardline.errors import AuthenticationError, CatalogLostError, InternalErro
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
-from shardline.protocol.agent_api import Contents, Decided, Fenced, LaunchNews, Resolve
+from shardline.protocol.agent_api import Contents, Decided, Fenced, LaunchNews, Resolve, RollCall
 from shardline.protocol.coordinator_api import (
     HostStatus,
     HostStatusReply,
@@ -34,6 +34,8 @@ log = logging.getLogger(__name__)
 _LINGER_SECONDS = 0.25
 """How long the agent delays one worker's news, so that the others' can go in the same `HostStatus`."""
 _HOLD_SECONDS = 1.5
+_ROLL_CALL_SECONDS = 0.05
+"""How long the next `Watch` waits for the workers' answers. One that is late is heard of in the `Watch` after it."""
 _REFUSALS_KEPT = 4096
 _ABANDON_SECONDS = 30.0
 _VIEWS_MISSED_MAX = 8
@@ -81,7 +83,7 @@ class HostLaunch:
         self._reach = NodeReach(context.client)
         self._partner = ""
         self._last_commit_at = clock.now()
-        self._refusals_told = 0
+        self._refusals_told = self._statuses_sent = 0
         self._forgotten_until = -1, 0
         self._must_repeat_refusals = False
         self._told = HostStatusReply(session=0, epoch=0)
@@ -192,6 +194,7 @@ class HostLaunch:
             self._refusals_told = max(0, self._refusals_told - excess - _REFUSALS_KEPT // 2)
         await self.saves.pack(is_leader_silent := self.trouble is not None)
         self.act()
+        self._statuses_sent += 1
         host_status, refusals = self._describe(), len(self.saves.refusals)
         self._asks_who_is_absent = False
         before, status_reply = self._told, await self._context.leader.call(host_status, HostStatusReply)
@@ -240,17 +243,19 @@ class HostLaunch:
             address=self._context.peer_address,
             seconds_since_commit=clock.now() - self._last_commit_at,
             released=self.saves.released,
+            number=self._statuses_sent,
         )
 
     def _admitted(self) -> list[LaunchMember]:
         return [worker.member for worker in self.workers.values() if worker.member.epoch]
 
     async def _keep_watching(self) -> None:
-        answered_at = 0.0
+        answered_at, received_at = 0.0, clock.now()
         while True:
             old, hold = self.view, self._hold_seconds()
-            silences = [(each.member, clock.now() - each.channel.last_heard) for each in self.present()]
-            are_alive = any(seconds < SILENT_WORKER_SECONDS for _, seconds in silences)
+            present = self.present()
+            are_alive = any(clock.now() - each.channel.last_heard < SILENT_WORKER_SECONDS for each in present)
+            silences = [(each.member, max(received_at - each.channel.last_heard, 0)) for each in present]
             # A worker that is not admitted may be reusing the launch's name, and must not pass for a dead rank.
             silence = {member.rank: seconds for member, seconds in silences if member.epoch}
             session, version = (old.session, old.version) if old else (0, 0)
@@ -264,12 +269,14 @@ class HostLaunch:
                 watched = await self._context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
                 answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
-                is_stranded = watched.is_stranded
+                is_stranded, received_at = watched.is_stranded, clock.now()
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()
                 if self._must_report_again(old):
                     self.report_status(urgently=True)
+                if old and watched.view and watched.view.summons > old.summons:
+                    await self._call_the_roll()
             except Exception as error:
                 self._note_trouble(error)
                 time_counts = isinstance(error, AuthenticationError | VersionError)  # it serves, but never this agent
@@ -278,6 +285,13 @@ class HostLaunch:
             self._seconds_counted += 0 if is_stranded else seconds
             self._seconds_stranded += seconds if is_stranded else 0
             self.changed.fire()
+
+    async def _call_the_roll(self) -> None:
+        if present := [each for each in self.present() if not each.channel.is_backed_up]:
+            for worker in present:
+                worker.channel.send(RollCall())
+            self.changed.fire()
+            await asyncio.sleep(_ROLL_CALL_SECONDS)
 
     def _nodes_in_doubt(self) -> NodeSet | None:
         if (view := self.view) is None:

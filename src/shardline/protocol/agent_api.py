@@ -140,6 +140,10 @@ class Admitted(Message):
     run_has_checkpoints: bool = False
 
 
+class RollCall(Message):
+    """Somebody waits to learn whether the job is alive, so the worker sends `Alive` at once."""
+
+
 class Decided(Message):
     """The save or snapshot is over, and its arena is the worker's again."""
 
@@ -242,5 +246,5 @@ class AgentTraffic(Message):
 
 Question = Join | Resolve | Read | MayReturn | AskSteps | AskContents | EvictWarmCache
 FromWorker = GetTraffic | Hello | Adopt | Staged | Refused | Closing | Alive | Question | Copied | RestoreDone
-News = Decided | Whole | LaunchNews | Fenced
+News = RollCall | Decided | Whole | LaunchNews | Fenced
 FromAgent = Proof | Greeting | Answer | News

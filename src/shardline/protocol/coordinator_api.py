@@ -181,6 +181,8 @@ class HostStatus(Message):
     """Snapshots that the leader still lists, but that a deposed leader has let this host drop. None can be uploaded."""
     forgotten_until: tuple[int, Step] = (-1, 0)
     """A count of restores and a step. Up to there the host may have refused attempts that it no longer remembers."""
+    number: Natural = 0
+    """It rises with each status of the agent. One whose call has timed out may still arrive, after later ones."""
 
     def __post_init__(self) -> None:
         outcomes = [*self.refusals, *(save.failure.outcome for save in self.saves if save.failure)]
@@ -210,7 +212,7 @@ class Watch(Message):
     workers_are_alive: bool
     agent: int = 0
     worker_silence: dict[Rank, Seconds] = {}
-    """For each rank that is connected, how long ago the agent last heard from it."""
+    """For each rank that is connected, for how long the agent had not heard from it when the last answer came."""
     last_answered_at: float = 0
     """It repeats `answered_at` of the last answer, so the leader knows how old this request can be."""
     uploaded: tuple[Natural, Natural] = (0, 0)

@@ -206,6 +206,8 @@ class Flush(Message):
     run: str
     target: tuple[str, int] | None = None
     """From the last answer: the launch and the sequence of the snapshot that was newest when the operator asked."""
+    id: int = 0
+    """A random number, the same in all requests of one flush."""
 
 
 class AwaitRescue(Message):

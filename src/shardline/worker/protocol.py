@@ -151,6 +151,8 @@ class WorkerProtocol:
         match news:
             case api.Fenced(reason):
                 self.fenced = reason
+            case api.RollCall():
+                self._send(api.Alive(), None)
             case api.Whole(status):
                 self._hear_status(status)
             case api.LaunchNews():

@@ -1,6 +1,7 @@
 """A job's own restore discards its snapshots by returning, and the store knows of that before it does."""
 
 import asyncio
+import copy
 
 import pytest
 
@@ -8,13 +9,17 @@ from shardline.agent import calls
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.worker_channel import Call
 from shardline.errors import NotSavedError
+from shardline.protocol.coordinator_api import HostStatusReply
+from simulation.cases.test_kept import call
 from simulation.cases.test_outages import change_leader, cut_off, flush, restart, step_of, warnings_of
 from simulation.cases.test_serving import heal, raise_in_a_restore_unheard
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
+from simulation.outages import begin_outage
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
+from simulation.snapshot_checks import launches_on
 
 SHAPE = Shape(domains=3, hosts=2, is_warm=False)
 
@@ -98,6 +103,25 @@ def test_a_restore_that_the_store_cannot_record_raises_and_discards_nothing(monk
             assert await job.changed.until(lambda: len(job.errors) == 2, 20)
         await asyncio.sleep(10)
         await lose_host_1(cluster, job)
+        assert await step_of(restart(cluster, history), history, 20) == 2
+
+    play(script, SHAPE)
+
+
+def test_a_late_request_to_return_does_not_discard_a_snapshot_that_was_given_back() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 2, timeout=4, ignores_errors=True, uses_all_hosts=True))
+        await outcomes(job, 2)
+        begin_outage(cluster, "hosts cut off from the nodes")
+        await asyncio.sleep(2)
+        late = copy.deepcopy(launches_on(cluster, "host0")[0]._describe())
+        late.members[0].is_returning = True
+        await asyncio.sleep(5)
+        heal(cluster)
+        await call(cluster, late, HostStatusReply)
+        await asyncio.sleep(1)
+        job.kill()
         assert await step_of(restart(cluster, history), history, 20) == 2
 
     play(script, SHAPE)

@@ -24,6 +24,7 @@ class _Agent:
     is_cut_off_from_nodes: bool = False
     told_until: float = -math.inf
     """The leader has heard of all that happened on its host before this."""
+    last_status: int = 0
     is_replaced: bool = False
     """Another agent has taken its workers over."""
 
@@ -99,6 +100,12 @@ class Membership:
         else:
             known.address, known.heard_until = address, max(known.heard_until, until)
 
+    def note_status(self, agent: int, number: int) -> bool:
+        """Return whether it is the newest that has come from this agent, which must have been heard."""
+        known = self._agents[agent]
+        known.last_status = max(known.last_status, number)
+        return number == known.last_status
+
     def place(self, members: Iterable[LaunchMember], agent: int) -> None:
         """Note that this agent speaks for those of these workers that have been added."""
         for rank in (each.rank for each in members if self.members.get(each.rank) is each):
@@ -162,7 +169,7 @@ class Membership:
 
     def heard_ranks(self, since: float) -> set[int]:
         """The ranks whose workers have shown since then that they are alive."""
-        return {rank for rank, at in self._workers_heard.items() if at > since} - self.departed
+        return {rank for rank, at in self._workers_heard.items() if at >= since} - self.departed
 
     def may_have_untold_news(self, ranks: Iterable[int], before: float) -> bool:
         """Whether the host of one of these ranks may yet report something that happened before then."""

@@ -51,6 +51,14 @@ class Streak:
         return self._beginnings > 2
 
 
+class Flushing(Streak):
+    """One flush's wait for one launch. Another that comes later must give the hosts their time anew."""
+
+    def __init__(self, now: float) -> None:
+        super().__init__()
+        self.began = self.asked_at = now
+
+
 class Patience:
     """For how long the store has been serving while no try to commit a launch's snapshot got further than the others.
 

@@ -7,10 +7,9 @@ patience.py has the rule by which a wait for a snapshot ends.
 
 import asyncio
 import logging
-import math
 from collections.abc import Callable, Mapping
 
-from shardline.coordinator.launch.patience import Streak
+from shardline.coordinator.launch.patience import Flushing, Streak
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import is_lost
@@ -32,6 +31,7 @@ _LAST_WORD_SECONDS = 0.5
 _HOLD_SECONDS = 5.0
 """Long enough to hear from every worker that lives, and shorter than a reader waits for one answer."""
 _SILENT = "No host that has some part of it answers."
+_IF_GONE = "If no agent runs on those hosts any more, what they held is gone, and waiting longer will not help."
 _UNREADABLE = "Too few storage nodes answer, so the last commit cannot be read either."
 _UNHEARD = "Some host of the launch that restores does not reach the leader, or the storage nodes."
 _FITFUL = "The store keeps going out of reach, so the hosts have not had the time to call."
@@ -90,7 +90,9 @@ class _Wait:
         saves.pass_time(now, is_awaited=is_heard)
         if self._deadlines is None and not self._awaits_hosts(now):
             wanted = saves.in_flight()
-            self._began = now
+            if now - self._began > _LAST_WORD_SECONDS:  # what the hosts said at first is old by now
+                self._began = now
+                saves.summon_hosts(now)
             self._deadlines = {each: each.deadline for each in wanted if self.step in (None, each.attempt.step)}
         awaits_snapshot = self._awaits_snapshot(is_heard, now)  # its upload need not wait for hosts that may never call
         if self._deadlines:
@@ -214,20 +216,13 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     """
     if not run.launches:
         raise NotFoundError(f"There is no run {run.name!r}. `shardline ls` lists those that have checkpoints.")
-    for saves in launches.values():
-        saves.flushing.look(saves.is_readable() and hears_a_host, now)
+    waits = {token: saves.flushing(request, now) for token, saves in launches.items()}
+    for token, saves in launches.items():
+        waits[token].look(saves.is_readable() and hears_a_host, now)
         saves.pass_time(now, is_awaited=hears_a_host)
-    undecided = launches.values() if request.target is None else ()
-    for saves in undecided:
-        if now - saves.flush_asked_at > CONTROL_SECONDS:
-            saves.flush_began = now
-            saves.summon_hosts(now)
-        saves.flush_asked_at = now
-    for saves in undecided:
-        if why := _why_too_early(run, saves, now):
+    for token, saves in launches.items() if request.target is None else ():
+        if why := _why_too_early(run, saves, waits[token], now):
             return Flushed(False, reason=why)
-    for saves in undecided:
-        saves.flush_asked_at = -math.inf
     target = request.target or _choose_target(launches, now)
     for lost in filter(None, (each.lost_snapshot() for each in launches.values())) if target is None else ():
         raise _not_saved(run, lost.reason)
@@ -243,34 +238,35 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     # If a host has only just lost its part, that save may still be copying, and so be unknown to us.
     may_be_copying = now - owner.part_lost_at < LOST_HOST_SECONDS
     is_out_of_reach = all(is_lost(each, now) for each in wanted)
-    may_return = (wanted or owner.may_hide_work(now)) and not owner.flushing.is_long(now)
+    may_return = (wanted or owner.may_hide_work(now)) and not waits[target[0]].is_long(now)
     if is_out_of_reach and not (may_be_copying or may_return):
-        raise _not_saved(run, rules.why_fenced(run, record) or (_SILENT if wanted else owner.why_last_failed()))
+        cause = f"{_SILENT} {_IF_GONE}" if wanted else owner.why_last_failed()
+        raise _not_saved(run, rules.why_fenced(run, record) or cause)
     if not later and (why := owner.why_hopeless("flush")):
         raise _not_saved(run, why)
     if not later and not owner.schedule.is_requested:  # the leader has changed, or the save has failed
         owner.schedule.request(target[1], False, now)
-    hindrance = _SILENT if is_out_of_reach else "" if later or owner.is_uploading else owner.trouble
+    hindrance = f"{_SILENT} {_IF_GONE}" if is_out_of_reach else "" if later or owner.is_uploading else owner.trouble
     if not hindrance and (opened := owner.opened()) and opened.stands_still(now):
         hindrance = "Its upload stands still."
     return Flushed(False, target, reason=hindrance if owner.is_readable() else _UNREADABLE)
 
 
-def _why_too_early(run: Run, saves: Saves, now: float) -> str:
+def _why_too_early(run: Run, saves: Saves, wait: Flushing, now: float) -> str:
     """Say why a flush cannot tell yet what this launch has staged, if so."""
-    has_waited, token = saves.flushing.is_long(now), saves.record.token
+    has_waited, token = wait.is_long(now), saves.record.token
     if saves.may_hide_work(now):
         if not has_waited or saves.hasten_giving_back(is_restart=False):
-            return f"The hosts of launch {token!r} have not told this leader what they hold."
+            return f"The hosts of launch {token!r} have not told this leader what they hold. {_IF_GONE}"
         if saves.are_holders_unheard or saves.snapshot_in_doubt():
-            raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer.")
+            raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer. {_IF_GONE}")
     partial = (each.barrier for each in saves.in_flight() if not each.is_whole)
-    is_untold = any(saves.membership.may_have_untold_news(each.unstaged_ranks, saves.flush_began) for each in partial)
-    if is_untold or saves.may_hide_a_save(saves.flush_began):
+    is_untold = any(saves.membership.may_have_untold_news(each.unstaged_ranks, wait.began) for each in partial)
+    if is_untold or saves.may_hide_a_save(wait.began):
         if not has_waited:
-            return f"Some hosts of launch {token!r} have not told the leader what they have staged."
+            return f"Some hosts of launch {token!r} have not told the leader what they have staged. {_IF_GONE}"
         if not (saves.uncommitted_snapshots() or any(each.is_whole for each in saves.in_flight())):
-            raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer.")
+            raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer. {_IF_GONE}")
     # A host that was lost will never send its layout, and would keep a flush waiting until the deadline.
     unplanned = (each for each in saves.live.values() if each.state is StateOnLeader.COLLECTING and each.is_whole)
     if not saves.uncommitted_snapshots() and any(not (has_waited and is_lost(each, now)) for each in unplanned):

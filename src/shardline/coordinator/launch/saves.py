@@ -14,7 +14,7 @@ from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.commit import commit, compare_copies
 from shardline.coordinator.launch.membership import Membership
-from shardline.coordinator.launch.patience import Patience, Streak
+from shardline.coordinator.launch.patience import Flushing, Patience, Streak
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.records import quorum, rules
@@ -42,6 +42,7 @@ from shardline.protocol.coordinator_api import (
     Watch,
 )
 from shardline.protocol.messages import as_shardline_error
+from shardline.protocol.operator_api import Flush
 from shardline.runtime import clock
 
 T = TypeVar("T")
@@ -65,9 +66,7 @@ class Saves:
         self.commit_failure: CommitFailure | None = None
         self.part_lost_at = -math.inf
         """When a host last said that its copy of a snapshot is overwritten or damaged."""
-        self.flushing = Streak()
-        self.flush_began = self.flush_asked_at = -math.inf
-        """When a flush that has yet to choose its step first asked, and when it last did."""
+        self._flushes: dict[int, Flushing] = {}
         self.summons = 0
         self.time_counts = False
         """Whether the hosts should count the time against the snapshots that they keep."""
@@ -159,6 +158,16 @@ class Saves:
         if self.may_hide_a_save(now) or self.in_flight():
             self.summons += 1
             self.wake()
+
+    def flushing(self, request: Flush, now: float) -> Flushing:
+        """Return that flush's wait. It begins anew if the flush has not asked for a while."""
+        self._flushes = {each: wait for each, wait in self._flushes.items() if now - wait.asked_at <= CONTROL_SECONDS}
+        if request.id not in self._flushes:
+            self._flushes[request.id] = Flushing(now)
+            if request.target is None:
+                self.summon_hosts(now)
+        (wait := self._flushes[request.id]).asked_at = now
+        return wait
 
     def may_hide_a_save(self, before: float) -> bool:
         """Whether all ranks may have staged a save by then that no host has reported. Any one host would know of it."""
@@ -289,6 +298,10 @@ class Saves:
 
     def note_warning(self, warning: str) -> None:
         self._figures.given_up = warning
+
+    def has_new_work(self) -> bool:
+        sequences = (max([each.sequence, *each.barrier.sequences.values()]) for each in self.live.values())
+        return max(sequences, default=0) > self.record.committed_sequence
 
     def in_flight(self) -> list[LeaderSave]:
         """The saves, and the snapshot that is open in the catalog, if there is one."""

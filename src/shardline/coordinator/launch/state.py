@@ -81,7 +81,7 @@ class LaunchState:
         self._rescue: Rescue | None = None
         self._awaits_rescue = False
         self._began = self._agents_heard = self._workers_heard = clock.now()
-        self._is_known_to_hosts = self._has_had_workers = False
+        self._is_known_to_hosts = self._has_had_workers = self._is_watched = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
         self._partners: dict[int, str] = {}
@@ -118,6 +118,8 @@ class LaunchState:
         self._membership.hear_agent(host_status.agent, now, host_status.address)
         status_reply = HostStatusReply(self._view.session, launch.epoch if launch else host_status.epoch)
         status_reply.run_has_checkpoints = bool(self._records.run(self._id.run).checkpoints)
+        if not self._membership.note_status(host_status.agent, host_status.number):
+            return status_reply
         # Those that were admitted come first. A newcomer must find their ranks taken, or it would be admitted too.
         members = sorted(host_status.members, key=lambda member: not member.epoch)
         mismatches = {
@@ -149,6 +151,7 @@ class LaunchState:
         self._membership.hear_agent(watch.agent, self._agents_heard + hold)
         if watch.session == self._view.session:  # otherwise its time is from another leader's clock
             self._membership.hear_workers(watch, hold)
+            self._is_watched = True
         self.saves.hear_watch(watch, self._agents_heard)
 
         def differs() -> bool:
@@ -191,7 +194,7 @@ class LaunchState:
             await self._finish_joining()
             await self._settle_pins()
             await self._let_restores_return()
-            if len(self._membership.members) > len(self._membership.departed):
+            if self._has_workers():
                 await self._set_ended(False)
             await self.saves.advance(self._why_fenced())
             view, self._partners = self._look(self._view.session, self._view.version), self.saves.mirroring.partners
@@ -207,6 +210,11 @@ class LaunchState:
         launch = self._launch
         may_save = launch is not None and not (launch.read_only or self._why_fenced() or self.has_vanished)
         return len(self._membership.members) - len(self._membership.departed) if may_save else 0
+
+    def _has_workers(self) -> bool:
+        """A status alone does not show that, unless it has new work. It may be older than the launch's end."""
+        has_members = len(self._membership.members) > len(self._membership.departed)
+        return has_members and (self._is_watched or self.saves.has_new_work())
 
     async def _set_ended(self, has_ended: bool) -> None:
         """Without this in the catalog, a new leader would make each restart wait for the hosts of a job long gone.
