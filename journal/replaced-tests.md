@@ -73,7 +73,7 @@ raises. In both cases below such a script committed step 1 over the run. Both ar
 - A job counted as restored if any rank had. Now all must have. The price is that a job which loads on one rank alone counts as a fresh start, so the checkpoints that it finds become kept.
 
 Three more are beyond the store's sight, and are now limits in [the promises](../docs/promises.md): a `load_state_dict` that raises inside `dcp.load`, a rollback that does not
-go through the saving Checkpointer, and a rewind before a `StorageWriter`'s first save.
+go through the saving Checkpointer, and a rewind before a `StorageWriter`'s first save. The first [was fixed later](bug-failed-dcp-load-counts-as-a-restore.md).
 
 ## The probe that found an empty run
 

@@ -44,8 +44,8 @@ class ProcessMemory:
         step, serial, job, is_stale = self.cells[1:].tolist()
         return ResumePoint(step, serial, job, bool(is_stale)) if job else None
 
-    def remember(self, point: ResumePoint) -> None:
-        self.cells[1:] = np.array(msgspec.structs.astuple(point), np.int64)
+    def remember(self, point: ResumePoint | None) -> None:
+        self.cells[1:] = np.array(msgspec.structs.astuple(point) if point else 0, np.int64)
 
 
 class Continuity:

@@ -35,6 +35,7 @@ from shardline.adapter import (
     require_saved_keys,
 )
 from shardline.torch.by_name import optimizer_of_group
+from shardline.torch.dcp.endings import Load
 from shardline.torch.dcp.launches import RankInfo, job_of
 from shardline.torch.group import identity
 from shardline.torch.optimizers import refuse_reordered_groups
@@ -175,6 +176,7 @@ class StorageReader(dcp.StorageReader):
 
     def read_data(self, plan: dcp.LoadPlan, planner: dcp.LoadPlanner) -> Future[None]:
         rank_info: RankInfo = plan.storage_data
+        this_load = Load(self._store, self._run)
         with Checkpointer(
             self._store, self._run, read_only=True, **rank_info._asdict(), **self._options
         ) as checkpointer:
@@ -204,6 +206,7 @@ class StorageReader(dcp.StorageReader):
                         planner.commit_tensor(item, target)
                     for item in values:
                         _load_value(planner, item, from_plain(item.storage_index.fqn, state[item.storage_index.fqn]))
+        this_load.count_at_its_end()
         self.step = pinned.step
         return _done(None)
 
