@@ -78,6 +78,7 @@ class Agent:
             for name, launch in self._launches.items()
             if name != own
         )
+        self._context.free_stranded_snapshots = self._free_stranded_snapshots
         self._context.another_run_saves = lambda run: any(
             not worker.member.read_only
             for name, launch in self._launches.items()
@@ -133,6 +134,10 @@ class Agent:
         yield Metric("agent_fetched_bytes_total", "For restores, from nodes and peers.", traffic.bytes_in)
         yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
         yield Metric("agent_warm_bytes_total", "Read from a save kept in memory.", traffic.bytes_warm, "run")
+
+    def _free_stranded_snapshots(self) -> None:
+        for launch in self._launches.values():
+            launch.give_way()
 
     def _news_for_a_stop(self) -> Notifier:
         """A job that saves without a pause leaves only the moment after each outcome in which to stop."""
@@ -287,6 +292,7 @@ class Conversation:
             case api.RestoreDone(count, rolled_back):
                 self._stop_answering()
                 worker.member.restores_done, worker.member.rolled_back = count, rolled_back
+                worker.member.is_returning = False
                 launch.report_status(urgently=all(each.member.restores_done >= count for each in launch.present()))
             case api.Ask():
                 self._stop_answering()
@@ -313,12 +319,14 @@ class Conversation:
                     restore = RestoreId(launch.id, ask.number, member.world_size)
                     self._reader = Reader(call, member.rank, ask.layout, ask.timeout, ask.copied)
                     await self._batches.read(launch, restore, SaveId(launch.id.run, ask.serial), self._reader)
+                case api.MayReturn():
+                    await calls.may_return(launch, self._worker, call)
                 case api.AskSteps():
                     await calls.list_steps(self._context, launch.id.run, call)
                 case api.AskContents():
                     await calls.list_contents(self._context, launch, ask.serial, call)
                 case api.EvictWarmCache():
-                    self._context.warm_cache.forget_ended_launches()
+                    self._context.free_spare_memory()
                     await freeing.until_freed()
                     call.answer(Done())
         except Exception as error:

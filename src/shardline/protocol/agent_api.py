@@ -113,6 +113,10 @@ class Read(Ask):
     """
 
 
+class MayReturn(Ask):
+    """The rank's restore has filled the state. It is answered once the catalog says that this discards snapshots."""
+
+
 class AskSteps(Ask):
     pass
 
@@ -122,7 +126,7 @@ class AskContents(Ask):
 
 
 class EvictWarmCache(Ask):
-    """The worker is short of memory, so the agent should evict the cached saves of launches that have ended."""
+    """The worker is short of memory, so the agent should free what it can spare of launches that have ended."""
 
 
 class Copied(Message):
@@ -139,6 +143,10 @@ class RestoreDone(Message):
 class Admitted(Message):
     epoch: int
     run_has_checkpoints: bool = False
+
+
+class RollCall(Message):
+    """Somebody waits to learn whether the job is alive, so the worker sends `Alive` at once."""
 
 
 class Decided(Message):
@@ -241,9 +249,9 @@ class AgentTraffic(Message):
     """By run. Read from a save kept in memory, for peers or for this host."""
 
 
-Question = Join | Resolve | Read | AskSteps | AskContents | EvictWarmCache
+Question = Join | Resolve | Read | MayReturn | AskSteps | AskContents | EvictWarmCache
 FromWorker = (
     GetTraffic | Hello | Adopt | Staged | RestoredSince | Refused | Closing | Alive | Question | Copied | RestoreDone
 )
-News = Decided | Whole | LaunchNews | Fenced
+News = RollCall | Decided | Whole | LaunchNews | Fenced
 FromAgent = Proof | Greeting | Answer | News

@@ -79,7 +79,7 @@ class LaunchState:
         self._rescue: Rescue | None = None
         self._awaits_rescue = False
         self._began = self._agents_heard = self._workers_heard = clock.now()
-        self._is_known_to_hosts = self._has_had_workers = False
+        self._is_known_to_hosts = self._has_had_workers = self._is_watched = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
         self._partners: dict[int, str] = {}
@@ -116,6 +116,8 @@ class LaunchState:
         self._membership.hear_agent(host_status.agent, now, host_status.address)
         status_reply = HostStatusReply(self._view.session, launch.epoch if launch else host_status.epoch)
         status_reply.run_has_checkpoints = bool(self._records.run(self._id.run).checkpoints)
+        if not self._membership.note_status(host_status.agent, host_status.number):
+            return status_reply
         # Those that were admitted come first. A newcomer must find their ranks taken, or it would be admitted too.
         members = sorted(host_status.members, key=lambda member: not member.epoch)
         mismatches = {
@@ -147,6 +149,7 @@ class LaunchState:
         self._membership.hear_agent(watch.agent, self._agents_heard + hold)
         if watch.session == self._view.session:  # otherwise its time is from another leader's clock
             self._membership.hear_workers(watch, hold)
+            self._is_watched = True
         self.saves.hear_watch(watch, self._agents_heard)
 
         def differs() -> bool:
@@ -188,7 +191,8 @@ class LaunchState:
             self._membership.stalled_seconds(clock.now())
             await self._finish_joining()
             await self._settle_pins()
-            if len(self._membership.members) > len(self._membership.departed):
+            await self._let_restores_return()
+            if self._has_workers():
                 await self._set_ended(False)
             await self.saves.advance(self._why_fenced())
             view, self._partners = self._look(self._view.session, self._view.version), self.saves.mirroring.partners
@@ -204,6 +208,11 @@ class LaunchState:
         launch = self._launch
         may_save = launch is not None and not (launch.read_only or self._why_fenced() or self.has_vanished)
         return len(self._membership.members) - len(self._membership.departed) if may_save else 0
+
+    def _has_workers(self) -> bool:
+        """A status alone does not show that, unless it has new work. It may be older than the launch's end."""
+        has_members = len(self._membership.members) > len(self._membership.departed)
+        return has_members and (self._is_watched or self.saves.has_new_work())
 
     async def _set_ended(self, has_ended: bool) -> None:
         """Without this in the catalog, a new leader would make each restart wait for the hosts of a job long gone.
@@ -267,6 +276,11 @@ class LaunchState:
                 has_ended = not are_gone and self._membership.restores_done > max(spent)
                 rolled_back = self._membership.rolled_back if has_ended else None
                 await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent, rolled_back))
+
+    async def _let_restores_return(self) -> None:
+        launch, wanted = self._launch, max(self._membership.returning.values(), default=0)
+        if launch and wanted > launch.returning:
+            await self._records.update(self._id.run, partial(rules.let_return, token=launch.token, restores=wanted))
 
     def _pin(self, number: int, asked: _AskedRestore, is_whole: bool, warning: str, refusal: str, run: Run) -> None:
         """`is_whole` says whether the pins that all the ranks remember have been put back."""
@@ -369,5 +383,6 @@ class LaunchState:
             is_forgotten=bool(fenced) and self._launch is None,
             barred_sequence=self.saves.unawaited_sequence(clock.now()),
             summons=self.saves.summons,
+            returning=launch.returning,
             hindrance=self._rescue.hindrance if self._rescue else self.saves.trouble if self.only_listens else "",
         )
