@@ -106,6 +106,7 @@ class Restore:
     version: Version | None = None
     has_found_nothing: bool = False
     """Whether it has raised because its step is not there."""
+    has_raised: bool = False
 
 
 @dataclass

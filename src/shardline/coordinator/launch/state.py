@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -42,8 +42,6 @@ _RANKS_LOOKED_OVER_PER_SECOND = 100_000
 IDLE_SECONDS = 60.0
 """A launch whose hosts have all been silent for this long has vanished."""
 _HOLD_SECONDS_MAX = 30.0
-_PIN_DOUBT_SECONDS = 30.0
-"""The wait for a launch's other hosts is longer once a new pin would be of another step than a lost one."""
 _RANKS_LISTED_PER_SECOND = 10_000
 
 
@@ -81,7 +79,7 @@ class LaunchState:
         self._rescue: Rescue | None = None
         self._awaits_rescue = False
         self._began = self._agents_heard = self._workers_heard = clock.now()
-        self._is_known_to_hosts = self._has_had_workers = False
+        self._is_known_to_hosts = self._has_had_workers = self._is_watched = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
         self._partners: dict[int, str] = {}
@@ -118,6 +116,8 @@ class LaunchState:
         self._membership.hear_agent(host_status.agent, now, host_status.address)
         status_reply = HostStatusReply(self._view.session, launch.epoch if launch else host_status.epoch)
         status_reply.run_has_checkpoints = bool(self._records.run(self._id.run).checkpoints)
+        if not self._membership.note_status(host_status.agent, host_status.number):
+            return status_reply
         # Those that were admitted come first. A newcomer must find their ranks taken, or it would be admitted too.
         members = sorted(host_status.members, key=lambda member: not member.epoch)
         mismatches = {
@@ -149,6 +149,7 @@ class LaunchState:
         self._membership.hear_agent(watch.agent, self._agents_heard + hold)
         if watch.session == self._view.session:  # otherwise its time is from another leader's clock
             self._membership.hear_workers(watch, hold)
+            self._is_watched = True
         self.saves.hear_watch(watch, self._agents_heard)
 
         def differs() -> bool:
@@ -190,7 +191,8 @@ class LaunchState:
             self._membership.stalled_seconds(clock.now())
             await self._finish_joining()
             await self._settle_pins()
-            if len(self._membership.members) > len(self._membership.departed):
+            await self._let_restores_return()
+            if self._has_workers():
                 await self._set_ended(False)
             await self.saves.advance(self._why_fenced())
             view, self._partners = self._look(self._view.session, self._view.version), self.saves.mirroring.partners
@@ -206,6 +208,11 @@ class LaunchState:
         launch = self._launch
         may_save = launch is not None and not (launch.read_only or self._why_fenced() or self.has_vanished)
         return len(self._membership.members) - len(self._membership.departed) if may_save else 0
+
+    def _has_workers(self) -> bool:
+        """A status alone does not show that, unless it has new work. It may be older than the launch's end."""
+        has_members = len(self._membership.members) > len(self._membership.departed)
+        return has_members and (self._is_watched or self.saves.has_new_work())
 
     async def _set_ended(self, has_ended: bool) -> None:
         """Without this in the catalog, a new leader would make each restart wait for the hosts of a job long gone.
@@ -228,30 +235,36 @@ class LaunchState:
         if launch is None or launch.roster is not None or roster is None or self._why_fenced():
             return
         token, marks = launch.token, self._membership.marks()
+
+        def complete(run: Run) -> None:
+            rules.complete_launch(run, token, roster, marks)
+            rules.note_muster(run, token, self._records.term)
+
         with contextlib.suppress(LaunchError):  # fenced meanwhile, which the view will say
-            await self._records.update(self._id.run, lambda run: rules.complete_launch(run, token, roster, marks))
+            await self._records.update(self._id.run, complete)
 
     async def _settle_pins(self) -> None:
         token = self._id.token
         while self._asked_restores:
             number = min(self._asked_restores)
             self._awaits_rescue = False
-            if self._awaits_members():
+            if self._awaits_members(number):
                 break
             self._awaits_rescue = self._must_wait(number)
-            if self._awaits_rescue or not await self._is_latest_known():
+            if self._awaits_rescue:
                 break
+            refusal = ""
+            if not await self._is_latest_known() and not (refusal := await self._why_no_rewind(number)):
+                break
+            is_whole = self._membership.digest is not None
             if given := self._membership.given_pins():
                 await self._records.update(self._id.run, partial(rules.put_back_pins, token=token, given=given))
-            (step, rewinds), overwrite = self._asked_restores.pop(number), self._membership.may_overwrite()
-            pin = partial(
-                rules.pin_restore, token=token, number=number, step=step, rewinds=rewinds, overwrite=overwrite
-            )
             warning, self._rescue = " ".join(self._rescue.warnings[-2:]) if self._rescue else "", None
+            pin = partial(self._pin, number, self._asked_restores.pop(number), is_whole)
             try:
-                await self._records.update(self._id.run, partial(_pin_and_warn, pin, token, number, warning))
+                await self._records.update(self._id.run, partial(pin, warning, refusal))
             except RefusedError as error:  # The refusal is the answer for every rank, however late it asks.
-                await self._records.update(self._id.run, partial(pin, store_refusal=str(error)))
+                await self._records.update(self._id.run, partial(pin, "", str(error)))
         if launch := self._launch:
             are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
@@ -264,10 +277,33 @@ class LaunchState:
                 rolled_back = self._membership.rolled_back if has_ended else None
                 await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent, rolled_back))
 
-    def _awaits_members(self) -> bool:
+    async def _let_restores_return(self) -> None:
+        launch, wanted = self._launch, max(self._membership.returning.values(), default=0)
+        if launch and wanted > launch.returning:
+            await self._records.update(self._id.run, partial(rules.let_return, token=launch.token, restores=wanted))
+
+    def _pin(self, number: int, asked: _AskedRestore, is_whole: bool, warning: str, refusal: str, run: Run) -> None:
+        """`is_whole` says whether the pins that all the ranks remember have been put back."""
+        token = self._id.token
+        if is_whole:
+            rules.note_muster(run, token, self._records.term)
+        elif self._is_in_doubt(run, number, asked):
+            rules.expire_restore(run, token, number)
+        rules.pin_restore(run, token, number, asked.step, asked.rewinds, self._membership.may_overwrite(), refusal)
+        if warning:
+            rules.warn_restore(run, token, number, warning)
+
+    def _is_in_doubt(self, run: Run, number: int, asked: _AskedRestore) -> bool:
+        terms = self._records.term, self._records.commit_term(run.name)
+        return rules.may_have_had_another_answer(run, self._id.token, number, asked.step, asked.rewinds, *terms)
+
+    def _awaits_members(self, number: int) -> bool:
         """Whether a host that has yet to find this leader may know of a pin that the catalog has lost."""
-        now = clock.now()
-        seconds = _PIN_DOUBT_SECONDS if self._records.has_committed_in_this_term(self._id.run) else LOST_HOST_SECONDS
+        now, is_in_doubt = (
+            clock.now(),
+            self._is_in_doubt(self._records.run(self._id.run), number, self._asked_restores[number]),
+        )
+        seconds = IDLE_SECONDS if is_in_doubt else LOST_HOST_SECONDS
         is_early = now < self._began + seconds + self._membership.stalled_seconds(now)
         return is_early and self._membership.digest is None
 
@@ -277,6 +313,15 @@ class LaunchState:
             await self._confirm_with_nodes()
             return True
         return False
+
+    async def _why_no_rewind(self, number: int) -> str:
+        """A refusal for lack of witnesses is true whoever else leads, so it need not wait until we know."""
+        if self._asked_restores[number].rewinds and self._registry.up():
+            try:
+                await self._records.require_witnesses_at_hand()
+            except RefusedError as error:
+                return str(error)
+        return ""
 
     def _must_wait(self, number: int) -> bool:
         """Whether a restore should first let the saves commit that other launches had in flight when it was asked."""
@@ -338,11 +383,6 @@ class LaunchState:
             is_forgotten=bool(fenced) and self._launch is None,
             barred_sequence=self.saves.unawaited_sequence(clock.now()),
             summons=self.saves.summons,
+            returning=launch.returning,
             hindrance=self._rescue.hindrance if self._rescue else self.saves.trouble if self.only_listens else "",
         )
-
-
-def _pin_and_warn(pin: Callable[[Run], None], token: str, number: int, warning: str, run: Run) -> None:
-    pin(run)
-    if warning:
-        rules.warn_restore(run, token, number, warning)
