@@ -203,8 +203,11 @@ class SnapshotChecks:
         """The fifth promise. A snapshot that is only staged must be resumed from too, as long as no host is lost."""
         if self._fenced.get(old, math.inf) < restore.ended:
             return
-        own = (each for each in self._history.restores if each.launch is old and each.began < restore.ended)
-        rollbacks = [each.number for each in own if not each.has_found_nothing]
+        own = [each for each in self._history.restores if each.launch is old and each.began < restore.ended]
+        raised = Counter(each.number for each in own if each.has_raised and each.stopped < restore.began)
+        rewinds = {each.number for each in self._history.rewinds if each.launch is old}
+        tries = {each.number for each in own if not each.has_found_nothing}
+        rollbacks = [each for each in tries if raised[each] < old.world_size or each in rewinds]
         heard = [
             each for each in calls if each[1].heard < restore.began and each[0].restores > max(rollbacks, default=-1)
         ]
@@ -215,13 +218,13 @@ class SnapshotChecks:
             got = restore.version.calls if restore.version and restore.version.launch is old else []
             if any(each.rank == call.rank and each.began >= call.began for each in got):
                 self.checked[f"resumed from the newest {status}"] += 1
-            elif not self._is_excused(restore, version, call):
+            elif not self._is_excused(restore, version, call, version.restores <= max(tries, default=-1)):
                 detail = (
                     f"{version} was {status}, and restore {restore.number} of {restore.launch} got {restore.version}"
                 )
                 self._violate("fifth promise", detail)
 
-    def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
+    def _is_excused(self, restore: Restore, version: Version, call: SaveCall, has_tried_to_restore: bool) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
         lost = {host for time, host in cluster.memory_losses if began <= time <= restore.ended}
         lost |= {host for host in old.hosts if self._was_out_of_reach(host, old, restore)}
@@ -234,6 +237,7 @@ class SnapshotChecks:
         unable_seconds = _SAMPLE_SECONDS * len(_between(self._cannot_commit, began, restore.ended))
         return (
             cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
+            or cluster.excuses("host lost after its job's restore had raised", has_tried_to_restore and bool(lost))
             or cluster.excuses("snapshot would replace a kept step", is_kept)
             or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
         )
