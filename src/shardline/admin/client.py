@@ -298,7 +298,7 @@ async def until_committed(leader: LeaderClient, run: str) -> Flushed:
 
 
 async def _until_drained(leader: LeaderClient, name: str, progress: Callable[[int], object]) -> None:
-    said, last_hope = 0, time.monotonic()
+    said, last_hope = 0, clock.now()
     while name not in (status := await leader.call(GetStatus(), Status)).drained:
         if (node := next((each for each in status.nodes if each.name == name), None)) is None:
             await leader.call(Drain(name, True), Done)  # it is leaving just now, or else this raises
@@ -306,10 +306,11 @@ async def _until_drained(leader: LeaderClient, name: str, progress: Callable[[in
             raise RefusedError(f"Somebody has put {name} back in service.")
         lacking, homeless = status.repair.lacking, status.repair.homeless
         # A witness leaves only once the others can replace it, which may take the operator's word.
-        obstacles = [] if lacking else [each for each in status.problems if each.code == "too_few_witnesses"]
+        found = [] if lacking else [*status.problems, *status.warnings]
+        obstacles = [each for each in found if each.code in ("too_few_witnesses", "drain_waits")]
         if not obstacles and (not homeless or lacking > homeless or lacking < said):
-            last_hope = time.monotonic()
-        elif time.monotonic() - last_hope > _STUCK_SECONDS:
+            last_hope = clock.now()
+        elif clock.now() - last_hope > _STUCK_SECONDS:
             if obstacles:
                 raise RefusedError(f"{name} cannot go yet, and goes by itself once this is mended. {obstacles[0]}")
             is_lost = (status.repair.tolerates or 0) < 0

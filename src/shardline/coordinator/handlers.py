@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
+from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
@@ -17,11 +18,12 @@ from shardline.coordinator.records import rules
 from shardline.coordinator.records.store import copy_of
 from shardline.coordinator.status.overview import Overview
 from shardline.coordinator.status.traces import TraceBuilder
+from shardline.coordinator.tickets import Tickets
 from shardline.coordinator.upkeep.drain import set_draining
 from shardline.coordinator.upkeep.losses import require_lost
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.errors import NotFoundError, PinExpiredError, RefusedError, UnavailableError
-from shardline.format.records import Attempt, Launch, Run, SaveId, check_run_name
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Attempt, Launch, Run, SaveId, check_run_name
 from shardline.format.timeline import pack_timeline
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api
@@ -37,6 +39,7 @@ _OfManifest = api.GetManifestHeader | api.GetPages | api.GetListings | api.Locat
 _Listing = api.ListSteps | api.Find | api.GetTrace | api.ListCheckpoints | operator_api.AwaitRescue
 _OfOperator = (
     operator_api.GetStatus
+    | operator_api.GetTicket
     | operator_api.LocateAll
     | operator_api.Remove
     | operator_api.Keep
@@ -62,6 +65,7 @@ class Handlers:
         self._launch_states: dict[api.LaunchId, LaunchState] = {}
         self._crashes: dict[api.LaunchId, Failure] = {}
         self._readers = Readers()
+        self._tickets = Tickets()
         self.overview = Overview(context, repair, self._launch_states, address)
 
     def resume_launches(self) -> None:
@@ -91,6 +95,8 @@ class Handlers:
             except PinExpiredError:  # a deposed leader does not know of the checkpoints and pins of its successor
                 await self._confirm()
                 raise
+        if isinstance(request, operator_api.GetTicket):
+            return self._tickets.issue()
         if isinstance(request, operator_api.GetStatus):  # it must answer at once, whatever the nodes do
             await self._context.leadership.confirm()
         else:
@@ -169,12 +175,12 @@ class Handlers:
             case operator_api.Remove():
                 await self._remove(request)
             case operator_api.Keep(run, step, is_kept):
-                await self._records.update(run, lambda record: rules.set_kept(record, step, is_kept))
+                keep = self._guarded(request, run, partial(rules.set_kept, step=step, is_kept=is_kept))
+                await self._records.update(run, keep)
                 await self._records.require_witnessed(run)
             case operator_api.Rewind(run, step, overwrite):
-                await self._records.update(
-                    run, lambda record: rules.rewind(record, step, overwrite), is_for_operator=True
-                )
+                rewind = self._guarded(request, run, partial(rules.rewind, step=step, overwrite=overwrite))
+                await self._records.update(run, rewind, is_for_operator=True)
                 await self._records.require_witnessed(run)
                 log.warning("An operator rewound run %r to step %d", run, step)
             case operator_api.Flush(run) if run in self._records.stuck:
@@ -186,10 +192,23 @@ class Handlers:
             case operator_api.Drain(node, is_draining):
                 if is_draining and (reason := self._registry.why_saves_are_refused()):
                     raise RefusedError(f"No node can be drained yet. {reason}")
-                await self._records.update_store(lambda store: set_draining(store, node, is_draining))
+                await self._records.update_store(
+                    self._guarded(request, None, lambda store: set_draining(store, node, is_draining))
+                )
             case operator_api.AnnounceMaintenance(domain, seconds):
-                await self._context.maintenance.announce(domain, seconds)
+                await self._context.maintenance.announce(domain, seconds, partial(self._guarded, request, None))
         return Done()
+
+    def _guarded(
+        self, request: operator_api.Change, run: str | None, change: Callable[[T], None]
+    ) -> Callable[[T], None]:
+        """Return the change to a run, or else to the store, with a check that no later request has overtaken it."""
+
+        def checked(record: T) -> None:
+            self._tickets.use(STORE_KEY if run is None else RUN_KEY_PREFIX + run, request.ticket)
+            change(record)
+
+        return checked
 
     async def _remove(self, request: operator_api.Remove) -> None:
         name, serials = request.run, request.serials
@@ -213,7 +232,7 @@ class Handlers:
         if request.is_dry_run:
             remove(copy_of(self._records.run(name)))
         else:
-            await self._records.update(name, remove, is_for_operator=True)
+            await self._records.update(name, self._guarded(request, name, remove), is_for_operator=True)
             await self._records.require_witnessed(name, frees_space=True)
             log.warning("An operator removed saves %s of run %r", serials, name)
 

@@ -32,6 +32,7 @@ ProblemCode = Literal[
     "slow_node",
     "unissued_folders",
     "large_record",
+    "drain_waits",
 ]
 """Causes come before their effects. Scripts rely on these names, and docs/operations.md explains each."""
 
@@ -178,7 +179,23 @@ class Recovered(Message):
     """The nodes whose record copies recovery did not use."""
 
 
-class Remove(Message):
+class GetTicket(Message):
+    """Answered by `Ticket`."""
+
+
+class Ticket(Message):
+    term_id: int
+    number: int
+
+
+class Change(Message, kw_only=True):
+    """It has no effect once a change with a later ticket has been tried on the same run, or on the store."""
+
+    ticket: Ticket | None = None
+    """`LeaderClient` fetches a new one for each try."""
+
+
+class Remove(Change):
     """Delete checkpoints. They are named by serial, so that a retry cannot delete a step that was committed again."""
 
     run: str
@@ -188,13 +205,13 @@ class Remove(Message):
     """Kept steps and the latest may go too, if each of these is "lost", or if they are the whole "run"."""
 
 
-class Keep(Message):
+class Keep(Change):
     run: str
     step: int
     is_kept: bool
 
 
-class Rewind(Message):
+class Rewind(Change):
     run: str
     step: int
     overwrite: bool
@@ -226,12 +243,12 @@ class Flushed(Message):
     """What the caller waits for, unless that is making progress."""
 
 
-class Drain(Message):
+class Drain(Change):
     node: str
     is_draining: bool
 
 
-class AnnounceMaintenance(Message):
+class AnnounceMaintenance(Change):
     domain: str
     seconds: float | None
     """From now. None ends the maintenance."""

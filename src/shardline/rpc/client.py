@@ -206,6 +206,11 @@ class LeaderClient:
                     continue
                 try:
                     send = self._call_through if is_relayed else self.client.call
+                    if isinstance(request, operator_api.Change):
+                        ticket = await send(
+                            address, operator_api.GetTicket(), operator_api.Ticket, silence_seconds=silence
+                        )
+                        request = msgspec.structs.replace(request, ticket=ticket)
                     reply = await send(address, request, reply_type, silence_seconds=silence)
                 except (UnavailableError, CatalogLostError) as error:
                     self._guard.doubt(address)

@@ -4,13 +4,16 @@ import asyncio
 
 import pytest
 
+from shardline.admin.client import _until_drained
 from shardline.coordinator.upkeep import garbage
+from shardline.errors import RefusedError
 from shardline.limits import RESERVED_BYTES
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Drain, GetStatus, Status
+from shardline.rpc.client import Client, LeaderClient
 from simulation.cases.test_kept import call, keep, ls
 from simulation.cases.test_upkeep import fragments_on, plant
-from simulation.cluster import ROOT, Cluster, Shape
+from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.disk import Drive
 from simulation.faults import next_message
 from simulation.history import History
@@ -146,5 +149,29 @@ def test_a_drain_does_not_wait_for_a_duplicate_that_has_no_place_in_its_domain()
         await call(cluster, Drain("spare", True), Done)
         await asyncio.sleep(20)
         assert await drained(cluster) == ["spare"] and await ls(cluster) == [0, 0]
+
+    play(script, Shape(domains=3))
+
+
+def test_a_drain_names_a_read_only_node_that_holds_it_up_and_ends_once_that_is_drained_too() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await duplicate_node0(cluster, history, "server0")
+        cluster.start("node0")
+        await asyncio.sleep(5)
+        cluster.drives["spare"].is_read_only = True
+        await call(cluster, Drain("node0", True), Done)
+        await asyncio.sleep(10)
+        warnings = (await call(cluster, GetStatus(), Status)).warnings
+        assert ["spare" in each.cause for each in warnings if each.code == "drain_waits"] == [True]
+        leader = LeaderClient(Client(TOKEN), cluster.store, patience=30)
+        waiting = cluster.new_process("drain", "desk").spawn(_until_drained(leader, "node0", print))
+        with pytest.raises(RefusedError, match="waits for spare"):
+            await asyncio.wait_for(waiting, 30)
+        cluster.nodes["new"], cluster.drives["new"] = "server0", Drive()
+        cluster.start("new")
+        await asyncio.sleep(5)
+        await call(cluster, Drain("spare", True), Done)
+        await asyncio.sleep(30)
+        assert sorted(await drained(cluster)) == ["node0", "spare"] and await ls(cluster) == [1, 1]
 
     play(script, Shape(domains=3))

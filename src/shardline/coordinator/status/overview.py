@@ -65,6 +65,7 @@ class Overview:
         if holders := [node for node, _ in health if self._unissued_bytes(node)]:
             sick.append(self._describe_unissued(holders))
         sick += self._large_records()
+        sick += map(problems.drain_waits, self._repair.drain_blocked_by())
         pins, repairs, runs = self._pins(), self._repairs(), self._runs()
         maintenance = self._context.maintenance.current()
         return Status(

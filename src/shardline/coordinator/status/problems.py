@@ -205,6 +205,14 @@ def bad_inode(name: str, save: SaveId) -> Problem:
     return Problem("sick_disk", cause, f"Stop {name}, run `fsck` on its disk, and start it again.")
 
 
+def drain_waits(name: str) -> Problem:
+    cause = (
+        f"A drain waits for {name}, which cannot store the record of it, and so could later delete its copy of a "
+        "fragment in favour of the draining node's."
+    )
+    return Problem("drain_waits", cause, f"Mend the disk of {name}, or drain that node too.")
+
+
 def large_record(run: str, checkpoints: int, share: float) -> Problem:
     cause = (
         f"With its {checkpoints:,} checkpoints, a commit of run {run!r} takes {share:.0%} of what a record may have in "

@@ -53,6 +53,15 @@ class Drainer:
         self._manifest_store = manifest_store
         self._whole: dict[SaveId, object] = {}
         """For each checkpoint found whole on the nodes that stay, the registry's versions at that time."""
+        self._awaited: set[NodeState] = set()
+
+    def blocked_by(self) -> list[str]:
+        """The nodes for which alone a drain waits, and which cannot store its record."""
+        if not self._records.store.draining:
+            return []
+        return sorted(
+            node.name for node in self._awaited if node.up and not (node.is_draining or node.takes_record_copies)
+        )
 
     async def release(self, barred: Mapping[SaveId, Barred] | None = None) -> None:
         """Remove the draining nodes from the store, if every checkpoint is whole without them.
@@ -61,6 +70,7 @@ class Drainer:
         """
         saves = [save for save, _ in self._manifest_store.checkpoints()]
         self._whole = {save: self._whole[save] for save in self._still_whole(saves)}
+        awaited = set[NodeState]()
         for save in (each for each in saves if each not in self._whole):
             looks, staying = (self._registry.version_of(save), self._registry.nodes_version()), self._registry.staying()
             draining = [node for node in self._registry.nodes.values() if node.is_draining]
@@ -69,8 +79,11 @@ class Drainer:
             to_move = partial(duplicates_to_move, self._registry.up(), (barred or {}).get(save, {}))
             fragment_map = await self._manifest_store.fragment_map(save)
             is_whole = await ask(fragment_map, can_leave) and not await ask(fragment_map, to_move)
-            if is_whole and not await ask(fragment_map, may_delete):
+            if is_whole and (sharing := await ask(fragment_map, may_delete)):
+                awaited.update(sharing)
+            elif is_whole:
                 self._whole[save] = looks
+        self._awaited = awaited
         await self._records.update_store(self._let_go)
 
     def _let_go(self, store: Store) -> None:
@@ -107,12 +120,14 @@ class Drainer:
 
 def _may_still_delete(
     unaware: Collection[NodeState], draining: Collection[NodeState], fragment_map: FragmentMap
-) -> bool:
-    """Whether a node that has not heard of the drain shares a fragment with a draining one, and could delete its copy.
+) -> list[NodeState]:
+    """The nodes that have not heard of the drain, share a fragment with a draining one, and could delete their copies.
 
     Other such nodes are not waited for, since a disk that takes no writes would never hear.
     """
-    return bool(unaware) and fragment_map.among(unaware).shares_a_fragment_with(fragment_map.among(draining))
+    if not unaware or not fragment_map.among(unaware).shares_a_fragment_with(leaving := fragment_map.among(draining)):
+        return []
+    return [node for node in unaware if fragment_map.among([node]).shares_a_fragment_with(leaving)]
 
 
 def _needs_only(

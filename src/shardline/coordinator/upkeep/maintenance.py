@@ -7,6 +7,7 @@ at most that minute and the time without a leader.
 
 import asyncio
 import logging
+from collections.abc import Callable
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.manifests import ManifestStore
@@ -21,6 +22,8 @@ log = logging.getLogger(__name__)
 _HOURS_MAX = 8
 """Checkpoints have less margin meanwhile, so a wrong unit must not stop repair for days."""
 _LOOK_SECONDS, _RECORD_SECONDS = 1.0, 60.0
+
+_Change = Callable[[Store], None]
 
 
 class MaintenanceTimer:
@@ -44,7 +47,7 @@ class MaintenanceTimer:
             if recorded and clock.now() - self._recorded_at >= min(recorded.seconds_left, _RECORD_SECONDS):
                 await self._records.update_store(lambda store: self._record(store, self.current()))
 
-    async def announce(self, domain: str, seconds: float | None) -> None:
+    async def announce(self, domain: str, seconds: float | None, guarded: Callable[[_Change], _Change]) -> None:
         """Begin the domain's maintenance or set its time anew. With None for `seconds`, end it."""
 
         def change(store: Store) -> None:
@@ -65,7 +68,7 @@ class MaintenanceTimer:
                     f"{seconds / 3600:g} hours. If the work takes longer, announce it again before the time is up."
                 )
             await self._require_readable_without(domain)
-        await self._records.update_store(change)
+        await self._records.update_store(guarded(change))
 
     def _record(self, store: Store, maintenance: Maintenance | None) -> None:
         if store.maintenance and not maintenance:

@@ -147,6 +147,9 @@ class Repair:
                     with contextlib.suppress(ShardlineError):  # a manifest is out of reach, or has been retired
                         await self._drain.release(self._barred)
 
+    def drain_blocked_by(self) -> list[str]:
+        return self._drain.blocked_by()
+
     def bad_inodes(self) -> dict[str, SaveId]:
         """The names of the nodes on which repair has met a bad inode, each with a save that is affected."""
         return {node.name: fragment.save for fragment, node in self._barred_at}

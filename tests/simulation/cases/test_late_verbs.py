@@ -1,0 +1,65 @@
+"""An operator's request that was late in the network undoes nothing that has been asked since."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from shardline.errors import UnavailableError
+from shardline.protocol.coordinator_api import Checkpoints, Find, Found, ListCheckpoints
+from shardline.protocol.messages import Done, Message
+from shardline.protocol.operator_api import AnnounceMaintenance, Drain, GetStatus, Keep, Rewind, Status
+from shardline.rpc.client import Client
+from shardline.rpc.config import parse_store
+from simulation.cases.test_drain import add_spare
+from simulation.cases.test_kept import call, keep, record
+from simulation.cluster import TOKEN, Cluster, Shape
+from simulation.history import History
+from simulation.scenario import play
+
+
+async def deliver(cluster: Cluster, request: Message) -> None:
+    """Send it as it was sent before, as a forwarder does whose link has healed."""
+
+    async def send() -> None:
+        with contextlib.closing(Client(TOKEN)) as client, contextlib.suppress(UnavailableError):
+            await client.call(parse_store(cluster.store)[0], request, Done)
+
+    await cluster.new_process("forwarder", "desk").spawn(send())
+
+
+async def look(cluster: Cluster) -> object:
+    status = await call(cluster, GetStatus(), Status)
+    listed = (await call(cluster, ListCheckpoints(), Checkpoints)).checkpoints
+    latest = (await call(cluster, Find("main", None), Found)).checkpoint.step
+    return latest, listed, [node.draining for node in status.nodes], status.drained, status.maintenance
+
+
+@pytest.mark.parametrize("leader", ["the same", "a new one"])
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (Rewind("main", 1, False), Rewind("main", 2, True)),
+        (Keep("main", 1, False), Keep("main", 1, True)),
+        (Drain("node0", True), Drain("node0", False)),
+        (AnnounceMaintenance("server0", 600), AnnounceMaintenance("server0", None)),
+    ],
+    ids=["rewind", "keep", "drain", "maintenance"],
+)
+def test_a_late_request_does_not_undo_a_later_one(first: Message, second: Message, leader: str) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 3)
+        add_spare(cluster, "server0")
+        await asyncio.sleep(5)
+        sent = record(cluster, type(first))
+        await call(cluster, first, Done)
+        await call(cluster, second, Done)
+        if leader == "a new one":
+            cluster.kill("coordinator0")
+            cluster.start("coordinator0")
+        await asyncio.sleep(15)
+        before = await look(cluster)
+        await deliver(cluster, sent[0])
+        assert await look(cluster) == before
+
+    play(script, Shape(domains=3))
