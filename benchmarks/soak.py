@@ -15,6 +15,7 @@ import itertools
 import logging
 import os
 import random
+import re
 import secrets
 import shutil
 import signal
@@ -22,6 +23,7 @@ import statistics
 import sys
 import tempfile
 import time
+import urllib.request
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -203,7 +205,8 @@ class EtcdLog:
     def __init__(self, local: LocalStore) -> None:
         member = local.process("etcd-0")
         self._folder = member.dir / "member/wal"
-        self._connect = partial(Gateway, f"http://127.0.0.1:{member.port}", local.env["SHARDLINE_TOKEN"], PATIENCE)
+        self._url = f"http://127.0.0.1:{member.port}"
+        self._connect = partial(Gateway, self._url, local.env["SHARDLINE_TOKEN"], PATIENCE)
 
     def status(self, field: str) -> int:
         with self._connect() as gateway:
@@ -212,8 +215,20 @@ class EtcdLog:
     def position(self) -> tuple[int, int]:
         """How many entries and bytes the member has logged. It allocates each file in full, and numbers them."""
         last = max(self._folder.glob("*.wal"))
-        size = int(last.name[:16], 16) * LOG_FILE_BYTES + len(last.read_bytes().rstrip(b"\0"))
+        size = int(last.name[:16], 16) * LOG_FILE_BYTES
+        with last.open("rb") as file:
+            while written := file.read(1 << 16).rstrip(b"\0"):
+                size += len(written)
         return self.status("raftIndex"), size
+
+    def slack_bytes(self) -> float:
+        """The pages that Go's heap holds beyond its target, which is a fixed multiple of what is live.
+
+        They are holes between live objects, or wait to be given back. They drift by 20 MB while nothing live grows.
+        """
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"{self._url}/metrics") as reply:
+            found = dict(re.findall(r"^go_memstats_(\w+)_bytes (\S+)$", reply.read().decode(), re.MULTILINE))
+        return float(found["heap_sys"]) - float(found["heap_released"]) - float(found["next_gc"])
 
     def fill(self, since: tuple[int, int]) -> None:
         """The entries are as large as the mean of those since that position."""
@@ -244,6 +259,7 @@ def measure(local: LocalStore, catalog: Catalog, log: EtcdLog | None) -> dict[tu
         sample[name, "descriptors"] = len(os.listdir(f"/proc/{pid}/fd"))
     if log:  # The database's file never shrinks, so its size tells only of the largest burst. The log dwarfs both.
         sample["catalog", "disk, MB"] = log.status("dbSizeInUse") / 1e6
+        sample["etcd-0", "memory, MB"] -= log.slack_bytes() / 1e6
     return sample | {(each.name, "disk, MB"): disk_bytes(each.dir) / 1e6 for each in local.processes}
 
 
