@@ -417,3 +417,11 @@ Four stories show the rule, and the failed record passes with it. The test's fau
 
 A second reader agreed that the check was wrong, and that the excuse can hide a needless refusal but no loss or wrong answer. It was narrowed after that reading. It is still wider than it need be, since a standby counts, and so do two nodes of one domain.
 A refused rewind is checked to have no effect only if it lacks `overwrite`, and this one had it.
+
+
+## A poll that closed the gap before the test looked
+
+`test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_the_runs` empties a disk as the store's record is sent, and killed the leader 20 ms later, so that no poll would mend the disk. In about one seed of ten, on 9c4015d too, a poll fell into those 20 ms.
+The node then rightly had all records, and the test failed. It now pauses the leader as soon as the record is sent. Its seed and assertions are as they were, and both of its cases fail if the node's check is taken out.
+
+Three more tests had only their stand-ins changed. The status in `test_drain_verb.py` has warnings, the leader in `test_slow_leader.py` issues tickets, and the planted `rewind` in `test_late_rewind.py` takes keywords.

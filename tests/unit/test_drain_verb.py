@@ -16,6 +16,7 @@ def test_a_drain_that_waits_for_a_dead_witness_gives_the_remedy(monkeypatch: pyt
         drained=[],
         nodes=[SimpleNamespace(name="dead", draining=True)],
         repair=SimpleNamespace(lacking=0, homeless=0, tolerates=1),
+        warnings=[],
         problems=[problems.too_few_witnesses(2, [])],
     )
     leader = mock.Mock(call=mock.AsyncMock(side_effect=[status] * 5 + [AssertionError("it still waits")]))

@@ -10,6 +10,7 @@ from shardline import UnavailableError
 from shardline.admin.client import Admin
 from shardline.protocol.coordinator_api import IsLeading
 from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import GetTicket, Ticket
 from shardline.rpc.client import Client, LeaderClient
 from shardline.runtime import clock as runtime
 
@@ -52,7 +53,9 @@ def test_a_silent_leader_is_given_up_at_the_timeout(monkeypatch: pytest.MonkeyPa
 def test_a_change_that_takes_most_of_the_timeout_is_sent_once(monkeypatch: pytest.MonkeyPatch, verb: str) -> None:
     clock, waits = SimpleNamespace(now=0.0), list[float]()
 
-    async def call(*_: Any, silence_seconds: float) -> Done:
+    async def call(_: Client, __: str, request: object, *___: Any, silence_seconds: float) -> Done | Ticket:
+        if isinstance(request, GetTicket):  # the leader answers this at once
+            return Ticket(1, 1)
         waits.append(silence_seconds)
         clock.now += min(silence_seconds, 4)
         if silence_seconds < 4:

@@ -62,6 +62,7 @@ def agent(
 
     async def run() -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)
+        signal.pthread_sigmask(signal.SIG_SETMASK, ())  # the worker that has started it may block signals
         if peer_ports != "off" and not peer_listener:
             role.listen_later(lambda: listen_for_peers(store, peer_ports))
         await role.run(listener, idle_seconds, stay)

@@ -31,12 +31,17 @@ def up(
             signal.signal(number, _interrupt)
     with suppress(KeyboardInterrupt), LocalStore(dir, nodes=nodes, domains=domains, etcd=etcd) as local:
         if local.cluster_file.exists():
-            typer.echo(f"Serving {local.store}. The token and the processes are in {local.cluster_file}.")
+            _tell(f"Serving {local.store}. The token and the processes are in {local.cluster_file}.")
         else:
-            typer.echo(f"Serving {local.store}. The disk is full. The token is in {local.dir / 'identity.json'}.")
+            _tell(f"Serving {local.store}. The disk is full. The token is in {local.dir / 'identity.json'}.")
         if local.needs_recovery:
-            typer.echo("The catalog knows less than the nodes. The store waits for `shardline recover`.")
+            _tell("The catalog knows less than the nodes. The store waits for `shardline recover`.")
         _report_deaths(local)
+
+
+def _tell(news: str) -> None:
+    with suppress(OSError):  # a stdout that is closed, or on the full disk, is no reason to stop the store
+        typer.echo(news)
 
 
 def _report_deaths(local: LocalStore) -> NoReturn:
@@ -46,8 +51,7 @@ def _report_deaths(local: LocalStore) -> NoReturn:
         for name, status in local.reap().items():
             if name not in reported:
                 reported.add(name)
-                with suppress(OSError):  # a closed stdout is no reason to stop the store
-                    typer.echo(f"{name} ended with status {status}. Its argv in cluster.json starts it again.")
+                _tell(f"{name} ended with status {status}. Its argv in cluster.json starts it again.")
 
 
 def _interrupt(_number: int, _frame: FrameType | None) -> NoReturn:

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import select
 import socket
@@ -178,16 +179,21 @@ def _last_words(host: str) -> str:
 
 def _start_agent(listener: socket.socket, store: str, host: str, token: str) -> None:
     command = [sys.executable, "-m", "shardline", "agent", "--store", store, "--host", host]
-    environment = os.environ | tls_environment() | {LISTENER_VARIABLE: str(listener.fileno()), "SHARDLINE_TOKEN": token}
+    environment = os.environ | tls_environment() | {"SHARDLINE_TOKEN": token}
     if search_path := os.environ.get("PYTHONPATH"):
         environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, search_path.split(os.pathsep)))
-    with open(_open_log(agent_log(host)), "wb") as output, _no_fork:  # a child would keep `run`'s pipe open
+    with (
+        open(_open_log(agent_log(host)), "wb") as output,
+        _no_fork,  # a child would keep `run`'s pipe open
+        # In a program that has closed its standard input or output, the listener may have one of their numbers.
+        socket.socket(fileno=fcntl.fcntl(listener, fcntl.F_DUPFD_CLOEXEC, 3)) as passed,
+    ):
         # The shell exits at once, so the agent is nobody's child and outlives whatever ends the job.
         subprocess.run(
             ["/bin/sh", "-c", '"$@" &', "sh", *command],
-            env=environment,
+            env=environment | {LISTENER_VARIABLE: str(passed.fileno())},
             cwd="/",
-            pass_fds=[listener.fileno()],
+            pass_fds=[passed.fileno()],
             start_new_session=True,
             stdin=subprocess.DEVNULL,
             stdout=output,

@@ -148,3 +148,17 @@ def test_stores_that_start_together_get_different_ports() -> None:
     assert not stores[1].claim(claimed[0][0])  # though nothing listens on it
     for ports in stores:
         ports.close()
+
+
+def test_a_store_serves_though_there_is_no_room_for_what_up_prints(tmp_path: Path) -> None:
+    with (
+        open("/dev/full", "wb") as full,
+        subprocess.Popen(up_command(tmp_path, "--nodes", "3"), stdout=full) as launcher,
+    ):
+        try:
+            wait_for(lambda: (tmp_path / "cluster.json").exists() or launcher.poll() is not None)
+            with pytest.raises(subprocess.TimeoutExpired):
+                launcher.wait(5)
+            assert nodes_up(json.loads((tmp_path / "cluster.json").read_text())) == 3
+        finally:
+            launcher.terminate()

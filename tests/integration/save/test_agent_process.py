@@ -1,9 +1,12 @@
 """How an agent is started, replaced and reached, with real processes."""
 
+import os
 import random
 import secrets
+import signal
 import socket
 import subprocess
+import sys
 
 import pytest
 from commands import argv, serving
@@ -50,3 +53,25 @@ def test_a_state_with_too_many_names_for_the_leader_fails_at_once_and_says_so(he
         outcome = job.ranks[0].save(1, {"seen": seen}).wait(PATIENCE)
         assert outcome.status == "failed" and "too many names" in outcome.reason
         job.commit(2)
+
+
+QUIRKY_WORKER = """
+import os, signal, sys
+import shardline
+
+store, name, quirk = sys.argv[1:]
+if quirk == "blocks SIGTERM":
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+else:
+    os.close(0)
+with shardline.Checkpointer(store, name, rank=0, world_size=1, launch="a", host=name, timeout=20) as ckpt:
+    ckpt.commit(1, {"step": 1})
+"""
+
+
+@pytest.mark.parametrize("quirk", ["blocks SIGTERM", "has closed its standard input"])
+def test_an_agent_does_not_suffer_from_the_quirks_of_the_worker_that_starts_it(healthy: Cluster, quirk: str) -> None:
+    host = healthy.host(secrets.token_hex(8))
+    subprocess.run([sys.executable, "-c", QUIRKY_WORKER, healthy.store, host, quirk], check=True)
+    os.kill(healthy.agent(host), signal.SIGTERM)
+    eventually(lambda: not agent_pid(healthy.store, host))

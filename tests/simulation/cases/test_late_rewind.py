@@ -57,7 +57,7 @@ def test_a_launch_s_rewind_replaces_an_earlier_one() -> None:
 
 
 def test_the_checker_notices_a_store_that_loses_the_operator_s_rewind(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(rules, "rewind", lambda *_: None)
+    monkeypatch.setattr(rules, "rewind", lambda *_, **__: None)
     assert restore_after_two_rewinds(is_operator_first=False) == (1, {"stale restore"})
 
 

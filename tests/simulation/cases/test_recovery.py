@@ -156,12 +156,13 @@ def test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_
         cluster.taps.append(watch)
         cluster.kill("node3")  # the leader changes the witnesses
         await is_sent.wait()
+        cluster.processes["coordinator0"].pause()  # or its next poll would find out, and close the gap
         if when == "before the record is sent":
             drive.root = Folder()
         await asyncio.sleep(0.02)
         if when == "while it is written":
             drive.root = Folder()
-        cluster.kill("coordinator0")  # or its next poll would find out, and close the gap
+        cluster.kill("coordinator0")
         await asyncio.sleep(2)
         assert not durable_note(drive.root, STORE_KEY)
         cluster.start_servers()

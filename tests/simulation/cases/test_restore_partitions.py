@@ -103,13 +103,14 @@ def test_a_host_that_is_silent_for_good_is_waited_for_once() -> None:
     assert cost.checkpoints_read < 1.25 and cost.seconds < 1.2 * SILENT_SECONDS_MAX
 
 
-def test_a_new_leader_does_not_release_partitions_that_a_paused_host_still_wants() -> None:
+@pytest.mark.parametrize("seed", range(6))
+def test_a_new_leader_does_not_release_partitions_that_a_paused_host_still_wants(seed: int) -> None:
     async def pause_and_restart_the_leader(cluster: Cluster, launch: str) -> None:
         cluster.kill("coordinator0")
         cluster.start("coordinator0")
         await pause(cluster, "agent@host0", 15)
 
-    seen = restore_with(pause_and_restart_the_leader)
+    seen = restore_with(pause_and_restart_the_leader, seed)
     assert seen.restored == RANKS
     assert seen.checkpoints_read < 1.25
 

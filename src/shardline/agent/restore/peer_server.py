@@ -22,6 +22,7 @@ from shardline.limits import (
     EXTENT_BYTES,
     PEER_KEEPALIVE_SECONDS,
     QUEUED_SECONDS,
+    RETRY_SECONDS,
     SECTION_BYTES,
 )
 from shardline.plan.restore.fetches import FEW_READERS, BlockRun, by_section, sections_of, size_of
@@ -43,6 +44,8 @@ _CUTS_AT_ONCE = 4
 """Hundreds of hosts ask for strips at once, and a thread for each would hold megabytes of tables."""
 _READ_AHEAD_AT_ONCE = EXTENTS_AT_ONCE // 2
 _STORAGE_SILENT_SECONDS = 6 * QUEUED_SECONDS
+_FAILOVER_SECONDS = 5 * QUEUED_SECONDS
+"""How long an owner waits for a leader. If it failed at once, all its readers would read its partitions themselves."""
 
 _Parts = list[tuple[int, memoryview]]
 """The bytes of runs, each with its address."""
@@ -246,10 +249,16 @@ class PeerServer:
         def known() -> Segments | None:
             return self._located[cached.save][1].get(segment) if cached.save in self._located else None
 
+        request, deadline = Locate(cached.save, sections_of(cached.partition.runs)), clock.now() + _FAILOVER_SECONDS
         async with cached.locating:
-            if not known():
-                request = Locate(cached.save, sections_of(cached.partition.runs))
-                self.note_located(cached.save, await self._leader.call(request, Placements))
+            while not known():
+                try:
+                    self.note_located(cached.save, await self._leader.call(request, Placements))
+                    break
+                except UnavailableError:
+                    if clock.now() > deadline:
+                        raise
+                    await asyncio.sleep(RETRY_SECONDS)
             if not (located := known()):
                 raise NotFoundError("The leader knows of no such segment in that part of the save.")
             return located
