@@ -28,6 +28,7 @@ _HEALING_SECONDS_AFTER_A_CUT = 35.0
 """A transfer that a cut has silenced is given up after 30 s."""
 _LAUNCHING_SECONDS = 5.0
 """The conductor may give ranks to a host that has just been killed."""
+_MUSTER_SECONDS = 60.0
 _STARVED_SECONDS_MIN = 3
 _TIMEOUT_SECONDS = 15.0
 
@@ -86,6 +87,20 @@ class Excuses:
             or self.allow("launch that has lost a rank", launch is not None and self._lacks_a_rank(launch, ended))
             or self.allow("overloaded machine", self._is_overloaded(ended))
         )
+
+    def unheard_ranks(self, launch: Launch, at: float, last_change: float, has_given_up: bool) -> bool:
+        """Whether a new leader may be waiting for a lost rank of the launch, or has given that up after its minute.
+
+        It does so only if the run has changed under a new leader, which it may have until `last_change`.
+        """
+        spells = (each for each in self._spells if _may_change_the_leader(each.fault) and each.fault.at < last_change)
+        spells = (each for each in spells if launch.at < each.ended + _HEALING_SECONDS)
+        if has_given_up:
+            is_due = any(each.fault.at + _MUSTER_SECONDS < at for each in spells)
+        else:
+            is_due = any(at < each.ended + _HEALING_SECONDS + _MUSTER_SECONDS for each in spells)
+        is_short = len(launch.hosts) > 1 and self._lacks_a_rank(launch, at)
+        return self.allow("restore that lacks a rank under a new leader", is_due and is_short)
 
     def too_few_witnesses(self, text: str, began: float, ended: float) -> bool:
         """Whether such a call was refused for lack of witnesses while most nodes may have been out of reach."""
@@ -160,6 +175,11 @@ def _domains_away(fault: record.Fault) -> set[str]:
     sides = (fault.victims, fault.others), (fault.others, fault.victims)
     cut_off = (there for here, there in sides if any(each.startswith("coordinator") for each in here))
     return _domains_among([name for side in cut_off for name in side])
+
+
+def _may_change_the_leader(fault: record.Fault) -> bool:
+    names = (*fault.victims, *fault.others)
+    return fault.kind == "outage" or any(each.startswith(("coordinator", "etcd", "catalog")) for each in names)
 
 
 def _pauses_a_coordinator(fault: record.Fault) -> bool:

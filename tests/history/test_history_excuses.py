@@ -45,6 +45,13 @@ def taken(status: str) -> Snapshots:
     return story.snapshot(1, 4, status).save(1, 5, ()).add(record.Decided(1, 0, 3, "skipped"))
 
 
+def unheard(error: str, after: float, victim: str = "a", server: str = "coordinator-0", commits: bool = True) -> Story:
+    """A reader loses a host, a server restarts, and the store heals. So long after that, a restore raises."""
+    story = Story().launch(writes=False).add(*passed("kill", victim), *passed("kill", server))
+    story = story.save(0, 3) if commits else story.launch(run="other").save(2, 1)
+    return story.add(record.Restoring(1, 1, 0), after=after).add(record.Raised(1, 1, 0, error))
+
+
 def away(kind: str, *victims: str) -> list[record.Fault]:
     return [fault(kind, each) for each in victims]
 
@@ -68,6 +75,13 @@ STORIES = {
     "a moment of load": ("errors", silent(*passed("kill", "node-0"), *starved(2))),
     "load long ago": ("errors", silent(*passed("kill", "node-0"), *starved(9), after=21)),
     "load alone": ("errors", silent(*starved(9))),
+    "a new leader that waits for a lost rank": ("", unheard("UnavailableError", 40)),
+    "one that waits too long": ("errors", unheard("UnavailableError", 90)),
+    "one that gives it up after a minute": ("", unheard("PinExpiredError", 60)),
+    "one that gives it up too soon": ("pin", unheard("PinExpiredError", 20)),
+    "one that has lost no rank": ("pin", unheard("PinExpiredError", 60, victim="c")),
+    "one under which the run has not changed": ("pin", unheard("PinExpiredError", 60, commits=False)),
+    "an old leader that gives a rank up": ("pin", unheard("PinExpiredError", 60, server="node-0")),
     "a catalog that nobody has recovered": ("", lost(after=60)),
     "a catalog that was just recovered": ("", lost(record.Recovered())),
     "a catalog that was recovered long ago": ("errors", lost(record.Recovered(), after=11)),

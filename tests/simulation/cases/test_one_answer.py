@@ -146,3 +146,17 @@ def test_it_gets_the_newer_step_if_they_call_within_a_minute() -> None:
 
     cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
     cluster.loop.run(script())
+
+
+def test_they_also_get_their_minute_if_the_commit_is_being_written_as_the_restore_is_asked_for() -> None:
+    async def script() -> None:
+        cluster.loop.call_later(16, setattr, cluster.etcd, "write_seconds", 1)
+        reader = await lose_a_host_and_the_leader(cluster, history, Action("restore", 17.5, only_by=1), commits=True)
+        await asyncio.sleep(15)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        assert await reader.changed.until(lambda: reader.action == 1 or reader.errors, 100)
+        assert not reader.errors and [each.version and each.version.step for each in history.restores] == [2]
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
+    cluster.loop.run(script())

@@ -51,6 +51,10 @@ class _AskedRestore(NamedTuple):
     rewinds: bool
 
 
+class _TooSoonError(Exception):
+    """A commit has put a restore in doubt while its pin waited to be written, so its other ranks get more time."""
+
+
 class LaunchState:
     def __init__(
         self,
@@ -259,12 +263,16 @@ class LaunchState:
             is_whole = self._membership.digest is not None
             if given := self._membership.given_pins():
                 await self._records.update(self._id.run, partial(rules.put_back_pins, token=token, given=given))
-            warning, self._rescue = " ".join(self._rescue.warnings[-2:]) if self._rescue else "", None
-            pin = partial(self._pin, number, self._asked_restores.pop(number), is_whole)
+            asked, rescue, self._rescue = self._asked_restores.pop(number), self._rescue, None
+            warning, pin = " ".join(rescue.warnings[-2:]) if rescue else "", partial(self._pin, number, asked, is_whole)
             try:
-                await self._records.update(self._id.run, partial(pin, warning, refusal))
-            except RefusedError as error:  # The refusal is the answer for every rank, however late it asks.
-                await self._records.update(self._id.run, partial(pin, "", str(error)))
+                try:
+                    await self._records.update(self._id.run, partial(pin, warning, refusal))
+                except RefusedError as error:  # The refusal is the answer for every rank, however late it asks.
+                    await self._records.update(self._id.run, partial(pin, "", str(error)))
+            except _TooSoonError:
+                self._asked_restores[number], self._rescue = asked, rescue
+                break
         if launch := self._launch:
             are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
@@ -288,6 +296,8 @@ class LaunchState:
         if is_whole:
             rules.note_muster(run, token, self._records.term)
         elif self._is_in_doubt(run, number, asked):
+            if self._is_within(IDLE_SECONDS):
+                raise _TooSoonError
             rules.expire_restore(run, token, number)
         rules.pin_restore(run, token, number, asked.step, asked.rewinds, self._membership.may_overwrite(), refusal)
         if warning:
@@ -299,13 +309,13 @@ class LaunchState:
 
     def _awaits_members(self, number: int) -> bool:
         """Whether a host that has yet to find this leader may know of a pin that the catalog has lost."""
-        now, is_in_doubt = (
-            clock.now(),
-            self._is_in_doubt(self._records.run(self._id.run), number, self._asked_restores[number]),
-        )
-        seconds = IDLE_SECONDS if is_in_doubt else LOST_HOST_SECONDS
-        is_early = now < self._began + seconds + self._membership.stalled_seconds(now)
-        return is_early and self._membership.digest is None
+        is_in_doubt = self._is_in_doubt(self._records.run(self._id.run), number, self._asked_restores[number])
+        return self._is_within(IDLE_SECONDS if is_in_doubt else LOST_HOST_SECONDS) and self._membership.digest is None
+
+    def _is_within(self, seconds: float) -> bool:
+        """Whether this leader has known of the launch for less than that."""
+        now = clock.now()
+        return now < self._began + seconds + self._membership.stalled_seconds(now)
 
     async def _is_latest_known(self) -> bool:
         """A pin's write shows only that nobody else leads on this catalog. Somebody may lead on a copy of it."""
