@@ -53,7 +53,7 @@ def test_a_node_that_returns_while_repair_looks_at_another_checkpoint_is_counted
 def draining(shelves: Shelves) -> tuple[Drainer, Store]:
     shelves.registry.nodes["old"] = NodeState("old", "old", up=True, is_draining=True)
     store = Store({name: name for name in shelves.registry.nodes}, draining=["old"])
-    records = mock.Mock(update_store=mock.AsyncMock(side_effect=lambda change: change(store)))
+    records = mock.Mock(store=store, runs={}, update_store=mock.AsyncMock(side_effect=lambda change: change(store)))
     return Drainer(records, shelves.registry, mock.Mock(wraps=shelves)), store
 
 

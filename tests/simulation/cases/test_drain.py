@@ -11,12 +11,14 @@ from shardline.limits import RESERVED_BYTES
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Drain, GetStatus, Status
 from shardline.rpc.client import Client, LeaderClient
+from simulation.cases.test_cases import finish, start
 from simulation.cases.test_kept import call, keep, ls
 from simulation.cases.test_upkeep import fragments_on, plant
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.disk import Drive
 from simulation.faults import next_message
 from simulation.history import History
+from simulation.programs import Action
 from simulation.scenario import play
 
 
@@ -173,5 +175,22 @@ def test_a_drain_names_a_read_only_node_that_holds_it_up_and_ends_once_that_is_d
         await call(cluster, Drain("spare", True), Done)
         await asyncio.sleep(30)
         assert sorted(await drained(cluster)) == ["node0", "spare"] and await ls(cluster) == [1, 1]
+
+    play(script, Shape(domains=3))
+
+
+def test_a_drain_waits_for_a_save_that_has_yet_to_finish_a_fragment_on_its_node() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        add_spare(cluster, "server0")
+        await asyncio.sleep(5)
+        job = start(cluster, history, Action("save"))
+        assert await next_message(cluster, "PutFragment", 60)
+        for host in cluster.hosts:
+            cluster.network.delays[host] = 0.5  # the fragments take seconds to arrive
+        await call(cluster, Drain("node0", True), Done)
+        while "node0" not in await drained(cluster):
+            await asyncio.sleep(0.1)
+        assert len(await ls(cluster)) == 1
+        assert await finish(job, 60) == ["committed"]
 
     play(script, Shape(domains=3))

@@ -54,6 +54,12 @@ class Drainer:
         self._whole: dict[SaveId, object] = {}
         """For each checkpoint found whole on the nodes that stay, the registry's versions at that time."""
         self._awaited: set[NodeState] = set()
+        self._open_at_start: dict[str, set[SaveId]] = {}
+        """For each draining node, the saves that were open when this leader first saw it draining."""
+
+    def look(self) -> None:
+        before, draining = self._open_at_start, self._records.store.draining
+        self._open_at_start = {name: before[name] if name in before else self._open_saves() for name in draining}
 
     def blocked_by(self) -> list[str]:
         """The nodes for which alone a drain waits, and which cannot store its record."""
@@ -115,7 +121,12 @@ class Drainer:
         return [save for save in saves if self._whole.get(save) == (self._registry.version_of(save), nodes_version)]
 
     def _holds_open_save(self, node: NodeState) -> bool:
-        return any(save.serial in rules.open_serials(self._records.run(save.run)) for save in node.holdings)
+        """A node lists no fragment that is still streaming in, so any save from before the drain may be using it."""
+        self.look()
+        return not self._open_saves().isdisjoint([*node.holdings, *(self._open_at_start[node.name] if node.up else ())])
+
+    def _open_saves(self) -> set[SaveId]:
+        return {SaveId(name, serial) for name, run in self._records.runs.items() for serial in rules.open_serials(run)}
 
 
 def _may_still_delete(

@@ -134,6 +134,7 @@ class Repair:
             group.create_task(self._watch_traffic())
             while True:
                 await asyncio.sleep(_PAUSE_SECONDS)
+                self._drain.look()
                 await self._forget_restarted()
                 self._working = {node: task for node, task in self._working.items() if not task.done()}
                 for node in await self._find_jobs():  # a stuck node holds up only its own queue
