@@ -544,7 +544,9 @@ Seeds 10106347, 10108909, 10111057, 10112037 and 10501521 [were closed later](wh
 
 These are open:
 
-- **A save can still fail on a store that has exactly enough room.** The case of `test_room.py` that showed it now passes, but [a limit remains](nearly-full-disks.md#what-is-open). We did not trace 10300548, 10103631 and 10112010 to their ends.
+- **A save can still fail on a store that has exactly enough room.** The case of `test_room.py` that showed it now passes, but [a limit remains](nearly-full-disks.md#what-is-open). Seed 10103631 was traced later, on b78b4a7. Nothing had leaked: before its last save, the disks had room for 3, 1, 2, 2, 1, 5 and 1 fragments,
+  and the save needed two stripes of five. Only one fragment more could have been placed, and placement did not yet look at a disk's room. The aftermath had also given the disks 8% too little.
+  Both have changed since, and `test_saves_go_first_to_the_disks_that_have_most_room` has that case. Seeds 10300548 and 10112010 ran the same aftermath, but on source that was not committed in that form. They pass on each of the four or five nearest commits, so they cannot be traced.
 
 ## `describe`, changed states, and floors that are aimed at
 
@@ -600,7 +602,7 @@ and a drain let go of a node because a step only seemed lost (13014660). In the 
 | Seed | Cause | Fix |
 |---|---|---|
 | 14003272 | A host lost power after its ranks had staged a launch's first snapshot, and before it sent its layout. A flush waited for that snapshot until its deadline. | The flush stops waiting once that host counts as lost. |
-| 14005610 | The only reachable leader was restarting, so one fetch failed to renew the placements. The fetches beside it took the old ones for confirmed, and raised `DataLossError` for a step that was intact. | Until a renewal succeeds, they raise `UnavailableError` and try again. |
+| 14005610 | The only reachable leader was restarting, so one fetch failed to renew the placements. The fetches beside it took the old ones for confirmed, and raised `DataLossError` for a step that was intact. | Until a renewal succeeds, they raise `UnavailableError` and try again. Its second reader found that this [missed a silent leader](bug-loss-reported-while-the-leader-is-silent.md). |
 | 14004238 | A rescue committed while a check took the store for idle. | [The check allows the rescue its writes](replaced-tests.md#a-rescue-in-a-store-that-should-be-idle). |
 
 Both fixes have a scripted case that fails without them. The first version of the second case passed on the old code too, because its state was too small for two fetches at once.

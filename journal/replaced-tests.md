@@ -344,7 +344,7 @@ The check now subtracts four writes for each rescue that commits in those 10 s. 
 ## The changes since 9c4015d
 
 A second reader, who wrote none of them, read every change to a test, check or excuse that existed on 9c4015d. Each `bug-*.md` has its author's reasons.
-"Narrowed" means that the change was needed but allowed more than it had to, and that the reader has made it stricter. Nobody else has read those edits.
+"Narrowed" means that the change was needed but allowed more than it had to, and that the reader has made it stricter.
 
 | Change | Why the old one had to go | Verdict |
 |---|---|---|
@@ -383,8 +383,7 @@ A second reader, who wrote none of them, read every change to a test, check or e
 | One thread for each gloo group | The race is in torch. | Accepted. No assertion has changed, but no test has torch's two threads any more. |
 | `test_sharing.py`, `test_planner.py`, `test_many_names.py`, `test_rebuild.py`, `test_placement.py`, `test_node_health.py`, the simulator's worker, network and etcd, and the planted `restart-does-not-wait` | Signatures, addresses and lines have changed. | The same assertions. |
 
-Two older excuses of the history checker are wider than the store now needs, and were left, since there was no time for the long runs that narrowing them needs.
-A snapshot may be skipped if a later save may have taken its arena, and any lost catalog excuses a lost snapshot.
+Two older excuses of the history checker were wider than the store needed, and [were narrowed later](narrower-excuses.md), when those edits also got their reader.
 
 Two benchmarks had to follow, with the same measurements and limits: `repair.py` reads named addresses, and `trainer_torchtitan.py` has `tests/support` on its path.
 
@@ -416,7 +415,7 @@ So the refusal was right. The checker allowed it only in a fault of the kind "ou
 Four stories show the rule, and the failed record passes with it. The test's faults, seed and workload are as they were.
 
 A second reader agreed that the check was wrong, and that the excuse can hide a needless refusal but no loss or wrong answer. It was narrowed after that reading. It is still wider than it need be, since a standby counts, and so do two nodes of one domain.
-A refused rewind is checked to have no effect only if it lacks `overwrite`, and this one had it.
+A refused rewind was checked to have no effect only if it lacked `overwrite`, and this one had it. [All but the standby has been narrowed since.](narrower-excuses.md)
 
 
 ## A poll that closed the gap before the test looked
