@@ -191,6 +191,6 @@ def test_a_drain_waits_for_a_save_that_has_yet_to_finish_a_fragment_on_its_node(
         while "node0" not in await drained(cluster):
             await asyncio.sleep(0.1)
         assert len(await ls(cluster)) == 1
-        assert await finish(job, 60) == ["committed"]
+        assert await finish(job, 60) == ["committed"] * 2
 
     play(script, Shape(domains=3))
