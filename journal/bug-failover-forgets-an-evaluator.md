@@ -10,4 +10,8 @@
 
 **Cost.** A run's record is pruned up to a minute later.
 
-**What is still open.** An evaluator whose host is silent for more than that minute is forgotten in the same way. The record cannot keep every silent launch, and a forgotten one cannot just join again, since its ranks could then get different answers to one restore. The same test has this as an expected failure.
+**A second fix.** An evaluator whose host was silent for more than that minute was forgotten in the same way. The record now keeps the last 64 read-only launches that were never seen to end, however many others come and go.
+The leader notes the end of the others in the write of the next join, so that costs no write. A record can be 64 launches longer. The same test shows it, and so does `tests/unit/test_silent_readers.py`.
+
+**What is still open.** A silent evaluator is still forgotten once 64 later ones have fallen silent too, as when their agents are killed with them. The record cannot keep every silent launch,
+and a forgotten one cannot just join again, since its ranks could then get different answers to one restore. The last test of that file is an expected failure.

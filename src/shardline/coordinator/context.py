@@ -33,6 +33,8 @@ class LeaderContext:
         self.leadership = leadership
         self.inherited_launches: dict[str, frozenset[str]] = {}
         """By run, the tokens of the launches that the term began with, for as long as their hosts may yet find it."""
+        self.closed_readers: dict[str, set[str]] = {}
+        """By run, the tokens of the read-only launches that have ended since one last joined."""
         self.background = background
         self.registry = NodeRegistry(client, background)
         self.confirm_with_catalog = SharedCheck(leadership.confirm, background)

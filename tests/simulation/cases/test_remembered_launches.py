@@ -22,10 +22,7 @@ def change_leader(cluster: Cluster) -> None:
     cluster.start("coordinator0")
 
 
-_SILENT = pytest.mark.xfail(strict=True, raises=LaunchError, reason="A silent launch is kept for only a minute.")
-
-
-@pytest.mark.parametrize("silent_seconds", [0, pytest.param(70, marks=_SILENT)])
+@pytest.mark.parametrize("silent_seconds", [0, 70])
 def test_a_new_leader_does_not_forget_an_evaluator_that_has_yet_to_find_it(silent_seconds: int) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await finish(start(cluster, history, Action("save")))

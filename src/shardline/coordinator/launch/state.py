@@ -66,6 +66,7 @@ class LaunchState:
         self._launch_states = launch_states
         self._launches = launches
         self._inherited_launches = context.inherited_launches
+        self._closed_readers = context.closed_readers
         self._records = context.records
         self._registry = context.registry
         self._manifest_store = context.manifest_store
@@ -108,9 +109,10 @@ class LaunchState:
             token, first = self._id.token, host_status.members[0]
             active = {other.token for other in self._launch_states if other.run == self._id.run}
             active.update(self._inherited_launches.get(self._id.run, ()))
+            closed = self._closed_readers.pop(self._id.run, set())
             await self._records.update(
                 self._id.run,
-                lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active),
+                lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active, closed),
             )
         self._is_known_to_hosts = True
         self._has_news.set()
@@ -205,6 +207,8 @@ class LaunchState:
                 await asyncio.sleep(pause)
             if is_end_recorded := self._is_idle():
                 await self._set_ended(True)
+        if (launch := self._launch) and launch.read_only and len(self._membership.departed) == launch.world_size:
+            self._closed_readers.setdefault(self._id.run, set()).add(launch.token)
 
     def count_writers(self) -> int:
         launch = self._launch
