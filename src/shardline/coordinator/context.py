@@ -13,6 +13,7 @@ from shardline.coordinator.status.traces import RecentTraces
 from shardline.coordinator.upkeep.maintenance import MaintenanceTimer
 from shardline.coordinator.upkeep.tolerance import Tolerances
 from shardline.rpc.client import Client
+from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
 
@@ -37,12 +38,17 @@ class LeaderContext:
         """By run, the tokens of the read-only launches that have ended since one last joined."""
         self.background = background
         self.registry = NodeRegistry(client, background)
+        self.registry.claim = leadership.claim.value
         self.confirm_with_catalog = SharedCheck(leadership.confirm, background)
-        self.confirm_with_nodes = SharedCheck(RollCall(client, self.registry, background), background)
         self.records = Records(leadership, self.registry)
+        self.confirm_with_nodes = SharedCheck(RollCall(client, self.registry, self.records, background), background)
         self.manifest_store = ManifestStore(client, self.records, self.registry, nodes_planned)
         self.tolerances = Tolerances(self.records, self.registry, self.manifest_store)
         self.maintenance = MaintenanceTimer(self.records, self.registry, self.manifest_store)
         self.warm_lookup = WarmLookup(client.as_job(), background)
         self.recent_traces = RecentTraces()
         self.figures = defaultdict[str, RunMeasurements](RunMeasurements)
+        self._calendar_offset = clock.calendar_time() - clock.now()
+
+    def clock_jump(self) -> int:
+        return round(clock.calendar_time() - clock.now() - self._calendar_offset)

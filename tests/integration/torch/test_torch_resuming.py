@@ -24,7 +24,8 @@ from torch.distributed.tensor.placement_types import _StridedShard
 from torch_ranks import on_ranks, random_tensor, spread
 
 from integration.torch.test_torch_overlap import save_around
-from shardline import Outcome
+from shardline import Keyed, Outcome
+from shardline.adapter import is_outline
 from shardline.torch import Checkpointer, StorageReader
 from shardline.torch.placements import place_held
 from shardline.torch.tensors import _is_of_fsdp
@@ -298,6 +299,8 @@ FREEING: dict[str, Callable[[Any], object]] = {
     "share": lambda weight: weight.share_memory_(),
     "send": lambda weight: torch.multiprocessing.reductions.reduce_storage(weight.untyped_storage()),
     "grow the tensor": lambda weight: weight.data.resize_(1 << 27),
+    "grow like another": lambda weight: weight.data.resize_as_(torch.empty(1 << 27)),
+    "grow as an output": lambda weight: torch.empty(1 << 27, out=weight.data[:0]),
 }
 
 
@@ -312,10 +315,44 @@ def free_during_the_copy(store: str, run: str, how: str) -> None:
 
 
 CRASHES = pytest.mark.xfail(
-    strict=True, raises=BrokenProcessPool, reason="`Tensor.resize_` does not wait for the copy."
+    strict=True, raises=BrokenProcessPool, reason="An operator that grows its output does not wait for the copy."
 )
 
 
-@pytest.mark.parametrize("how", [*list(FREEING)[:-1], pytest.param("grow the tensor", marks=CRASHES)])
+@pytest.mark.parametrize("how", [*list(FREEING)[:-1], pytest.param("grow as an output", marks=CRASHES)])
 def test_memory_is_not_freed_under_an_overlapped_copy(healthy: Cluster, how: str) -> None:
     on_ranks(healthy, 1, free_during_the_copy, secrets.token_hex(8), how)
+
+
+def test_keys_that_look_like_positions_are_saved_with_a_mark(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"loader": [Keyed("0.5", 1)], "other": [Keyed("a.0.5", 2)]})
+    assert (saved := ckpt.describe()) and [name[:6] for name in saved.values if is_outline(name)] == ["loader"]
+    ckpt.restore({"loader": [first := Keyed("0.5")], "other": [second := Keyed("a.0.5")]}, unexpected="raise")
+    assert (first.value, second.value) == (1, 2)
+
+
+def refill(own: Any, state: Any) -> None:
+    own.clear()
+    own.update(state)
+
+
+SETTERS: dict[str, Callable[[Any, Any], None]] = {
+    "none": lambda own, state: None,
+    "refill": refill,
+}
+
+
+@pytest.mark.parametrize("setter", [*SETTERS, "no load"])
+def test_a_module_s_own_dict_of_extra_state_is_filled(ckpt: Checkpointer, setter: str) -> None:
+    ckpt.commit(1, {"m": Logging(saved := {"mean": ONES, "seen": {"web": 7}, "log": [1]}, copy.copy)})
+    module = Logging(own := {"mean": torch.zeros(2), "seen": {"web": 0}, "log": []}, copy.copy)
+    with mock.patch.object(Logging, "set_extra_state", lambda self, state: SETTERS[setter](self.extra, state)):
+        ckpt.restore({"m": module.state_dict() if setter == "no load" else module})
+    assert module.extra is own and repr(own) == repr(saved)
+
+
+def test_what_set_extra_state_puts_in_its_own_dict_stays(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"m": Logging({"seen": 7, "is_warm": True}, copy.copy)})
+    with mock.patch.object(Logging, "set_extra_state", lambda self, state: self.extra.update(state, is_warm=False)):
+        ckpt.restore({"m": (module := Logging({"seen": 0, "is_warm": False}, copy.copy))})
+    assert module.extra == {"seen": 7, "is_warm": False}

@@ -87,6 +87,7 @@ class Saves:
         self._figures = context.figures[launch.run]
         self.wake = wake
         self._planner = Planner()
+        self._restores_apart: dict[int, float] = {}
         self._is_accepted = False
         self._forgotten_until = -1, 0
         self._endings: dict[Attempt, SaveOutcome] = {}
@@ -424,6 +425,8 @@ class Saves:
             return self._why_upload_fails(save) or await self._open(save)
         elif save.state is StateOnLeader.UPLOADING:
             return await self._follow_upload(save)
+        elif save.state is StateOnLeader.STAGED and save.barrier.is_complete and not save.outcome:
+            save.barrier.require_one_try(self._restores_apart)  # once it is held, the hosts drop the one before it
         return None
 
     async def _collect(self, save: LeaderSave) -> SaveOutcome | None:
@@ -437,7 +440,7 @@ class Saves:
                 # The ranks that are missing may have skipped it in an outage, which is no fault of the program's.
                 return msgspec.structs.replace(outcome, is_invalid=False)
             return outcome
-        barrier.require_one_try()
+        barrier.require_one_try(self._restores_apart)
         if save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
             if plan.digest != barrier.plan_digest() or barrier.failure:  # a host has spoken during the planning
                 return None
@@ -485,6 +488,8 @@ class Saves:
             save.move(StateOnLeader.STAGED)
             return await self._open(save)
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
+            # A host's word of a restore may have been slower than the last rank's save, but not than its report.
+            save.barrier.require_one_try(self._restores_apart)
             self._begin_commit(save, reports)
             return None
         return self._why_upload_fails(save)

@@ -22,6 +22,7 @@ from shardline.format.records import (
     Checkpoint,
     GivenPin,
     Launch,
+    Muster,
     OpenSave,
     Pin,
     ResumePoint,
@@ -38,7 +39,9 @@ from shardline.format.resuming import STALE_COMMITS, why_not_continuing
 _LAUNCHES_KEPT = 64
 _LAUNCHES_IN_FULL = 4
 _FAILURES_KEPT = 8
-_PINS_MAX = 64
+_PINS_MAX, _SPARE_PINS_MAX = 1024, 64
+"""A launch has few pins that repeat an answer, or that keep a retired checkpoint on the disks."""
+_UNASKED_MAX = 64
 _REWINDS_KEPT = 64
 _TURNS_KEPT = 16
 _KEPT_STEPS_MAX = 1000
@@ -386,9 +389,9 @@ def pin_restore(
     found, serial = (checkpoint.step, checkpoint.serial) if checkpoint else (0, 0)
     point = ResumePoint(found, serial, _job_of(launch), _is_stale(run, launch, serial))
     pin = Pin(number, step, None if refusal else checkpoint, rewinds, refusal, point, bool(store_refusal))
-    _add_pin(launch, pin)
-    unasked = [*launch.unasked, *range(launch.restores, number)[-_PINS_MAX:]]
-    launch.unasked = [each for each in unasked if each != number][-_PINS_MAX:]
+    _add_pin(run, launch, pin)
+    unasked = [*launch.unasked, *range(launch.restores, number)[-_UNASKED_MAX:]]
+    launch.unasked = [each for each in unasked if each != number][-_UNASKED_MAX:]
     discarding = max(launch.restores - launch.fruitless, 0 if pin.is_fruitless else number + 1)
     launch.restores = max(launch.restores, number + 1)
     launch.fruitless = launch.restores - discarding
@@ -410,10 +413,38 @@ def put_back_pins(run: Run, token: str, given: Iterable[GivenPin]) -> None:
         checkpoint = readable(run).get(pin.point.serial)
         if not pin.is_refused and (checkpoint or not pin.point.serial):
             again = Pin(pin.number, pin.asked_step, checkpoint, pin.is_rewind, "", pin.point)
-            _add_pin(launch, again)
+            _add_pin(run, launch, again)
         launch.unasked = [each for each in launch.unasked if each != pin.number]
         added = max(pin.number + 1 - launch.restores, 0)
         launch.restores, launch.fruitless = launch.restores + added, launch.fruitless + added
+
+
+def note_muster(run: Run, token: str, term: int) -> None:
+    if (launch := find_launch(run, token)) and launch.world_size > 1:
+        launch.muster = Muster(term, max((each.serial for each in run.checkpoints), default=0))
+
+
+def may_have_had_another_answer(
+    run: Run, token: str, number: int, step: int | None, rewinds: bool, term: int, commit_term: int
+) -> bool:
+    """Whether a rank that this leader has not heard may have had another answer to this restore than it would get now.
+
+    That takes a pin which a rollback has undone, and a rollback ends the term. One that undoes a commit is noticed, so
+    the answer can differ only if a later term has committed. But a rewind may also have been refused, for full disks.
+    """
+    launch = find_launch(run, token)
+    if launch is None or launch.world_size == 1 or (number < launch.restores and number not in launch.unasked):
+        return False
+    if rewinds:
+        return launch.muster.term < term
+    if launch.epoch == run.writer_epoch or commit_term <= launch.muster.term:  # its own commits had all of its ranks
+        return False
+    return step is None or any(each.step == step and each.serial > launch.muster.serial for each in run.checkpoints)
+
+
+def expire_restore(run: Run, token: str, number: int) -> None:
+    """Every rank that comes to this restore gets `PinExpiredError`."""
+    put_back_pins(run, token, [GivenPin(number, None, False, ResumePoint(), is_refused=True)])
 
 
 def rewind(run: Run, step: int, overwrite: bool) -> None:
@@ -462,14 +493,18 @@ def live_serials(run: Run) -> tuple[int, ...]:
     return (*readable(run), *open_serials(run))
 
 
-def _add_pin(launch: Launch, pin: Pin) -> None:
-    """Make room by folding two equal answers in a row into one pin. If there are none, the oldest pin must go."""
+def _add_pin(run: Run, launch: Launch, pin: Pin) -> None:
+    """Make room by folding two equal answers in a row into one pin. Beyond the bounds, the oldest pins go."""
     pins, replace = list(launch.pins), msgspec.structs.replace
-    for place, (old, new) in enumerate(pairwise(pins) if len(pins) >= _PINS_MAX else ()):
+    for place, (old, new) in enumerate(pairwise(pins) if len(pins) >= _SPARE_PINS_MAX else ()):
         is_next = old.number + 1 == new.number - new.repeats
         if is_next and replace(old, number=new.number, repeats=new.repeats) == new:
             pins[place : place + 2] = [replace(new, repeats=old.repeats + 1 + new.repeats)]
             break
+    listed = {each.serial for each in run.checkpoints}
+    pinned = dict.fromkeys(each.checkpoint.serial for each in (*pins, pin) if each.checkpoint)
+    doomed = [serial for serial in pinned if serial not in listed][:-_SPARE_PINS_MAX]
+    pins = [each for each in pins if not (each.checkpoint and each.checkpoint.serial in doomed)]
     launch.pins = [*pins, pin][-_PINS_MAX:]
 
 

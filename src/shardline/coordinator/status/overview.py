@@ -65,6 +65,7 @@ class Overview:
         if holders := [node for node, _ in health if self._unissued_bytes(node)]:
             sick.append(self._describe_unissued(holders))
         sick += self._large_records()
+        sick += map(problems.drain_waits, self._repair.drain_blocked_by())
         pins, repairs, runs = self._pins(), self._repairs(), self._runs()
         maintenance = self._context.maintenance.current()
         return Status(
@@ -162,7 +163,7 @@ class Overview:
                 yield problems.no_room_for_another(run, checkpoint.size, took, room)
 
     def _large_records(self) -> Iterator[Problem]:
-        if most := self._records.write_bytes_max:
+        if most := self._records.stored.bytes_max:
             for name, run in self._records.runs.items():
                 if (share := self._records.commit_bytes(name) / most) > _LARGE_RECORD_SHARE:
                     yield problems.large_record(name, len(run.checkpoints), share)
