@@ -159,3 +159,14 @@ def test_the_snapshot_is_committed_if_no_rank_heard_that_it_may_return(monkeypat
             raise NotSavedError("The restart has resumed from the last commit.")
 
     play(script, SHAPE)
+
+
+def test_a_rollback_returns_on_full_disks() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await roll_back_soon(cluster, history)
+        begin_outage(cluster, "disks full")
+        await asyncio.sleep(4.5)
+        assert not job.errors and [each.ended < cluster.loop.now for each in history.restores] == [True, True]
+        heal(cluster)
+
+    play(script, SHAPE)
