@@ -27,4 +27,4 @@ The review of 9c4015d found it. Every restore in that run was right.
 | The store as it is | 124.0, 124.0, 126.2 | 0.9, 1.1, 0.7 | Level |
 | With two old bugs put back: an hour of history, and a log that is seldom trimmed | 253, 282, 320 | 7.5, 22.9, 37.9 | Fails on both |
 
-**What it costs.** Nothing in the store has changed. A member needs memory for about 5,000 times the size of a write. By arithmetic, that is 1.5 GB for a run with 1,000 kept steps.
+**What it costs.** Nothing in the store has changed. A member needs memory for about 5,000 times the size of a write. No soak has had a run with many kept steps.
