@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ from etcd_cluster import TOKEN, etcd_cluster, patiently, wait_for
 from integration.etcd.test_etcd_member import EVERYONE, read, write
 from shardline.catalog.gateway import Gateway
 from shardline.errors import InvalidInputError
+from shardline.local.etcd import gate
 from shardline.local.etcd.directory import require_ours
 from shardline.local.etcd.member import is_serving
 from shardline.local.etcd.rules import RunningMember, Sighting, StartDecision, WaitingMember, decide
@@ -136,3 +138,10 @@ def test_a_member_on_a_read_only_disk_holds_nobody_up_and_rejoins_once_it_can_wr
             subprocess.run(["umount", "--lazy", folder], check=True)
         members.await_serving(*EVERYONE)
         assert read(members, EVERYONE[2]) == latest
+
+
+def test_a_member_needs_no_usable_temporary_folder(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(tempfile, "tempdir", "/proc")
+    folder = gate._make_folder()
+    assert folder.stat().st_mode & 0o777 == 0o700
+    folder.rmdir()

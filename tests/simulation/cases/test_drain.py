@@ -185,12 +185,13 @@ def test_a_drain_waits_for_a_save_that_has_yet_to_finish_a_fragment_on_its_node(
         await asyncio.sleep(5)
         job = start(cluster, history, Action("save"))
         assert await next_message(cluster, "PutFragment", 60)
-        for host in cluster.hosts:
-            cluster.network.delays[host] = 0.5  # the fragments take seconds to arrive
+        cluster.processes["agent@host0"].pause()  # as if its fragments took seconds to arrive
         await call(cluster, Drain("node0", True), Done)
-        while "node0" not in await drained(cluster):
-            await asyncio.sleep(0.1)
-        assert len(await ls(cluster)) == 1
+        await asyncio.sleep(4)
+        assert not fragments_on(cluster, "node0") and not await drained(cluster)
+        cluster.processes["agent@host0"].resume()
         assert await finish(job, 60) == ["committed"] * 2
+        await asyncio.sleep(10)
+        assert await drained(cluster) == ["node0"] and await ls(cluster) == [1]
 
     play(script, Shape(domains=3))

@@ -90,7 +90,10 @@ def start_gate(name: str, client_url: str, token: str) -> Path:
 
 def _make_folder() -> Path:
     """Return a private folder for etcd's socket, which in the data directory would trip up tools that copy it."""
-    draft = Path(tempfile.mkdtemp(prefix="shardline-etcd-"))
+    try:
+        draft = Path(tempfile.mkdtemp(prefix="shardline-etcd-"))
+    except OSError:  # a member that exited for a full or read-only /tmp would keep the others waiting
+        draft = Path(tempfile.mkdtemp(prefix="shardline-etcd-", dir="/dev/shm"))
     # The gate holds this lock while it lives, so that neither systemd nor another gate removes the folder.
     fcntl.flock(os.open(draft, os.O_RDONLY), fcntl.LOCK_SH)
     for left in draft.parent.glob("shardline-etcd-*.gate"):  # by gates that were killed
