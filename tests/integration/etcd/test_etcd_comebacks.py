@@ -145,3 +145,10 @@ def test_a_member_needs_no_usable_temporary_folder(monkeypatch: pytest.MonkeyPat
     folder = gate._make_folder()
     assert folder.stat().st_mode & 0o777 == 0o700
     folder.rmdir()
+
+
+@pytest.mark.parametrize(("full", "starts"), [("", "a"), ("a", "b"), ("b", "a"), ("ab", "a"), ("abc", "a")], ids=str)
+def test_a_member_with_a_full_disk_leaves_the_line_if_the_rest_are_a_majority(full: str, starts: str) -> None:
+    members = {name: WaitingMember(Position(1, 9 - place), is_full=name in full) for place, name in enumerate("abc")}
+    others = {name: {other: seen for other, seen in members.items() if other != name} for name in members}
+    assert [name for name, me in members.items() if decide(name, me, others[name]) is StartDecision.RESUME] == [starts]

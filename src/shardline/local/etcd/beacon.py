@@ -40,7 +40,8 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_response(200)
         self.end_headers()
         state = self.server.state
-        self.wfile.write(json.dumps(state.position._asdict() | {"is_damaged": state.is_damaged}).encode())
+        troubles = {"is_damaged": state.is_damaged, "is_full": state.is_full}
+        self.wfile.write(json.dumps(state.position._asdict() | troubles).encode())
 
     def log_message(self, *_: Any) -> None:
         """Say nothing of each request."""

@@ -5,6 +5,7 @@ import mmap
 import os
 import socket
 import subprocess
+import tempfile
 import time
 from collections.abc import Collection
 from contextlib import ExitStack, suppress
@@ -22,11 +23,21 @@ _TRIAL_SECONDS_MAX = 60.0
 _REPLAY_SECONDS = 0.5
 """etcd answers its peers while it still applies its log, and may yet fail in that."""
 _POLL_SECONDS = 0.05
+_ROOM_BYTES_MIN = 1 << 20
 
 
 def is_fault_of_the_disk(error: OSError) -> bool:
     """Other errors come from how the member was started, and must not count as the one bad disk."""
     return error.errno in (errno.EROFS, errno.EIO, errno.ENOSPC, errno.EDQUOT, errno.EUCLEAN, errno.EBADMSG)
+
+
+def is_full(data_dir: Path) -> bool:
+    try:
+        with tempfile.TemporaryFile(dir=data_dir) as probe:
+            os.posix_fallocate(probe.fileno(), 0, _ROOM_BYTES_MIN)
+    except OSError as error:
+        return error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return False
 
 
 def require_ours(data_dir: Path, peer_urls: Collection[str]) -> None:

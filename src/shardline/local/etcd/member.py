@@ -23,6 +23,7 @@ from shardline.local.etcd.directory import (
     TRIAL_SOCKETS,
     fails_to_start,
     is_fault_of_the_disk,
+    is_full,
     require_ours,
 )
 from shardline.local.etcd.gate import ETCD_SOCKET, WAITING_FILE, start_gate
@@ -199,7 +200,8 @@ def _await_turn(
     said = ""
     needs_trial, tried_at = bool(others), 0.0
     ran_at = {other.peer_url: time.monotonic() for other in others}
-    with run_beacon(me.name, me.peer_url, WaitingMember(read_position(data_dir)), keys.peers.server) as beacon:
+    state = WaitingMember(position := read_position(data_dir), is_full=position != EMPTY and is_full(data_dir))
+    with run_beacon(me.name, me.peer_url, state, keys.peers.server) as beacon:
         while True:
             sightings = {other.name: _sight(other, keys) for other in others}
             ran_at |= {
@@ -213,6 +215,7 @@ def _await_turn(
                 log.info("%s tries etcd on its directory, cut off from the others", me.name)
                 with _child(argv, workdir) as trial:
                     beacon.state = replace(beacon.state, is_damaged=fails_to_start(trial, workdir))
+                beacon.state = replace(beacon.state, is_full=beacon.state.is_full and is_full(data_dir))
                 needs_trial, tried_at = False, time.monotonic()
                 continue
             if (news := _describe(me, verdict, sightings)) != said:
@@ -249,7 +252,9 @@ def _sight(member: EtcdMember, keys: _Keys) -> Sighting:
     except UnavailableError:
         return None
     if isinstance(reply, dict):
-        return WaitingMember(Position(reply["term"], reply["entry"]), reply.get("is_damaged", False))
+        return WaitingMember(
+            Position(reply["term"], reply["entry"]), reply.get("is_damaged", False), reply.get("is_full", False)
+        )
     if any(url.startswith("http:") for entry in reply or () for url in entry["peerURLs"]):
         raise InvalidInputError(
             "This etcd was founded without TLS between its members, who can no longer reach each other. "

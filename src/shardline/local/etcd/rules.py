@@ -8,7 +8,7 @@ that was rolled back can look like any other, so a member relies on its own only
   on some good one. The freshest logs start, one by one, until they are just a majority: then no leader is
   elected without the vote of the freshest of all. The rest find a majority, and join as new members.
 - A member whose etcd cannot start on its directory has the one bad disk. It says so, and leaves the line
-  until a later try succeeds.
+  until a later try succeeds. So does one whose disk is full, if the rest are a majority.
 
 A silent member is waited for, however long that takes. It may be the only one that has a committed write, since a
 snapshot of another's whole disk cannot be told from the disk itself.
@@ -39,6 +39,8 @@ class WaitingMember:
     position: Position
     is_damaged: bool = False
     """Whether etcd has been tried on its directory, and could not start."""
+    is_full: bool = False
+    """Whether its disk has no room. etcd may then start, and end at its first write."""
 
 
 Sighting = RunningMember | WaitingMember | None
@@ -71,9 +73,12 @@ def decide(name: str, me: WaitingMember, others: Mapping[str, Sighting]) -> Star
         return StartDecision.REJOIN
     if None in others.values():
         return StartDecision.AWAIT_SILENT
-    if me.is_damaged:
+    sound = {member: seen for member, seen in waiting.items() if not seen.is_damaged}
+    if len(running) + len(roomy := {member: seen for member, seen in sound.items() if not seen.is_full}) >= majority:
+        sound = roomy
+    if name not in sound:
         return StartDecision.AWAIT_MAJORITY
-    line = [(seen.position, member) for member, seen in waiting.items() if not seen.is_damaged]
+    line = [(seen.position, member) for member, seen in sound.items()]
     if max(line)[0] == EMPTY:
         has_had_data = len(line) < len(waiting) or any(seen.has_served for seen in running)
         return StartDecision.AWAIT_DATA if has_had_data else StartDecision.FOUND
