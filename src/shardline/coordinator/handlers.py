@@ -15,7 +15,7 @@ from shardline.coordinator.launch.rescue import Readers, flush
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.state import IDLE_SECONDS, LaunchState
 from shardline.coordinator.records import rules
-from shardline.coordinator.records.store import copy_of
+from shardline.coordinator.records.store import STUCK, copy_of
 from shardline.coordinator.status.overview import Overview
 from shardline.coordinator.status.traces import TraceBuilder
 from shardline.coordinator.tickets import Tickets
@@ -54,7 +54,6 @@ Request = JobRequest | _OfOperator
 
 _CRASHED_SECONDS = 3.0
 """After a launch's `LaunchState` crashes, its hosts get the error for this long. Then a new one replaces it."""
-_STUCK = "the run's last commit waits for enough storage nodes to take a copy of its record"
 
 
 class Handlers:
@@ -176,7 +175,7 @@ class Handlers:
                 await self._remove(request)
             case operator_api.Keep(run, step, is_kept):
                 keep = self._guarded(request, run, partial(rules.set_kept, step=step, is_kept=is_kept))
-                await self._records.update(run, keep)
+                await self._records.update(run, keep, is_for_operator=True)
                 await self._records.require_witnessed(run)
             case operator_api.Rewind(run, step, overwrite):
                 rewind = self._guarded(request, run, partial(rules.rewind, step=step, overwrite=overwrite))
@@ -184,7 +183,7 @@ class Handlers:
                 await self._records.require_witnessed(run)
                 log.warning("An operator rewound run %r to step %d", run, step)
             case operator_api.Flush(run) if run in self._records.stuck:
-                raise UnavailableError(_STUCK)
+                raise UnavailableError(STUCK)
             case operator_api.Flush(run):
                 launches, now = self._launches(run), clock.now()
                 hears_a_host = any(each.saves.membership.hears_a_host(now) for each in self._launch_states.values())
@@ -205,7 +204,7 @@ class Handlers:
         """Return the change to a run, or else to the store, with a check that no later request has overtaken it."""
 
         def checked(record: T) -> None:
-            self._tickets.use(STORE_KEY if run is None else RUN_KEY_PREFIX + run, request.ticket)
+            self._tickets.use(STORE_KEY if run is None else RUN_KEY_PREFIX + run, request.ticket, request.wait_seconds)
             change(record)
 
         return checked

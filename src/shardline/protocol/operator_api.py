@@ -1,5 +1,6 @@
 """What the coordinator can be asked with the operator's token only. Each request is safe to repeat."""
 
+import math
 from typing import Literal
 
 import msgspec
@@ -186,6 +187,8 @@ class GetTicket(Message):
 class Ticket(Message):
     term_id: int
     number: int
+    issued_at: float = 0
+    """By the leader's monotonic clock."""
 
 
 class Change(Message, kw_only=True):
@@ -193,6 +196,8 @@ class Change(Message, kw_only=True):
 
     ticket: Ticket | None = None
     """`LeaderClient` fetches a new one for each try."""
+    wait_seconds: float = math.inf
+    """How long the caller waits for this try. The leader begins no change after that."""
 
 
 class Remove(Change):

@@ -210,7 +210,7 @@ class LeaderClient:
                         ticket = await send(
                             address, operator_api.GetTicket(), operator_api.Ticket, silence_seconds=silence
                         )
-                        request = msgspec.structs.replace(request, ticket=ticket)
+                        request = msgspec.structs.replace(request, ticket=ticket, wait_seconds=silence)
                     reply = await send(address, request, reply_type, silence_seconds=silence)
                 except (UnavailableError, CatalogLostError) as error:
                     self._guard.doubt(address)

@@ -43,6 +43,7 @@ _COMMIT_PATIENCE_SECONDS = 10.0
 _OPERATOR_PATIENCE_SECONDS = 2.0
 STUCK_SECONDS = 30.0
 """A save's commit that has found no quorum for this long is stuck. Restores then go on without it."""
+STUCK = "the run's last commit waits for enough storage nodes to take a copy of its record"
 
 
 def copy_of(record: T) -> T:
@@ -271,6 +272,8 @@ class Records:
                     with contextlib.suppress(RefusedError):  # it is too large, and the settled record is half of that
                         await self._record(self._next_unsettled_copy(key, combined, run))
                         return result
+            if is_for_operator:  # the command asks again for as long as it is willing to wait
+                raise UnavailableError(f"nothing was changed, since {STUCK}")
             await self._registry.changed.until(lambda: name not in self.stuck, None)
         await self.settle_if_stuck(name)
         return result
