@@ -149,7 +149,14 @@ def is_known_to_most(store: Store, term: Term, nodes: Nodes) -> bool:
 
 
 def prevents_failover(store: Store, nodes: Nodes) -> bool:
-    return _is_stuck(store, nodes) and not meets_every_witness(store, [node for node in nodes if node.up])
+    """Whether the next leader could not begin, or could not commit."""
+    up = [node for node in nodes if node.up]
+    could_take_over = meets_every_witness(store, up) and all(_is_half(quorum, up) for quorum in store.quorums)
+    return _is_stuck(store, nodes) and not could_take_over
+
+
+def holds_up_a_drain(store: Store, nodes: Nodes) -> bool:
+    return any(node.is_leaving and store.is_witness(node.name) for node in nodes) and _is_stuck(store, nodes)
 
 
 def unable(store: Store, nodes: Nodes) -> list[NodeState]:

@@ -66,6 +66,8 @@ class Overview:
             sick.append(self._describe_unissued(holders))
         sick += self._large_records()
         sick += map(problems.drain_waits, self._repair.drain_blocked_by())
+        if quorum.holds_up_a_drain(store := self._records.store, members := self._registry.nodes.values()):
+            sick.append(problems.drain_waits_for_witnesses(quorum.unable(store, members)))
         pins, repairs, runs = self._pins(), self._repairs(), self._runs()
         maintenance = self._context.maintenance.current()
         return Status(

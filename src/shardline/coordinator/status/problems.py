@@ -122,7 +122,7 @@ def may_have_a_rival(unable: Sequence[NodeState]) -> Problem:
 
 def no_failover(unable: Sequence[NodeState]) -> Problem:
     cause = (
-        "So many witnesses were lost at once that no other leader could begin, and this one may refuse restores."
+        "So many witnesses were lost at once that no other leader could take over, and this one may refuse restores."
         f"{_list_unable(unable)}"
     )
     return Problem("no_failover", cause, _MEND_THE_WITNESSES)
@@ -211,6 +211,11 @@ def drain_waits(name: str) -> Problem:
         "fragment in favour of the draining node's."
     )
     return Problem("drain_waits", cause, f"Mend the disk of {name}, or drain that node too.")
+
+
+def drain_waits_for_witnesses(unable: Sequence[NodeState]) -> Problem:
+    cause = f"A drain waits, since too few witnesses can store records to let one of them go.{_list_unable(unable)}"
+    return Problem("drain_waits", cause, _MEND_THE_WITNESSES)
 
 
 def large_record(run: str, checkpoints: int, share: float) -> Problem:
