@@ -47,7 +47,7 @@ def test_a_year_of_commits_fits_and_one_more_writes_little(tmp_path: Path) -> No
     async def begin_term(catalog: EtcdCatalog) -> tuple[pieces.StoredRecords, list[RecordCopy]]:
         stored = pieces.StoredRecords(Leadership(catalog, catalog.transact({}, {"leader": b"us"}) or 0, "us"))
         stored.bytes_max = pieces.RECORD_BYTES_MAX
-        return stored, list(await stored.load())
+        return stored, await stored.load()
 
     async def script(catalog: CountingCatalog) -> None:
         stored, _ = await begin_term(catalog)

@@ -43,6 +43,7 @@ class SqliteCatalog:
             make_durable_directory(path.parent)
             self._db = sqlite3.connect(path, LOCK_WAIT_SECONDS, isolation_level=None, check_same_thread=False)
             self._with_room(lambda: self._db.executescript(SCHEMA))
+            self._mend_index()
             sync_directory(path.parent)
 
     def get(self, key: str) -> Entry | None:
@@ -56,11 +57,22 @@ class SqliteCatalog:
                 "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? ORDER BY key",
                 (first, first + b"\xff"),  # a byte that UTF-8 never uses
             )
-            return {key.decode(): Entry(value, revision) for key, value, revision in rows}
+            return {key.decode(errors="replace"): Entry(value, revision) for key, value, revision in rows}
 
     def transact(self, expect: Mapping[str, int | Entry], write: Mapping[str, bytes | None]) -> int | None:
         with self._access():
             return self._with_room(lambda: self._transact(expect, write))
+
+    def _mend_index(self) -> None:
+        """SQLite has no checksums. With a damaged index it misses keys or finds wrong ones, and reports no error."""
+
+        def check() -> str:
+            return str(self._db.execute("PRAGMA integrity_check(1)").fetchone()[0])
+
+        if check() != "ok":
+            self._with_room(lambda: self._db.execute("REINDEX"))
+            if (damage := check()) != "ok":
+                raise UnavailableError(f"The catalog {self._path} is damaged: {damage}{_IF_DAMAGED}")
 
     def _with_room(self, change: Callable[[], T]) -> T:
         """Restores and `rm` need writes, so a full disk must not stop those. A write that found no room did nothing."""

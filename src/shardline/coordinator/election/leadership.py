@@ -203,7 +203,7 @@ async def _find_opening(
     if leader is None:
         return {_LEADER: ABSENT}
     unchanged: dict[str, int | Entry] = {_LEADER: leader}
-    address = leader.value.decode().partition(" ")[0]
+    address = leader.value.decode(errors="replace").partition(" ")[0]
     try:
         await client.call(address, IsLeading(me), Done, silence_seconds=2 * _LOOK_SECONDS)
     except ShardlineError as error:

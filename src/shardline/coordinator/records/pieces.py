@@ -8,7 +8,7 @@ The cuts depend on the bytes around them and not on their place. So a change wri
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from hashlib import blake2b
 from itertools import pairwise
 
@@ -78,7 +78,7 @@ class StoredRecords:
         self._pieces: defaultdict[str, set[str]] = defaultdict(set)
         """By record, the names of the sound pieces that the catalog has, needed or not."""
 
-    async def load(self) -> Iterator[RecordCopy]:
+    async def load(self) -> list[RecordCopy]:
         """A damaged record counts as lost, and the nodes' copies reveal that."""
         records = await in_thread(self._leadership.catalog.scan, RECORDS_PREFIX)
         self._revisions = {name: entry.revision for name, entry in records.items()}
@@ -90,8 +90,14 @@ class StoredRecords:
                 self._pieces[key].add(name)
             else:
                 self._revisions[name] = entry.revision
-        bodies = (without_crc(join(entry.value, pieces.get)) for entry in records.values())
-        return (msgspec.msgpack.decode(body, type=RecordCopy) for body in bodies if body)
+        found: dict[str, RecordCopy] = {}
+        for name, entry in records.items():
+            if body := without_crc(join(entry.value, pieces.get)):
+                record_copy = msgspec.msgpack.decode(body, type=RecordCopy)
+                # No checksum covers the name. A record under a damaged one is never written again, and so grows stale.
+                if name == RECORDS_PREFIX + record_copy.key or record_copy.key not in found:
+                    found[record_copy.key] = record_copy
+        return list(found.values())
 
     async def write(self, record_copy: RecordCopy) -> None:
         """After `TooLargeError` the record is as it was."""
