@@ -2,9 +2,11 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from shardline.errors import RefusedError, UnavailableError
+from shardline.format.records import Store
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Deletion, Drain, GetStatus, Recover, Recovered, Status
 from simulation.cases.test_cases import MODEL, finish, start
@@ -16,6 +18,7 @@ from simulation.history import History
 from simulation.loop import Loop
 from simulation.programs import Action, Job, Program
 from simulation.scenario import _foreign_disk
+from simulation.witnesses import note_in
 
 
 async def leave_step_11_on_two_refused_nodes(cluster: Cluster, history: History) -> None:
@@ -148,4 +151,37 @@ def test_it_does_not_choose_another_store_because_more_of_its_disks_answer() -> 
         assert await latest_step_at(cluster, "coordinator0") == 1
 
     cluster = Cluster(Loop(0), Shape(domains=6))
+    cluster.loop.run(script())
+
+
+def test_it_changes_nothing_in_the_record_of_the_store_but_the_quorums_and_the_maintenance() -> None:
+    """A new field of the record must be given a value here, or else be named as one that a forced recovery resets."""
+    reset = {"quorum", "former_quorum", "maintenance"}
+
+    def fields() -> dict[str, object]:
+        body = note_in(cluster.etcd.keys[b"shardline/records/store"][0]).body
+        store = msgspec.structs.asdict(msgspec.msgpack.decode(body, type=Store))
+        return {name: value for name, value in store.items() if name not in reset}
+
+    async def script() -> None:
+        cluster.start_servers()
+        assert await finish(start(cluster, History(), Action("save"))) == ["committed"] * 2
+        cluster.processes["node7"].pause()
+        await asyncio.sleep(5)
+        await call(cluster, Drain("node7", True), Done)
+        await asyncio.sleep(30)
+        await call(cluster, Drain("node6", True), Done)
+        cluster.kill("coordinator0")
+        before, files = fields(), len(list(cluster.drives["node7"].root.durable_files()))
+        assert all(before.values())
+        cluster.etcd.keys = {}
+        cluster.start("coordinator0")
+        await asyncio.sleep(5)
+        assert (await call(cluster, Recover(force=True), Recovered)).is_done
+        assert fields() == before
+        cluster.processes["node7"].resume()
+        await asyncio.sleep(10)
+        assert len(list(cluster.drives["node7"].root.durable_files())) >= files
+
+    cluster = Cluster(Loop(0), Shape(domains=8, spares=2))
     cluster.loop.run(script())

@@ -364,8 +364,14 @@ class Records:
             names = [name for name in nodes if name in vouching] or nodes
             witnesses = [NodeState(name, nodes[name], domain=domains.get(name, name)) for name in names]
             # The others are witnesses no longer. They stay nodes, or what they hold would be reported as lost.
-            store = Store(self.store.nodes | nodes, self.store.draining, drained, domains, quorum.quorum_of(witnesses))
-            self.store = self._newest_store = store
+            self.store = self._newest_store = msgspec.structs.replace(
+                self.store,
+                nodes=self.store.nodes | nodes,
+                domains=domains,
+                quorum=quorum.quorum_of(witnesses),
+                former_quorum=None,
+                maintenance=None,
+            )
             await self.begin_term()
 
     def _require_most_nodes(self, plan: recovery.RecoveryPlan, nodes_expected: int, force: bool) -> None:
