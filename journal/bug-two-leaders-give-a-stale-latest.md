@@ -16,7 +16,11 @@ Now it must rule a successor out (`quorum.excludes_a_rival`), in one of two ways
 
 Asking for a majority alone would have been simpler, but would stop every store that loses half of its nodes at once.
 
-**What that costs.** `PollNode`, `NodeReport` and `OriginReply` each have a new field. If half of the witnesses or more are lost at once, in two domains or more, the store stops listing, restoring and saving in two cases: too few domains are left, as with one of three, or the nodes that are left have restarted during the term. It goes on when nodes return, or after `recover --force`, which needs two domains in a serving store. The loss of any one domain stops nothing.
+The first version of this fix stopped four tests with real processes, which restore from the last domain of a store, or from three restarted nodes of six. Their store has one coordinator. A leader uses only nodes that call it, so a node whose `--store` names nobody else cannot be serving a successor, and now counts as such even while it is silent.
+
+**What that costs.** `PollNode`, `NodeReport` and `OriginReply` each have a new field. If a store has several coordinators, and half of its witnesses or more are lost at once, in two domains or more, the store stops listing, restoring and saving in two cases: too few domains are left, as with one of three, or the nodes that are left have restarted during the term. It goes on when nodes return, or after `recover --force`, which needs two domains in a serving store. The loss of any one domain stops nothing.
+
+**What is left.** A store's only coordinator is cut off with a few nodes, and an operator restarts the others with the `--store` of a new coordinator on a copy of the catalog. The old one then still gives its older step. It sees exactly what it sees if those nodes have died, and there it must serve: a step that was committed while one of three domains was down must be restored after the loss of a second. The same holds if both coordinators go by one address. The same file has the expected failure.
 
 `recover --force` lets a leader begin on any nodes, so the old coordinators must be stopped before it, as the runbook says.
 

@@ -152,18 +152,22 @@ def test_nor_does_it_commit_on_those_nodes() -> None:
     cluster.loop.run(script())
 
 
-@pytest.mark.parametrize(("domains", "dead"), [(2, 1), (3, 1), (4, 2), (6, 3), (6, 4)])
-def test_the_only_leader_lists_its_steps_though_many_nodes_have_died_at_once(domains: int, dead: int) -> None:
+@pytest.mark.parametrize(
+    ("domains", "dead", "coordinators"), [(2, 1, 2), (3, 1, 2), (4, 2, 2), (6, 3, 2), (6, 4, 2), (3, 2, 1), (6, 5, 1)]
+)
+def test_the_only_leader_lists_its_steps_though_many_nodes_have_died_at_once(
+    domains: int, dead: int, coordinators: int
+) -> None:
     async def script() -> None:
         cluster.start_servers()
         await commit(cluster, history)
         for number in range(dead):
             cluster.kill(f"node{number}")
         for _ in range(3):
-            assert await latest_step_at(cluster, "coordinator0") == 1
+            assert await latest_step_at(cluster, cluster.leader()) == 1
             await asyncio.sleep(5)
 
-    cluster, history = Cluster(Loop(0), Shape(domains=domains)), History()
+    cluster, history = Cluster(Loop(0), Shape(domains=domains, coordinators=coordinators)), History()
     cluster.loop.run(script())
 
 
@@ -176,9 +180,31 @@ def test_it_needs_an_operator_for_that_if_the_few_that_are_left_were_restarted()
         cluster.start("node0")
         cluster.start("node1")
         await asyncio.sleep(10)
-        assert await latest_step_at(cluster, "coordinator0") is None
+        assert await latest_step_at(cluster, cluster.leader()) is None
         assert (await call(cluster, Recover(force=True), Recovered)).is_done
-        assert await latest_step_at(cluster, "coordinator0") == 1
+        assert await latest_step_at(cluster, cluster.leader()) == 1
 
-    cluster, history = Cluster(Loop(0), Shape(domains=6)), History()
+    cluster, history = Cluster(Loop(0), Shape(domains=6, coordinators=2)), History()
+    cluster.loop.run(script())
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="It cannot tell this from the death of the other nodes.")
+def test_a_lone_coordinator_gives_no_older_step_once_most_of_its_nodes_were_given_to_another() -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        cluster.hosts = ["host0"]
+        await commit(cluster, history)
+        await asyncio.sleep(5)
+        old, new = {"coordinator0", "server0"}, {"successor", "server1", "server2", "host1"}
+        cluster.network.cuts += [(old, new), (new, old)]
+        cluster.store, cluster.hosts = "shardline://successor:7000", ["host1"]
+        cluster.start_coordinator("successor", copy_etcd(cluster), "successor:7000", url="the store's etcd")
+        for name in ("node1", "node2"):
+            cluster.kill(name)
+            cluster.start(name)
+        await commit(cluster, history, 60)
+        if await latest_step_at(cluster, "coordinator0") == 1:
+            raise LookupError("The old leader gave step 1 as the latest after step 2 was committed.")
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
     cluster.loop.run(script())

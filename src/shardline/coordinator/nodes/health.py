@@ -184,6 +184,8 @@ class NodeState:
     """What it had reported when this term began."""
     is_undisturbed: bool = True
     """Whether its last report had that tenure, and so no other leader had polled it in this term."""
+    calls_only_us: bool = False
+    """Whether its `--store` had no other coordinator. A leader uses no node that does not call it."""
 
     def __post_init__(self) -> None:
         self.domain = self.domain or self.name

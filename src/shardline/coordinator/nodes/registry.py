@@ -410,6 +410,7 @@ class NodeRegistry:
         node.domain = node_report.domain
         node.take_versions(node_report)
         node.is_undisturbed = node_report.tenure == node.tenure_at_start
+        node.calls_only_us = len(node_report.coordinators) == 1
         node.has_news.set()
 
     def _take_page(self, node: NodeState, page: Page, wanted: Sequence[SaveId]) -> None:

@@ -122,12 +122,13 @@ def could_outvote(store: Store, term: Term, nodes: Nodes, soon: bool = False) ->
     return next((_missing(quorum, aware) for quorum in store.quorums if not _is_half(quorum, aware)), [])
 
 
-def excludes_a_rival(store: Store, agreeing: Nodes, undisturbed: Nodes) -> bool:
+def excludes_a_rival(store: Store, agreeing: Nodes, undisturbed: Nodes, nodes: Nodes) -> bool:
     """Whether no leader on a copy of the catalog can have committed.
 
-    Such a rival's term is on half of the witnesses, in `needed` domains, and on none of those `agreeing`. And before it
-    began, it has polled all but `silent_max` domains, and none of the `undisturbed` nodes.
+    Such a rival's term is on half of the witnesses, in `needed` domains, and on none that is `agreeing` or calls only
+    us. And before it began, it has polled all but `silent_max` domains, and none of the `undisturbed` nodes.
     """
+    agreeing = [*agreeing, *(node for node in nodes if node.calls_only_us)]
 
     def excludes(quorum: Quorum) -> bool:
         others, count = _missing(quorum, agreeing), len(quorum.witnesses)
@@ -140,7 +141,7 @@ def excludes_a_rival(store: Store, agreeing: Nodes, undisturbed: Nodes) -> bool:
 def may_have_a_rival(store: Store, nodes: Nodes) -> bool:
     """Whether, by the last polls, the witnesses that are down may be serving another leader."""
     up = [node for node in nodes if node.up]
-    return not excludes_a_rival(store, up, [node for node in up if node.is_undisturbed])
+    return not excludes_a_rival(store, up, [node for node in up if node.is_undisturbed], nodes)
 
 
 def is_known_to_most(store: Store, term: Term, nodes: Nodes) -> bool:

@@ -193,7 +193,7 @@ class Records:
         """A rival that began before us has disturbed no node. But it commits no more once most know our term."""
         if undisturbed and not quorum.is_known_to_most(self._newest_store, self._term, self._nodes):
             undisturbed = ()
-        return quorum.excludes_a_rival(self._newest_store, agreeing, undisturbed)
+        return quorum.excludes_a_rival(self._newest_store, agreeing, undisturbed, self._nodes)
 
     def would_hear_enough(self, names: Collection[str], nodes_expected: int) -> bool:
         """`has_heard_enough` for a leader that reaches only these nodes.
