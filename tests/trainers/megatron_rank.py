@@ -7,15 +7,18 @@ import traceback
 from dataclasses import replace
 from datetime import timedelta
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Any
 
 from trainers.megatron_gpt import Gpt, Options
 
 # isort: split
+import standin_engine
 import torch
 import torch.distributed as dist
 from megatron.core import dist_checkpointing
 from megatron.core.dist_checkpointing.dict_utils import nested_values
+from megatron.core.dist_checkpointing.mapping import ShardedObject
 from one_gloo_thread import use_one_gloo_thread
 
 from shardline import PerRank, Save
@@ -71,6 +74,20 @@ class Rank:
 
     def commit_with(self, step: int, entries: list[dict[str, Any]]) -> None:
         self.ckpt.commit(step, self._state(step) | entries[dist.get_rank()])
+
+    def carry_extra_state(self, step: int, trap: Path | None) -> str:
+        """Save and load the extra state of a stand-in for Transformer Engine, and give it to a fresh layer."""
+
+        def state_of(layer: standin_engine.Linear) -> dict[str, Any]:
+            key, data = "layer._extra_state", layer.get_extra_state()
+            return {"model": {key: ShardedObject(key, data, (1,), (0,), replica_id=dist.get_rank())}}
+
+        with standin_engine.imported():
+            saved = standin_engine.Touch(trap) if trap else standin_engine.fp8_state()
+            self.ckpt.commit(step, state_of(standin_engine.Linear(standin_engine.packed(saved))))
+            loaded = self.ckpt.load(state_of(fresh := standin_engine.Linear())) or {}
+            fresh.set_extra_state(loaded["model"]["layer._extra_state"])
+        return repr(fresh.loaded)
 
     def load_per_rank(self, key: str) -> Any:
         return (self.ckpt.load({key: PerRank(None)}) or {})[key].value

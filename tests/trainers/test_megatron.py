@@ -245,3 +245,13 @@ def test_what_cannot_be_saved_in_place_is_refused(healthy: Cluster, four: Megatr
         with pytest.raises(RuntimeError, match=f"InvalidInputError: .*{complaint}"):
             four.call("save_unsupported", what)
         four.train(1)
+
+
+def test_transformer_engine_gets_no_extra_state_that_runs_code(
+    four: MegatronJob, healthy: Cluster, tmp_path: Path
+) -> None:
+    start(four, healthy, "extra-state")
+    assert all("DelayedScaling(margin=3" in each for each in four.call("carry_extra_state", 1, None))
+    with pytest.raises(RuntimeError, match="Transformer Engine may unpickle it"):
+        four.call("carry_extra_state", 2, tmp_path / "ran")
+    assert not (tmp_path / "ran").exists()

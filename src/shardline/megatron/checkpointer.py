@@ -8,7 +8,12 @@ from typing import Any, NoReturn
 
 import torch
 import torch.distributed as dist
-from megatron.core.dist_checkpointing.dict_utils import dict_list_map_inplace, merge, nested_values
+from megatron.core.dist_checkpointing.dict_utils import (
+    dict_list_map_inplace,
+    dict_list_map_outplace,
+    merge,
+    nested_values,
+)
 from megatron.core.dist_checkpointing.mapping import ShardedObject, apply_factory_merges, is_main_replica
 from megatron.core.dist_checkpointing.state_dict_utils import load_preprocess, save_preprocess
 from megatron.core.dist_checkpointing.utils import extract_sharded_base
@@ -16,6 +21,7 @@ from megatron.core.dist_checkpointing.utils import extract_sharded_base
 import shardline.torch
 from shardline import InvalidInputError, Keyed, NotFoundError, PerRank, Pinned
 from shardline.megatron.sharded import is_saved_here, model_shards, optimizer_shards, split_off_optimizers
+from shardline.torch.extra_state import names_of_no_pickles, require_safe_extra_state
 
 log = logging.getLogger("shardline")
 
@@ -118,8 +124,10 @@ class Checkpointer(shardline.torch.Checkpointer):
         self.fill(pinned, flat, cast=cast, resize=resized)
         if state:
             self._warn_of_unloaded_tensors(pinned, flat.keys() | replaced)
+        exempt = names_of_no_pickles("", dict_list_map_outplace(lambda item: item.data, sharded))
         dict_list_map_inplace(lambda item: flat[item.unique_key][0] if _is_object(item) else item.data, sharded)
         loaded: dict[str, Any] = apply_factory_merges(merge(merge(flat[_COMMON][0], local), sharded), factories)
+        require_safe_extra_state("", loaded, exempt)
         return loaded | per_rank
 
     def _leave_out_generators_of_other_layouts(self, pinned: Pinned, state: dict[str, Any]) -> None:

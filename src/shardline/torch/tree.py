@@ -29,6 +29,7 @@ from shardline.adapter import (
 )
 from shardline.torch.aliases import refuse_different_objects, refuse_different_values, refuse_different_wrappers
 from shardline.torch.by_name import NamedTarget, Naming, ReadValues, saved_group_keys
+from shardline.torch.extra_state import is_no_pickle, names_of_other_modules, require_safe_extra_state
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.optimizers import (
     PARAMETER_ORDER,
@@ -228,6 +229,7 @@ class Template(Tree):
         """What is filled in place of an entry that has not yet got the form in which it was saved."""
         self._key_orders: dict[tuple[str, int], str] = {}
         self._arrays_for_empty_lists: set[str] = set()
+        self._never_unpickled: set[str] = set()
         super().__init__(state, sharder)
         self._filled = Filled(self._arrays())
         for name, branch in self._branches.items():
@@ -252,11 +254,16 @@ class Template(Tree):
             refuse_reordered_groups(name, branch, self.flat)
         for name, order in self._orders.items():
             refuse_reordered(name, self.flat[f"{name}.{PARAMETER_ORDER}"], order)
+        for name, owner in self.objects.items():
+            self._never_unpickled |= names_of_other_modules(name, owner)
         self._settle_branch("", self._state)
+        require_safe_extra_state("", self._state, self._never_unpickled)
 
     def _visit(self, name: str, value: Any) -> None:
         if is_extra_state(name) and name not in self.objects:
             self._make_room_for_extra_state(name, value)
+            if is_no_pickle(value):
+                self._never_unpickled.add(name)
         elif isinstance(value, np.ndarray | list | dict) and self._was_saved_whole(name) and may_be_whole(value):
             if isinstance(value, np.ndarray) or value:
                 self._wholes.add((name, id(value)))
@@ -418,7 +425,8 @@ class Template(Tree):
             for full_name, keyed in entries:
                 self._settle_wrapper(full_name, keyed)
         elif is_stateful(value):
-            load_state_dict_uncast(value, self._settle(name, self._state_dicts[name]))
+            require_safe_extra_state(name, state := self._settle(name, self._state_dicts[name]), self._never_unpickled)
+            load_state_dict_uncast(value, state)
         elif name in self._named:
             self._settle_branch(f"{name}.", self._named[name].stored)
             value.update(self._named[name].state_dict())
@@ -436,9 +444,12 @@ class Template(Tree):
         if name in self._missing:
             return
         if is_stateful(wrapper.value):
-            wrapper.value.load_state_dict(from_plain(name, self.flat[name].value))
+            state = from_plain(name, self.flat[name].value)
+            require_safe_extra_state(name, state, names_of_other_modules(name, wrapper.value))
+            wrapper.value.load_state_dict(state)
         else:
             wrapper.value = from_plain(name, self.flat[name].value, wrapper.value, self._filled)
+            require_safe_extra_state(name, wrapper.value)
 
     def _settle_branch(self, prefix: str, branch: Any) -> None:
         for key, old in _items(branch):

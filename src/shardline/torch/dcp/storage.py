@@ -36,6 +36,7 @@ from shardline.adapter import (
 )
 from shardline.torch.by_name import optimizer_of_group
 from shardline.torch.dcp.launches import RankInfo, job_of
+from shardline.torch.extra_state import is_no_pickle, require_safe_extra_state
 from shardline.torch.group import identity
 from shardline.torch.optimizers import refuse_reordered_groups
 from shardline.torch.tensors import Sharder, data_of, dtype_named
@@ -201,6 +202,8 @@ class StorageReader(dcp.StorageReader):
                     for item, target, filled in tensors:
                         if filled is not target:
                             target.copy_(filled)
+                        if isinstance(planner, _EmptyStateDictLoadPlanner) or not is_no_pickle(target):
+                            require_safe_extra_state(item.dest_index.fqn, target)
                         planner.commit_tensor(item, target)
                     for item in values:
                         _load_value(planner, item, from_plain(item.storage_index.fqn, state[item.storage_index.fqn]))
@@ -311,6 +314,7 @@ def _state_to_save(plan: dcp.SavePlan, planner: Any) -> dict[str, Any]:
 
 def _load_value(planner: Any, item: dcp.ReadItem, value: object) -> None:
     """DCP's planner would put a value whose key is 3 under a new key "3", and leave the old value where it was."""
+    require_safe_extra_state(item.dest_index.fqn, value)
     node, is_misplaced = getattr(planner, "original_state_dict", None), False
     for key in getattr(planner, "mappings", {}).get(item.dest_index.fqn, ()):
         if isinstance(node, Mapping) and key not in node:

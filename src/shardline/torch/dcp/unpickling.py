@@ -44,7 +44,7 @@ _HAS_OBJECT, _ALIGNED_STRUCT = 0x01, 0x80
 _STEPS: dict[int, Any] = pickle._Unpickler.dispatch
 """What the slow unpickler does for each opcode."""
 _METHODS = "__setstate__", "add", "append", "extend"
-_ZIP = b"PK\x03\x04"
+ZIP_MAGIC = b"PK\x03\x04"
 
 
 class _Unknown:
@@ -210,7 +210,7 @@ class StateUnpickler(Unpickler):
     @classmethod
     def load_saved(cls, data: bytes) -> Any:
         """Read what `torch.save` wrote, as an archive or in its older form, which is several pickles in a row."""
-        if data.startswith(_ZIP):
+        if data.startswith(ZIP_MAGIC):
             _open_archive(io.BytesIO(data))
         module: Any = SimpleNamespace(__name__=__name__, Unpickler=cls, load=lambda *a, **k: cls(*a, **k).load())
         return torch.load(io.BytesIO(data), cls.device, pickle_module=module, weights_only=False)
@@ -251,7 +251,7 @@ def load_tensor(file: Any, device: str) -> Any:
 def _open_archive(file: Any) -> Any:
     """For TorchScript or a tar file, `torch.load` would go round the list above."""
     file.seek(0)
-    if file.read(len(_ZIP)) != _ZIP:
+    if file.read(len(ZIP_MAGIC)) != ZIP_MAGIC:
         raise ValueError("it is not a zip archive")
     file.seek(0)
     if "constants.pkl" in (archive := torch._C.PyTorchFileReader(file)).get_all_records():
