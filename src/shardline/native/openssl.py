@@ -17,6 +17,7 @@ from typing import Any
 from shardline.native.library import kernels, pointer_to
 
 _SET_MODE, _SET_CHAIN_BYTES_MAX, _CLEAR_MODE, _SET_LOWEST_VERSION = 33, 51, 78, 123
+_SET_GROUPS, _GROUPS = 92, (b"X25519:P-256", b"P-256")  # In FIPS mode, OpenSSL may lack the first.
 _CHAIN_BYTES_MAX = 32 << 10  # OpenSSL takes memory for the size that a stranger claims for its certificates.
 _READING_CLIENT_HELLO = b"TRCH"
 _PARTIAL_WRITES, _MOVING_WRITE_BUFFER, _AUTO_RETRY, _RELEASE_IDLE_BUFFERS = 0x1, 0x2, 0x4, 0x10
@@ -84,6 +85,8 @@ class Context:
         _require(library.SSL_CTX_ctrl(handle, _SET_LOWEST_VERSION, ssl.TLSVersion.TLSv1_3, None))
         library.SSL_CTX_set_security_level(handle, max(library.SSL_CTX_get_security_level(handle), _SECURITY_LEVEL_MIN))
         library.SSL_CTX_ctrl(handle, _SET_CHAIN_BYTES_MAX, _CHAIN_BYTES_MAX, None)
+        # A stranger chooses among these, before it shows a certificate. A large one would hold up the event loop.
+        _require(any(library.SSL_CTX_ctrl(handle, _SET_GROUPS, 0, groups) for groups in _GROUPS))
         library.SSL_CTX_set_verify(handle, _VERIFY_PEER | _REQUIRE_CERTIFICATE, None)
         library.SSL_CTX_ctrl(handle, _SET_MODE, _PARTIAL_WRITES | _MOVING_WRITE_BUFFER | _RELEASE_IDLE_BUFFERS, None)
         # A peer that sent only key updates would otherwise keep one read, and so the event loop, busy for ever.

@@ -31,12 +31,14 @@ from shardline import AuthenticationError, Checkpointer, InvalidInputError, Unav
 from shardline.catalog.gateway import Gateway
 from shardline.limits import BULK_BYTES
 from shardline.local import LocalStore
+from shardline.local.etcd.certificate import PeerTls
 from shardline.local.etcd.member import is_serving
 from shardline.native.openssl import Context
 from shardline.protocol.messages import Done, Failure, Message
 from shardline.protocol.peer_api import IsWarm, Warm
 from shardline.rpc.auth.handshake import greet_server
 from shardline.rpc.auth.tags import Tagger
+from shardline.rpc.auth.tls import etcd_context
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
 from shardline.rpc.config import parse_address
@@ -205,6 +207,37 @@ def test_a_server_greets_only_a_client_with_a_certificate_and_tls_1_3(folders: d
         assert await asyncio.to_thread(is_greeted, address) == (flaw == "none")
 
     with_echo_server(folders["server"], talk)
+
+
+@pytest.mark.parametrize(("group", "is_taken"), [("X25519", True), ("prime256v1", True), ("secp521r1", False)])
+def test_a_stranger_cannot_choose_a_costly_group(folders: dict[str, str], group: str, is_taken: bool) -> None:
+    (context := python_context(folders["job"], is_server=False)).set_ecdh_curve(group)
+
+    def shakes_hands(address: str) -> bool:
+        with socket.create_connection(parse_address(address), PATIENCE) as plain:
+            plain.recv(GREETING_BYTES)
+            with contextlib.suppress(OSError), context.wrap_socket(plain):
+                return True
+        return False
+
+    async def talk(address: str) -> None:
+        assert await asyncio.to_thread(shakes_hands, address) == is_taken
+
+    with_echo_server(folders["server"], talk)
+
+
+@pytest.mark.parametrize(("group", "answer"), [("prime256v1", "WANT_READ"), ("secp521r1", "NO_SUITABLE_KEY_SHARE")])
+def test_a_stranger_cannot_choose_a_costly_group_at_a_member(folders: dict[str, str], group: str, answer: str) -> None:
+    (client := python_context(folders["job"], is_server=False)).set_ecdh_curve(group)
+    for server in (
+        etcd_context(Path(folders["server"]), ssl.PROTOCOL_TLS_SERVER),
+        PeerTls("token", ["http://a:1"]).server,
+    ):
+        with pytest.raises(ssl.SSLWantReadError):
+            client.wrap_bio(ssl.MemoryBIO(), hello := ssl.MemoryBIO()).do_handshake()
+        with pytest.raises(ssl.SSLError) as raised:
+            server.wrap_bio(hello, ssl.MemoryBIO(), server_side=True).do_handshake()
+        assert (raised.value.reason if raised.type is ssl.SSLError else "WANT_READ") == answer
 
 
 @pytest.mark.parametrize("harm", ["a flipped bit", "a cut"])

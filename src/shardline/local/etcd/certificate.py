@@ -8,6 +8,7 @@ from datetime import datetime
 from ipaddress import ip_address
 
 from shardline.catalog.gateway import split_url
+from shardline.rpc.auth.tls import CHEAP_GROUP
 from shardline.rpc.config import parse_address
 
 
@@ -20,6 +21,7 @@ class PeerTls:
             context.verify_mode = ssl.CERT_REQUIRED
             context.load_verify_locations(certificate)
             context.load_cert_chain(certificate, key)
+        self.server.set_ecdh_curve(CHEAP_GROUP)
         self.etcd_options = [
             "--peer-client-cert-auth",
             f"--peer-trusted-ca-file={certificate}",

@@ -17,6 +17,9 @@ from shardline.native.openssl import Context
 # user of its machines. The second variable gives etcd another authority, which is needed only where jobs can reach an
 # etcd that you started yourself. See journal/security.md and journal/tls-on-threads.md.
 TLS_VARIABLE, ETCD_TLS_VARIABLE = "SHARDLINE_TLS", "SHARDLINE_ETCD_TLS"
+CHEAP_GROUP = "prime256v1"
+"""A server must name its groups, or a stranger could choose a costly one. Python's `ssl` takes only one, and all
+clients have this, which is P-256."""
 
 
 class Tls(NamedTuple):
@@ -47,6 +50,8 @@ def etcd_context(folder: Path, protocol: ssl._SSLMethod) -> ssl.SSLContext:
     """A client checks the member's host name, and takes TLS 1.2 too: the etcd may be somebody else's."""
     context = ssl.SSLContext(protocol)
     context.verify_mode = ssl.CERT_REQUIRED
+    if protocol == ssl.PROTOCOL_TLS_SERVER:
+        context.set_ecdh_curve(CHEAP_GROUP)
     with _loading(folder):
         context.load_verify_locations(folder / "ca.pem")
         context.load_cert_chain(folder / "cert.pem", folder / "key.pem", password="")  # or OpenSSL would prompt
