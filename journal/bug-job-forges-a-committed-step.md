@@ -6,7 +6,7 @@
 
 **Fix.** A writer draws a random key for each segment, and the segment's id is a slow hash of that key and the save (`segment_id_for`). A node takes a job's fragment only with the key, which is stored nowhere. This does not depend on what the node knows, so it also holds for a node that is cut off from the leader, or has an old or empty disk. Waiting until a node has caught up would not do, since a node that is cut off takes itself for up to date. The ids of older checkpoints are random, so nobody has a key for them.
 
-**Still open.** A step's own writer, if it runs hostile code and keeps its keys, can put a second content on a node that has missed the commit. No rule at the nodes can stop that, since the writer can put the same files there before the commit, with the same effect. It would take a cryptographic digest of each block in the manifest, which is a new format and costs time in every save and restore. An expected failure in `test_forgery.py` shows it.
+**Still open.** A step's own writer can [give it two contents](bug-writer-gives-a-step-two-contents.md). Another job could also [overhear the key](bug-job-poses-as-a-server.md), which is fixed.
 
 **Test.** `tests/simulation/cases/test_forgery.py`. `test_a_job_can_neither_replace_nor_add_to_what_is_committed` now shows a valid key, so that it still reaches the two refusals that it asserts.
 

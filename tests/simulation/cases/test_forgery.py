@@ -7,10 +7,12 @@ import pytest
 
 from shardline.errors import AuthenticationError
 from shardline.format.segments import encode, spans_of
+from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Fragment, PutFragment
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
+from shardline.storage.reader import SegmentReader
 from simulation.cases.test_cases import finish, start
 from simulation.cases.test_kept import record
 from simulation.cluster import TOKEN, Cluster, Shape
@@ -74,5 +76,37 @@ def test_a_writer_that_has_kept_its_key_cannot_give_its_own_step_a_second_conten
     async def script(cluster: Cluster, history: History) -> None:
         put = await commit_without_node0(cluster, history, "cut off")
         assert await count_taken(cluster, put.fragment, write_key=put.write_key) == 0
+
+    play(script, Shape(domains=6))
+
+
+class TwoContentsError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=TwoContentsError, reason="Nothing binds a committed step to one content.")
+def test_a_writer_cannot_give_its_step_two_contents_before_the_commit() -> None:
+    """No node misses anything here, so no rule about what a node knows of a commit could prevent it."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await asyncio.sleep(2)
+        puts, job = record(cluster, PutFragment), start(cluster, history, Action("save"))
+        await next_message(cluster, "PutFragment", 10)
+        cluster.processes["agent@host0"].pause()
+        fragment = puts[0].fragment
+        await count_taken(cluster, fragment, write_key=puts[0].write_key)
+        cluster.processes["agent@host0"].resume()
+        assert await finish(job, 60) == ["committed"] * 2
+
+        async def read_from(*nodes: str) -> bytes:
+            holders = [(index, cluster.address_of(node)) for index in range(fragment.segment.width) for node in nodes]
+            out = memoryview(bytearray(fragment.segment.plain_size((0,))))
+            await SegmentReader(Client(TOKEN)).read(fragment.save, Placement(fragment.segment, holders), (0,), out)
+            return bytes(out)
+
+        reader = cluster.new_process("reader", "desk")
+        others = sorted(cluster.nodes.keys() - {"node0"})
+        if await reader.spawn(read_from("node0")) != await reader.spawn(read_from(*others)):
+            raise TwoContentsError
 
     play(script, Shape(domains=6))
