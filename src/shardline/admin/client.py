@@ -285,7 +285,7 @@ def _run(client: Client, job: Coroutine[Any, Any, T]) -> T:
 
 async def until_committed(leader: LeaderClient, run: str) -> Flushed:
     """Wait for as long as the commit makes progress, and otherwise for as long as `leader` waits for an answer."""
-    reply = await leader.call(Flush(run), Flushed)
+    reply = await leader.call(Flush(run, None, own := clock.new_id()), Flushed)
     progress_at = clock.now()
     while not reply.is_done:
         if not reply.reason:
@@ -293,12 +293,12 @@ async def until_committed(leader: LeaderClient, run: str) -> Flushed:
         elif clock.now() - progress_at > leader.patience:
             raise UnavailableError(f"The newest snapshot or save of run {run!r} is not committed yet. {reply.reason}")
         await asyncio.sleep(RETRY_SECONDS)
-        reply = await leader.call(Flush(run, reply.target), Flushed)
+        reply = await leader.call(Flush(run, reply.target, own), Flushed)
     return reply
 
 
 async def _until_drained(leader: LeaderClient, name: str, progress: Callable[[int], object]) -> None:
-    said, last_hope = 0, time.monotonic()
+    said, last_hope = 0, clock.now()
     while name not in (status := await leader.call(GetStatus(), Status)).drained:
         if (node := next((each for each in status.nodes if each.name == name), None)) is None:
             await leader.call(Drain(name, True), Done)  # it is leaving just now, or else this raises
@@ -306,10 +306,11 @@ async def _until_drained(leader: LeaderClient, name: str, progress: Callable[[in
             raise RefusedError(f"Somebody has put {name} back in service.")
         lacking, homeless = status.repair.lacking, status.repair.homeless
         # A witness leaves only once the others can replace it, which may take the operator's word.
-        obstacles = [] if lacking else [each for each in status.problems if each.code == "too_few_witnesses"]
+        found = [] if lacking else [*status.problems, *status.warnings]
+        obstacles = [each for each in found if each.code in ("too_few_witnesses", "drain_waits")]
         if not obstacles and (not homeless or lacking > homeless or lacking < said):
-            last_hope = time.monotonic()
-        elif time.monotonic() - last_hope > _STUCK_SECONDS:
+            last_hope = clock.now()
+        elif clock.now() - last_hope > _STUCK_SECONDS:
             if obstacles:
                 raise RefusedError(f"{name} cannot go yet, and goes by itself once this is mended. {obstacles[0]}")
             is_lost = (status.repair.tolerates or 0) < 0

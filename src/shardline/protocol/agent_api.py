@@ -2,7 +2,7 @@
 
 import msgspec
 
-from shardline.format.records import Attempt, Natural, Pin, RestoreMark, ResumePoint, SaveOutcome
+from shardline.format.records import Attempt, Natural, OtherRestores, Pin, ResumePoint, SaveOutcome
 from shardline.plan.boxes import Tensor
 from shardline.protocol.coordinator_api import CommitFailure, LaunchId, LaunchMember, SnapshotStatus, Steps, Successor
 from shardline.protocol.messages import Done, Failure, Message
@@ -58,8 +58,13 @@ class Staged(Message):
     """How many arenas the rank has taken the memory for. An agent that has replaced another cannot know."""
     stall_seconds: float = 0
     """How long the call held the trainer up. With `overlap`, that leaves the copy out."""
-    restore_by_another: RestoreMark | None = None
-    """The last restore that the process had made, if that was through another Checkpointer of the same ranks."""
+    other_restores: OtherRestores | None = None
+
+
+class RestoredSince(Message):
+    """Sets `has_restored_since` in a save that this rank has staged."""
+
+    attempt: Attempt
 
 
 class Refused(Message):
@@ -108,6 +113,10 @@ class Read(Ask):
     """
 
 
+class MayReturn(Ask):
+    """The rank's restore has filled the state. It is answered once the catalog says that this discards snapshots."""
+
+
 class AskSteps(Ask):
     pass
 
@@ -117,7 +126,7 @@ class AskContents(Ask):
 
 
 class EvictWarmCache(Ask):
-    """The worker is short of memory, so the agent should evict the cached saves of launches that have ended."""
+    """The worker is short of memory, so the agent should free what it can spare of launches that have ended."""
 
 
 class Copied(Message):
@@ -134,6 +143,10 @@ class RestoreDone(Message):
 class Admitted(Message):
     epoch: int
     run_has_checkpoints: bool = False
+
+
+class RollCall(Message):
+    """Somebody waits to learn whether the job is alive, so the worker sends `Alive` at once."""
 
 
 class Decided(Message):
@@ -236,7 +249,9 @@ class AgentTraffic(Message):
     """By run. Read from a save kept in memory, for peers or for this host."""
 
 
-Question = Join | Resolve | Read | AskSteps | AskContents | EvictWarmCache
-FromWorker = GetTraffic | Hello | Adopt | Staged | Refused | Closing | Alive | Question | Copied | RestoreDone
-News = Decided | Whole | LaunchNews | Fenced
+Question = Join | Resolve | Read | MayReturn | AskSteps | AskContents | EvictWarmCache
+FromWorker = (
+    GetTraffic | Hello | Adopt | Staged | RestoredSince | Refused | Closing | Alive | Question | Copied | RestoreDone
+)
+News = RollCall | Decided | Whole | LaunchNews | Fenced
 FromAgent = Proof | Greeting | Answer | News

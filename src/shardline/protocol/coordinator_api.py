@@ -15,8 +15,8 @@ from shardline.format.records import (
     Checkpoint,
     GivenPin,
     Natural,
+    OtherRestores,
     Pin,
-    RestoreMark,
     ResumePoint,
     SaveId,
     SaveOutcome,
@@ -68,6 +68,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     restores_begun: int = 0
     """Counted by the agent. A restore that raised before it asked the agent shows only in `restores_done`."""
     last_pin: GivenPin | None = None
+    is_returning: bool = False
+    """Its restore has filled the state, and waits for `Launch.returning`. This is set by the agent."""
 
 
 class UploadGrant(msgspec.Struct, frozen=True):
@@ -138,8 +140,8 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """The agent has been told to stop, and waits for this save or snapshot to be committed."""
     stall_seconds: float = 0
     """The longest that the call has held up any of the ranks."""
-    restores_by_others: dict[Rank, RestoreMark] = {}
-    """The `restore_by_another` of each rank that has one."""
+    other_restores: dict[Rank, OtherRestores] = {}
+    """Those of each rank that has any."""
     fingerprints: Fingerprints | None = None
     """A snapshot's. They come with its `layout_digest`, until the host hears that the snapshot is whole."""
 
@@ -179,6 +181,8 @@ class HostStatus(Message):
     """Snapshots that the leader still lists, but that a deposed leader has let this host drop. None can be uploaded."""
     forgotten_until: tuple[int, Step] = (-1, 0)
     """A count of restores and a step. Up to there the host may have refused attempts that it no longer remembers."""
+    number: Natural = 0
+    """It rises with each status of the agent. One whose call has timed out may still arrive, after later ones."""
 
     def __post_init__(self) -> None:
         outcomes = [*self.refusals, *(save.failure.outcome for save in self.saves if save.failure)]
@@ -208,7 +212,7 @@ class Watch(Message):
     workers_are_alive: bool
     agent: int = 0
     worker_silence: dict[Rank, Seconds] = {}
-    """For each rank that is connected, how long ago the agent last heard from it."""
+    """For each rank that is connected, for how long the agent had not heard from it when the last answer came."""
     last_answered_at: float = 0
     """It repeats `answered_at` of the last answer, so the leader knows how old this request can be."""
     uploaded: tuple[Natural, Natural] = (0, 0)
@@ -312,6 +316,8 @@ class LaunchView(msgspec.Struct):
     """
     summons: int = 0
     """A change ends the hosts' held calls, so that their next ones tell somebody who waits that they have no news."""
+    returning: int = 0
+    """As in the launch's record."""
     hindrance: str = ""
     """What the restore in `awaits_upload` waits for, unless that is making progress."""
 
@@ -326,7 +332,7 @@ class Watched(Message):
     time_counts: bool = False
     """Whether the store is serving, while nobody waits for the launch's snapshots and their commit gets no further."""
     is_stranded: bool = False
-    """A held snapshot needs other hosts, which do not reach the store."""
+    """A snapshot needs other hosts, which do not reach the store."""
 
 
 class GetUploadAssignment(Message):

@@ -19,7 +19,7 @@ from harness import PATIENCE, Cluster
 from torch.distributed.tensor import Shard
 from torch_ranks import mesh_of, on_ranks, spread
 
-from shardline import InvalidInputError
+from shardline import InvalidInputError, NotSavedError
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
 from shardline.torch.dcp.launches import job_of
 
@@ -170,7 +170,6 @@ def test_a_warm_up_schedule_that_dcp_saved_resumes(healthy: Cluster, tmp_path: P
         assert (state["schedule"].last_epoch, state["order"].tolist()) == (5, [5, 6, 7])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DCP asks for an array as a value, and it is a tensor.")
 def test_dcp_loads_a_numpy_array_that_the_checkpointer_saved(healthy: Cluster) -> None:
     run, host, state = secrets.token_hex(8), healthy.host("host-0"), {"order": np.zeros(3, np.int64)}
     with Checkpointer(healthy.store, run, host=host) as ckpt:
@@ -184,3 +183,38 @@ def test_dcp_loads_a_numpy_array_that_the_checkpointer_saved(healthy: Cluster) -
     with contextlib.suppress(dcp.CheckpointException):
         dcp.load(state, storage_reader=StorageReader(healthy.store, run, host=host))
     assert state["order"].tolist() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("raises", [False, True])
+def test_a_handler_cannot_commit_before_dcp_has_given_the_objects_their_state(healthy: Cluster, raises: bool) -> None:
+    class Trainer:
+        weight, rate = torch.ones(2), 0.5
+
+        def state_dict(self) -> dict[str, Any]:
+            return {"weight": self.weight, "rate": self.rate}
+
+        def load_state_dict(self, loaded: dict[str, Any]) -> None:
+            with pytest.raises(NotSavedError, match="is still filling"):
+                ckpt.commit(2, state)
+            if raises:
+                raise KeyError
+            self.rate = loaded["rate"]
+
+    run, host, state = secrets.token_hex(8), healthy.host("host-0"), {"trainer": Trainer()}
+    with Checkpointer(healthy.store, run, host=host) as ckpt:
+        ckpt.commit(1, state)
+        with pytest.raises(KeyError) if raises else contextlib.nullcontext() as _keeps_the_frames:
+            dcp.load(state, storage_reader=StorageReader(healthy.store, run, host=host))
+        ckpt.commit(3, state)
+        assert ckpt.steps() == [1, 3]
+
+
+def test_dcp_loads_arrays_at_any_depth_beside_tensors(healthy: Cluster) -> None:
+    def state(scale: int) -> Any:
+        return {"a": {"rows": np.eye(2, dtype="f4") * scale, "mixed": [torch.ones(2) * scale, np.arange(2) * scale]}}
+
+    run, host = secrets.token_hex(8), healthy.host("host-0")
+    with Checkpointer(healthy.store, run, host=host) as ckpt:
+        ckpt.commit(1, state(3))
+    dcp.load(loaded := state(0), storage_reader=StorageReader(healthy.store, run, host=host))
+    assert repr(loaded) == repr(state(3))
