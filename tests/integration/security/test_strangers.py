@@ -129,6 +129,7 @@ def test_a_standby_with_a_catalog_of_its_own_keeps_out_of_the_way(pair: Cluster,
 
 def test_a_store_moves_to_another_catalog_only_with_the_flag(pair: Cluster, tmp_path: Path) -> None:
     pair.local.kill("coordinator-1")
+    pair.local.process("coordinator-0").argv.append("--own-etcd")
     with plain_etcd(tmp_path / "other") as etcd:
         restart_with(pair, "coordinator-0", etcd=etcd)
         eventually(lambda: "This coordinator is refused" in pair.log("coordinator-0"))
