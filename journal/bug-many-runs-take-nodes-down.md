@@ -8,4 +8,7 @@
 
 **Test.** `test_an_audit_s_work_grows_only_in_step_with_the_runs` in `tests/unit/test_ailing_disk.py`.
 
+**The script in `wire/` is outdated.** It makes its runs with puts that show no key, which nodes [now refuse](bug-job-forges-a-committed-step.md), so it exits with 2 before it has tested anything. A copy that shows the keys passes: with 16,000 runs on each of three nodes,
+all were up at each of 38 looks, and 26 of 26 saves committed. That takes two minutes, so the test above takes its place. It forces an audit and counts the walks, so it fails at 50 runs on any machine, where the script needed thousands.
+
 **Cost.** None.
