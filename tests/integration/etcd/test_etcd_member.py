@@ -13,7 +13,7 @@ from typing import Literal
 import pytest
 from etcd_cluster import TOKEN, EtcdCluster, etcd_cluster, patiently, wait_for
 
-from shardline.catalog import Entry
+from shardline.catalog import Entry, EtcdCatalog
 from shardline.catalog.gateway import Gateway
 from shardline.local.etcd.certificate import PeerTls
 from shardline.local.etcd.member import find_etcd, is_serving
@@ -128,7 +128,7 @@ def test_bare_etcd_loses_the_write_that_only_a_dead_member_holds(cluster: EtcdCl
     patiently(lambda: list_members(peer_url, peers))
     cluster.children.start(replace(cluster.members[B], argv=bare[B]))
     cluster.await_serving(B, C)
-    entry = read(cluster, C)
+    entry = patiently(lambda: EtcdCatalog([cluster.urls[C]], TOKEN, needs_gate=False).get("key"))
     assert entry
     assert entry.value == b"old"
 
