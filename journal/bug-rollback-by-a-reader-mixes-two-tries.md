@@ -9,7 +9,7 @@ At the second try, that rank's call completed the other's old save. The commit h
 The leader knows that in two ways.
 
 - All ranks of a launch make each of its restores. So for a launch of as many ranks, it is enough that the other rank has not made the restore and has not closed that launch.
-- A launch of another size may be an evaluator on one rank. Its restores are counted, from the last save that all ranks made. A rank that makes one while its save still waits for other ranks tells its agent.
+- A launch of another size may be an evaluator on one rank, and one that restores [on another thread](bug-background-evaluator-kills-the-job.md) keeps no order with the saves. Their restores are counted, from the last save that all ranks made. A rank that makes one while its save still waits for other ranks tells its agent.
   The save fails if such a rank had made fewer than another when they saved. The leader looks when the last rank has come, again until a snapshot is held, and again before the commit, since neither the host's mirror nor its report can overtake that word.
 
 A job's second try needs a collective after the rollback, so every rank has restored before any rank saves it. The second way therefore catches every rollback of such a job, but for the last two cases below.
@@ -30,4 +30,3 @@ A rollback that one rank reads and broadcasts is the first row, and for the othe
 **Tests.** `tests/integration/save/test_rollbacks.py`, and `tests/simulation/cases/test_two_tries.py` for a word that comes late. `test_no_tries_mix_if_a_rank_saves_the_second_before_another_has_rolled_back` shows the first row, and is expected to fail.
 
 **Cost.** `Staged` and `HostSave` have a new field, and a worker has the new message `RestoredSince`. Nothing stored has changed. The sound programs of the second and fourth rows lose saves, and are told why.
-If a background thread restores the run on all ranks while the main threads save, a save that falls on both sides of that restore fails.

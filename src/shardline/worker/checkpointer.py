@@ -442,6 +442,7 @@ class Checkpointer:
         self._called_at = started = time.monotonic()
         note_exceptions_in_progress(self._called_at)
         self._require_writer("save")
+        self._protocol.continuity.thread = threading.current_thread()
         self._chooser.forget_description()
         step = _integer("step", step, _INT64)
         # A signal handler's save must not be held to the limit of the save that it has interrupted.

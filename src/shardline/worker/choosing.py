@@ -5,6 +5,7 @@
 
 import contextlib
 import logging
+import threading
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
@@ -69,7 +70,7 @@ class Chooser:
             yield self._pinned(pin, expect)
             point = pin.point
         finally:
-            self._link.locked(partial(self._link.protocol.end_restore, point))
+            self._link.locked(partial(self._link.protocol.end_restore, point, threading.current_thread()))
             self._link.tell_of_restore()
             if described:
                 described.release()

@@ -1,7 +1,9 @@
 """Tracks what a rank has resumed from, which its launch's first save must continue. See format/resuming.py."""
 
 import os
+import threading
 from dataclasses import dataclass, field
+from weakref import WeakSet
 
 import msgspec
 import numpy as np
@@ -18,7 +20,7 @@ class InvalidSaveError(NotSavedError, InvalidInputError):
     """A refused save. It is both errors, since `commit` and `close` promise the first and a refusal the second."""
 
 
-@dataclass
+@dataclass(eq=False)
 class _Launch:
     """A launch that the process has joined."""
 
@@ -83,6 +85,10 @@ class Continuity:
         self._launch = _Launch(0)
         self._restores_at_joining: dict[int, int] = {}
         self._restores_apart = 0.0
+        self._beside = WeakSet[_Launch]()
+        """The launches that have restored on another thread than this rank's, as a background evaluator does."""
+        self.thread = threading.current_thread()
+        """The one that last called `save` or `snapshot`, or else made the Checkpointer."""
         self._refusal: tuple[tuple[ResumePoint, ...], str] | None = None
 
     @property
@@ -100,11 +106,25 @@ class Continuity:
     def other_restores(self) -> OtherRestores | None:
         """Any of these may be a rollback, so saves from before it must not join those from after it."""
         marks = tuple(
-            RestoreMark(epoch, each.restores * (each.restores != self._restores_at_joining.get(epoch)), each.is_open)
+            self._mark_of(epoch, each)
             for epoch, each in self._memory.launches.copy().items()
             if each.world_size == self._launch.world_size and each is not self._launch
         )
         return OtherRestores(marks, self._restores_apart) if marks or self._restores_apart else None
+
+    def _mark_of(self, epoch: int, launch: _Launch) -> RestoreMark:
+        restores = launch.restores  # Another thread raises this only after it has added to `_beside`.
+        if launch in self._beside:  # Its restores come in no order with the saves, so they count as made apart.
+            return RestoreMark(epoch, is_open=False)
+        return RestoreMark(epoch, 0 if restores == self._restores_at_joining.get(epoch) else restores, launch.is_open)
+
+    def _count_other_restore(self, launch: _Launch, thread: threading.Thread | None, is_first: bool) -> None:
+        """Of a launch's ranks in this process, the first to end a restore makes it for a launch of another size."""
+        is_alike = launch.world_size == self._launch.world_size
+        if is_alike and thread not in (None, self.thread):
+            self._beside.add(launch)
+        if launch in self._beside if is_alike else is_first:
+            self._restores_apart += 1 / (len(self._launch.ranks) or 1)
 
     def not_saved(self, message: str) -> NotSavedError:
         return (InvalidSaveError if self.refusal else NotSavedError)(message)
@@ -122,13 +142,12 @@ class Continuity:
         if is_writer:
             self._memory.last_writer = epoch
 
-    def note_restore(self, number: int, point: ResumePoint | None) -> None:
-        """The point is None if the restore has raised."""
-        if self._launch.restores <= number:
-            self._launch.restores = number + 1
-            for launch in self._memory.launches.copy().values():
-                for rank in (ranks := launch.ranks.copy()) if launch.world_size != self._launch.world_size else ():
-                    rank._restores_apart += 1 / len(ranks)
+    def note_restore(self, number: int, point: ResumePoint | None, thread: threading.Thread | None = None) -> None:
+        """The point is None if the restore has raised. `thread` is the one that has called it."""
+        for launch in self._memory.launches.copy().values():
+            for rank in launch.ranks.copy() if launch is not self._launch else ():
+                rank._count_other_restore(self._launch, thread, self._launch.restores <= number)
+        self._launch.restores = max(self._launch.restores, number + 1)
         self._own = self._own or {}
         if point:
             self._own[point.serial], self._refusal = point, None

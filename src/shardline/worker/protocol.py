@@ -6,6 +6,7 @@ the states of a save, and the choice of its arena.
 
 from collections import deque
 from collections.abc import Callable
+from threading import Thread
 
 import msgspec
 
@@ -175,9 +176,9 @@ class WorkerProtocol:
         self._is_restoring = True
         return self.member.restores_done
 
-    def end_restore(self, point: ResumePoint | None) -> None:
+    def end_restore(self, point: ResumePoint | None, thread: Thread | None = None) -> None:
         """The point is None if the restore raises. `close` then still commits the newest snapshot, or says why not."""
-        self.continuity.note_restore(self.member.restores_done, point)
+        self.continuity.note_restore(self.member.restores_done, point, thread)
         self.forget_failures()
         self._committed_steps.clear()
         if point:

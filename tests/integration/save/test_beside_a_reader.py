@@ -116,3 +116,27 @@ def test_saves_go_on_after_one_rank_has_read_beside_an_open_reader_that_all_have
     if "could mix two tries" in first.stderr and healthy.steps(run) == [1, 2]:
         raise NotSavedError(first.stderr)
     assert healthy.steps(run) == [1, 2, 3]
+
+
+_EVALUATES_ON_A_THREAD = """
+import sys, numpy, shardline
+from concurrent.futures import ThreadPoolExecutor
+store, run, host, rank = *sys.argv[1:4], int(sys.argv[4])
+options = dict(rank=rank, world_size=2, host=host, timeout=60)
+state = {"w": shardline.Shard(numpy.zeros(4), (8,), (4 * rank,))}
+with shardline.Checkpointer(store, run, launch="job", **options) as ckpt, ThreadPoolExecutor(1) as thread:
+    ckpt.commit(1, state)
+    with shardline.Checkpointer(store, run, launch="reader", read_only=True, **options) as reader:
+        for step in (2, 3, 4):
+            if step == 2 + 2 * rank:
+                thread.submit(reader.restore, {"w": numpy.zeros(8)}).result()
+            ckpt.commit(step, state)
+"""
+
+
+def test_saves_go_on_between_the_ranks_restores_of_an_evaluator_on_a_thread(healthy: Cluster) -> None:
+    run = secrets.token_hex(8)
+    argv = [sys.executable, "-c", _EVALUATES_ON_A_THREAD, healthy.store, run, healthy.host("host-0")]
+    with subprocess.Popen([*argv, "0"]) as first, subprocess.Popen([*argv, "1"]) as second:
+        assert (first.wait(PATIENCE), second.wait(PATIENCE)) == (0, 0)
+    assert healthy.steps(run) == [2, 3, 4]

@@ -2,13 +2,14 @@
 
 import contextlib
 import secrets
+import threading
 from collections.abc import Iterator
 from concurrent.futures import wait
 from typing import Any
 from unittest import mock
 
 import pytest
-from harness import PATIENCE, Cluster, Job, eventually, in_background, outcome_of, split, tensor_of
+from harness import PATIENCE, Cluster, Job, eventually, in_background, on_every_rank, outcome_of, split, tensor_of
 
 from integration.save.test_snapshots import crash, crashing, snapshot
 from shardline import Admin, Checkpointer, NotFoundError
@@ -119,6 +120,16 @@ class TwoProcesses:
             self.job = cluster.launch(run, 2)
         self._memories = [each._protocol.continuity._memory for each in self.job.ranks]
 
+    def readers(self) -> Job:
+        def open_one(rank: int) -> Checkpointer:
+            own.memory = self._memories[rank]
+            options: Any = {"rank": rank, "world_size": 2, "launch": launch, "host": self._cluster.host("host-0")}
+            return Checkpointer(self._cluster.store, self._run, read_only=True, **options)
+
+        own, launch = threading.local(), secrets.token_hex(8)
+        with mock.patch("shardline.worker.agent_client.memory_of", lambda *_: own.memory):
+            return Job(on_every_rank(range(2), open_one))
+
     def read_alone(self, rank: int) -> None:
         with mock.patch("shardline.worker.agent_client.memory_of", return_value=self._memories[rank]):
             reader = self._cluster.launch(self._run, 1, read_only=True)
@@ -150,6 +161,20 @@ def test_readers_of_one_rank_mix_no_tries_though_one_rank_has_often_evaluated(he
         both.job.commit(10)
 
 
+@pytest.mark.parametrize("has_followed", [False, True])
+def test_a_rollback_on_the_saving_thread_through_a_reader_of_all_mixes_no_tries(
+    healthy: Cluster, has_followed: bool
+) -> None:
+    with two_processes(healthy) as both:
+        assert outcome_of([both.begin("save", rank, 2, 2) for rank in (0, 1)]).status == "committed"
+        first_try = both.begin("save", 0, 10, 100)
+        with both.readers() as readers:
+            for rank in (1, 0)[: 1 + has_followed]:
+                readers.ranks[rank].restore({})
+            outcome = outcome_of([first_try, both.begin("save", 1, 10, 200)])
+        assert outcome.status == "failed" and "by rank 0 before a restore" in outcome.reason
+
+
 @pytest.mark.parametrize("readers", [[0], [1], [0, 1]])
 def test_evaluators_that_read_after_each_save_cost_none(healthy: Cluster, readers: list[int]) -> None:
     with two_processes(healthy) as both:
@@ -160,6 +185,17 @@ def test_evaluators_that_read_after_each_save_cost_none(healthy: Cluster, reader
                 if rank in readers:
                     both.read_alone(rank)
             assert outcome_of(saves).status == "committed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="These are the calls of a rollback.")
+def test_evaluators_that_read_on_either_side_of_a_save_do_not_cost_it(healthy: Cluster) -> None:
+    with two_processes(healthy) as both:
+        first = both.begin("save", 0, 2, 2)
+        for rank in (0, 1):
+            both.read_alone(rank)
+        status = outcome_of([first, both.begin("save", 1, 2, 2)]).status
+        both.job.commit(3)
+    assert status == "committed"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Until the commit, the calls are those of an evaluator.")
