@@ -15,7 +15,7 @@ from shardline.rpc.config import parse_store
 from shardline.worker.aliases import Filled, one_object_error
 from shardline.worker.continuity import ProcessMemory, memory_of
 from shardline.worker.devices import Index, PageLocker, Read
-from shardline.worker.filling import keep_from_saves
+from shardline.worker.filling import keep_from_saves, refuse_half_filled
 from shardline.worker.fitting import numpy_dtype
 from shardline.worker.pinned import Contents, warn_of_passed_over
 from shardline.worker.scalars import SCALAR_TYPES, Scalars
@@ -47,6 +47,7 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "numpy_dtype",
     "one_object_error",
     "outline_key",
+    "refuse_half_filled",
     "require_saved_keys",
     "same_name_error",
     "warn_of_passed_over",

@@ -24,7 +24,7 @@ from torch.distributed.tensor.placement_types import _StridedShard
 from torch_ranks import on_ranks, random_tensor, spread
 
 from integration.torch.test_torch_overlap import save_around
-from shardline import Keyed, Outcome
+from shardline import InvalidInputError, Keyed, Outcome
 from shardline.adapter import is_outline
 from shardline.torch import Checkpointer, StorageReader
 from shardline.torch.placements import place_held
@@ -356,3 +356,17 @@ def test_what_set_extra_state_puts_in_its_own_dict_stays(ckpt: Checkpointer) -> 
     with mock.patch.object(Logging, "set_extra_state", lambda self, state: self.extra.update(state, is_warm=False)):
         ckpt.restore({"m": (module := Logging({"seen": 0, "is_warm": False}, copy.copy))})
     assert module.extra == {"seen": 7, "is_warm": False}
+
+
+def test_a_handler_s_overlapped_save_clones_nothing_half_filled(healthy: Cluster, ckpt: Checkpointer) -> None:
+    def save_first(loaded: Any) -> None:
+        with pytest.raises(InvalidInputError, match="is still filling 'w'"):
+            ckpt.save(2, state, overlap=True)
+
+    ckpt.commit(1, state := {"w": torch.zeros(8), "mixer": Mixer()})
+    with (
+        Checkpointer(healthy.store, ckpt.run, host=healthy.host("host-0"), read_only=True) as reader,
+        mock.patch.object(state["mixer"], "load_state_dict", save_first),
+    ):
+        reader.restore(state)
+    ckpt.commit(3, state)
