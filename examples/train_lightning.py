@@ -29,6 +29,7 @@ class ShardlineStrategy(ModelParallelStrategy):
     def __init__(self, ckpt: Checkpointer, **options: Any) -> None:
         super().__init__(**options)
         self.ckpt = ckpt
+        self.step_of_path: dict[str, int] = {}
 
     def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object = None) -> None:
         if "optimizer_states" not in checkpoint:
@@ -40,10 +41,12 @@ class ShardlineStrategy(ModelParallelStrategy):
         # waited for the save before it, it is not skipped.
         self.ckpt.wait()
         self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
+        self.step_of_path[str(filepath)] = checkpoint["global_step"]
 
     def load_checkpoint(self, checkpoint_path: object, weights_only: bool | None = None) -> Any:
-        """This loads the run's latest step, even for `ckpt_path="best"`."""
-        self.ckpt.restore(state := self.state_with(None))
+        """Load the step that this process has saved under the path, as for "best", and otherwise the run's latest."""
+        self.ckpt.wait()  # A restore does not wait for its own job's save.
+        self.ckpt.restore(state := self.state_with(None), self.step_of_path.get(str(checkpoint_path)))
         return state["rest"][0]
 
     def lightning_module_state_dict(self) -> dict[str, Any]:

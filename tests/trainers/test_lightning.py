@@ -54,3 +54,45 @@ def test_a_checkpoint_of_only_the_weights_goes_to_its_path_and_replaces_no_step(
     (folder,) = (tmp_path / "weights").iterdir()
     assert "state_dict.net.0.weight" in FileSystemReader(folder).read_metadata().state_dict_metadata
     assert list(losses(healthy, run, ranks=1, steps=4, save_every=2)) == [3, 4]
+
+
+THEN_TEST = """
+import sys
+sys.path.insert(0, sys.argv.pop(1))
+import lightning, train_lightning
+mode, usual = sys.argv.pop(1), lightning.Trainer
+
+class Model(train_lightning.Model):
+    def configure_model(self):
+        if not hasattr(self.net, "unshard"):
+            super().configure_model()
+    def training_step(self, *arguments):
+        self.log("score", float(self.global_step))
+        return super().training_step(*arguments)
+    def test_step(self, *_):
+        pass
+    def on_load_checkpoint(self, checkpoint):
+        print("loaded", checkpoint["global_step"], flush=True)
+
+class Trainer(usual):
+    def __init__(self, callbacks, **options):
+        best = train_lightning.ModelCheckpoint(monitor="score", mode=mode, save_top_k=2, every_n_train_steps=2)
+        super().__init__(callbacks=[best], **options)
+    def fit(self, model, *arguments, **options):
+        super().fit(model, *arguments, **options)
+        self.test(model, range(1), ckpt_path="best", verbose=False)
+
+lightning.Trainer, train_lightning.Model = Trainer, Model
+train_lightning.main()
+"""
+
+
+@pytest.mark.parametrize(("mode", "best"), [("max", 4), ("min", 2)])
+def test_a_test_after_fit_loads_the_best_step(
+    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mode: str, best: int
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    (program := tmp_path / "program.py").write_text(THEN_TEST)
+    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 4
+    with torchrun(healthy, 1, program, ROOT / "examples", mode, *options) as launcher:
+        assert f"loaded {best}" in output_of(launcher)
