@@ -276,25 +276,30 @@ class Job:
             action.step = cluster.random.choice([each.step for each in history.committed(launch.run)[-3:]] or [1])
         restore = Restore(launch, worker.protocol.member.restores_done, action.step, cluster.loop.now)
         history.restores.append(restore)
+
+        def stop() -> None:
+            restore.stopped = min(restore.stopped, cluster.loop.now)
+
+        rank.process.on_death.append(stop)
         rewind = None
         if action.verb == "rewind":
             rewind = history.note_rewind(launch, restore.number, action.step or 0, cluster.loop.now)
-        state, garbled = self._state(self._axes[1], rank, 0), cluster.network.garbled
+        state = self._state(self._axes[1], rank, 0)
         cluster.note(f"{action.verb} {action.step or 'latest'}")
         try:
             step = await worker.restore(state, action.step, action.verb == "rewind")
         except errors.ShardlineError as error:
-            restore.has_found_nothing = isinstance(error, errors.NotFoundError)
+            restore.has_raised, restore.has_found_nothing = True, isinstance(error, errors.NotFoundError)
             detail = f"restore {restore.number} of {launch} raised {error!r}"
-            if isinstance(error, errors.DataLossError) and not cluster.excuses(
-                "bits flipped during the restore", cluster.network.garbled > garbled
-            ):
+            if isinstance(error, errors.DataLossError):
                 cluster.violate("safety", "survives", detail)
             if isinstance(error, errors.PinExpiredError) and not self._may_have_expired(restore):
                 cluster.violate("safety", "pin", detail)
             if not self._program.ignores_errors and not isinstance(error, errors.NotFoundError | errors.RefusedError):
                 raise
             return cluster.note(f"goes on after {error!r}")
+        finally:
+            stop()
         if step is not None:
             rank.step, blank = 0 if self._program.counts_from_zero else step, self._state(self._axes[1], rank, 0)
             found = [history.identify(state["w"].data, blank["w"].data)]

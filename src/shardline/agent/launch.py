@@ -1,18 +1,20 @@
 """A launch's workers on this host: tells the coordinator about them, and acts on what it decides."""
 
 import asyncio
+import logging
 from dataclasses import dataclass, field
 
 from shardline.agent.context import AgentContext
 from shardline.agent.reach import NodeReach
+from shardline.agent.save import memory
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import AuthenticationError, CatalogLostError, InternalError, ShardlineError, VersionError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
-from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS, STRANDED_KEPT_SECONDS
-from shardline.protocol.agent_api import Contents, Decided, Fenced, LaunchNews, Resolve
+from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
+from shardline.protocol.agent_api import Contents, Decided, Fenced, LaunchNews, Resolve, RollCall
 from shardline.protocol.coordinator_api import (
     HostStatus,
     HostStatusReply,
@@ -27,9 +29,13 @@ from shardline.protocol.messages import Failure, as_shardline_error
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 
+log = logging.getLogger(__name__)
+
 _LINGER_SECONDS = 0.25
 """How long the agent delays one worker's news, so that the others' can go in the same `HostStatus`."""
 _HOLD_SECONDS = 1.5
+_ROLL_CALL_SECONDS = 0.05
+"""How long the next `Watch` waits for the workers' answers. One that is late is heard of in the `Watch` after it."""
 _REFUSALS_KEPT = 4096
 _ABANDON_SECONDS = 30.0
 _VIEWS_MISSED_MAX = 8
@@ -77,7 +83,7 @@ class HostLaunch:
         self._reach = NodeReach(context.client)
         self._partner = ""
         self._last_commit_at = clock.now()
-        self._refusals_told = 0
+        self._refusals_told = self._statuses_sent = 0
         self._forgotten_until = -1, 0
         self._must_repeat_refusals = False
         self._told = HostStatusReply(session=0, epoch=0)
@@ -89,7 +95,7 @@ class HostLaunch:
         self._seconds_counted = 0.0
         """How much time has counted against the launch's snapshots since its last worker left this host."""
         self._seconds_stranded = 0.0
-        """The time in which the store served this host, but not others that a held snapshot needs."""
+        """The time in which the store served this host, but not others that a snapshot needs."""
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -112,6 +118,16 @@ class HostLaunch:
         self._background.keep_running(lambda: self._context.leader.send_heartbeats(self._hold_seconds))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
             self._fail_stranded_saves()
+            if self._may_give_way() and memory.is_short(self._bytes_to_leave_free()):
+                self.give_way()
+
+    def give_way(self) -> None:
+        """The host lacks memory. Free a dead job's snapshots now, if they are only kept for hosts that may be lost."""
+        if self._may_give_way():
+            log.warning("This host lacks memory, and frees a snapshot of run %r that lacks other hosts", self.id.run)
+            self.saves.drop_parts()
+            self._context.warm_cache.mark_launch_ended(self.id)
+            self.changed.fire()
 
     async def close(self) -> None:
         await self._background.close()
@@ -178,6 +194,7 @@ class HostLaunch:
             self._refusals_told = max(0, self._refusals_told - excess - _REFUSALS_KEPT // 2)
         await self.saves.pack(is_leader_silent := self.trouble is not None)
         self.act()
+        self._statuses_sent += 1
         host_status, refusals = self._describe(), len(self.saves.refusals)
         self._asks_who_is_absent = False
         before, status_reply = self._told, await self._context.leader.call(host_status, HostStatusReply)
@@ -226,17 +243,19 @@ class HostLaunch:
             address=self._context.peer_address,
             seconds_since_commit=clock.now() - self._last_commit_at,
             released=self.saves.released,
+            number=self._statuses_sent,
         )
 
     def _admitted(self) -> list[LaunchMember]:
         return [worker.member for worker in self.workers.values() if worker.member.epoch]
 
     async def _keep_watching(self) -> None:
-        answered_at = 0.0
+        answered_at, received_at = 0.0, clock.now()
         while True:
             old, hold = self.view, self._hold_seconds()
-            silences = [(each.member, clock.now() - each.channel.last_heard) for each in self.present()]
-            are_alive = any(seconds < SILENT_WORKER_SECONDS for _, seconds in silences)
+            present = self.present()
+            are_alive = any(clock.now() - each.channel.last_heard < SILENT_WORKER_SECONDS for each in present)
+            silences = [(each.member, max(received_at - each.channel.last_heard, 0)) for each in present]
             # A worker that is not admitted may be reusing the launch's name, and must not pass for a dead rank.
             silence = {member.rank: seconds for member, seconds in silences if member.epoch}
             session, version = (old.session, old.version) if old else (0, 0)
@@ -250,12 +269,14 @@ class HostLaunch:
                 watched = await self._context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
                 answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
-                is_stranded = watched.is_stranded
+                is_stranded, received_at = watched.is_stranded, clock.now()
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()
                 if self._must_report_again(old):
                     self.report_status(urgently=True)
+                if old and watched.view and watched.view.summons > old.summons:
+                    await self._call_the_roll()
             except Exception as error:
                 self._note_trouble(error)
                 time_counts = isinstance(error, AuthenticationError | VersionError)  # it serves, but never this agent
@@ -264,6 +285,13 @@ class HostLaunch:
             self._seconds_counted += 0 if is_stranded else seconds
             self._seconds_stranded += seconds if is_stranded else 0
             self.changed.fire()
+
+    async def _call_the_roll(self) -> None:
+        if present := [each for each in self.present() if not each.channel.is_backed_up]:
+            for worker in present:
+                worker.channel.send(RollCall())
+            self.changed.fire()
+            await asyncio.sleep(_ROLL_CALL_SECONDS)
 
     def _nodes_in_doubt(self) -> NodeSet | None:
         if (view := self.view) is None:
@@ -327,16 +355,29 @@ class HostLaunch:
         if self.trouble:
             self.saves.give_up_unreported(reason)
 
+    def _has_snapshots(self) -> bool:
+        return any(part.attempt.is_snapshot for part in self.saves.parts())
+
+    def _seconds_to_keep(self) -> float:
+        return max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
+
+    def _may_give_way(self) -> bool:
+        """An outage of other hosts counts only if the memory is needed. They look the same as hosts that are lost."""
+        if not self._seconds_stranded or self.present() or not self._has_snapshots():
+            return False
+        return self._seconds_counted + self._seconds_stranded >= self._seconds_to_keep()
+
+    def _bytes_to_leave_free(self) -> int:
+        """A job that is about to save must find room at once. Any other program needs only time for us to notice."""
+        sizes = [sum(arena.capacity for arena in part.arenas.values()) for part in self.saves.parts()]
+        return 2 * sum(sizes) if self._context.another_run_saves(self.id.run) else max(sizes)
+
     def _is_finished(self) -> bool:
         if self.present():
             return False
         parts, left = self.saves.parts(), self._last_worker_left
-        # A snapshot's commit begins only when the workers have gone, and an outage of the store does not count.
-        patience = max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
-        # Nor does an outage of other hosts. But those may be lost, so it does once the memory is wanted, or in the end.
-        counts_all = self._seconds_stranded > STRANDED_KEPT_SECONDS or self._context.another_run_saves(self.id.run)
-        seconds = self._seconds_counted + (self._seconds_stranded if counts_all else 0)
-        if any(part.attempt.is_snapshot for part in parts) and seconds < patience:
+        # A snapshot's commit begins only when the workers have gone, and an outage does not count.
+        if self._has_snapshots() and self._seconds_counted < self._seconds_to_keep():
             return False
         last_hope = max([left, *(part.deadline for part in parts if not part.attempt.is_snapshot)])
         is_settled = not parts and not self._has_news.is_set() and not self._is_reporting

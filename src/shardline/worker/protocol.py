@@ -11,7 +11,7 @@ from threading import Thread
 import msgspec
 
 from shardline.errors import InvalidInputError, LaunchError, NotSavedError
-from shardline.format.records import OtherRestores, ResumePoint, SaveOutcome
+from shardline.format.records import OtherRestores, Pin, ResumePoint, SaveOutcome
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
 from shardline.protocol.messages import Message
@@ -152,6 +152,8 @@ class WorkerProtocol:
         match news:
             case api.Fenced(reason):
                 self.fenced = reason
+            case api.RollCall():
+                self._send(api.Alive(), None)
             case api.Whole(status):
                 self._hear_status(status)
             case api.LaunchNews():
@@ -175,6 +177,10 @@ class WorkerProtocol:
         """Return the restore's number. Every call counts, even one that raises, so that all ranks count alike."""
         self._is_restoring = True
         return self.member.restores_done
+
+    def must_ask_to_return(self, pin: Pin) -> bool:
+        """Whether this restore discards a snapshot by returning. If the host is then lost, the store must know that."""
+        return self.unsaved_snapshot is not None and not pin.is_rewind
 
     def end_restore(self, point: ResumePoint | None, thread: Thread | None = None) -> None:
         """The point is None if the restore raises. `close` then still commits the newest snapshot, or says why not."""

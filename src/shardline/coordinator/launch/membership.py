@@ -24,6 +24,7 @@ class _Agent:
     is_cut_off_from_nodes: bool = False
     told_until: float = -math.inf
     """The leader has heard of all that happened on its host before this."""
+    last_status: int = 0
     is_replaced: bool = False
     """Another agent has taken its workers over."""
 
@@ -44,6 +45,8 @@ class Membership:
         self.closing: set[int] = set()
         self.restores_done = self.rolled_back = 0
         """The highest that any member has reported."""
+        self.returning: dict[int, int] = {}
+        """For each rank that waits for it, the value that `Launch.returning` must have."""
         self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
         self._agents: dict[int, _Agent] = {}
         self._agent_of: dict[int, int] = {}
@@ -74,6 +77,10 @@ class Membership:
             self.wants_mirror &= member.mirror
         self.restores_done = max(self.restores_done, member.restores_done)
         self.rolled_back = max(self.rolled_back, member.rolled_back)
+        if member.is_returning and not member.left:
+            self.returning[member.rank] = member.restores_done + 1
+        else:
+            self.returning.pop(member.rank, None)
         if member.is_closing:
             self.closing.add(member.rank)
         if member.left:
@@ -92,6 +99,12 @@ class Membership:
             known.heard_until = until
         else:
             known.address, known.heard_until = address, max(known.heard_until, until)
+
+    def note_status(self, agent: int, number: int) -> bool:
+        """Return whether it is the newest that has come from this agent, which must have been heard."""
+        known = self._agents[agent]
+        known.last_status = max(known.last_status, number)
+        return number == known.last_status
 
     def place(self, members: Iterable[LaunchMember], agent: int) -> None:
         """Note that this agent speaks for those of these workers that have been added."""
@@ -156,7 +169,7 @@ class Membership:
 
     def heard_ranks(self, since: float) -> set[int]:
         """The ranks whose workers have shown since then that they are alive."""
-        return {rank for rank, at in self._workers_heard.items() if at > since} - self.departed
+        return {rank for rank, at in self._workers_heard.items() if at >= since} - self.departed
 
     def may_have_untold_news(self, ranks: Iterable[int], before: float) -> bool:
         """Whether the host of one of these ranks may yet report something that happened before then."""

@@ -14,7 +14,7 @@ from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.commit import commit, compare_copies
 from shardline.coordinator.launch.membership import Membership
-from shardline.coordinator.launch.patience import Patience, Streak
+from shardline.coordinator.launch.patience import Flushing, Patience, Streak
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.records import quorum, rules
@@ -42,6 +42,7 @@ from shardline.protocol.coordinator_api import (
     Watch,
 )
 from shardline.protocol.messages import as_shardline_error
+from shardline.protocol.operator_api import Flush
 from shardline.runtime import clock
 
 T = TypeVar("T")
@@ -50,7 +51,7 @@ log = logging.getLogger(__name__)
 
 _ENDINGS_REMEMBERED = 4096
 _NEWS_KEPT = 32
-_IN_DOUBT = "Its job's own restore raised, but may have returned on a host that is silent."
+_IN_DOUBT = "Its job's own restore raised on some ranks, but may have returned on others."
 
 
 class Saves:
@@ -65,14 +66,12 @@ class Saves:
         self.commit_failure: CommitFailure | None = None
         self.part_lost_at = -math.inf
         """When a host last said that its copy of a snapshot is overwritten or damaged."""
-        self.flushing = Streak()
-        self.flush_began = self.flush_asked_at = -math.inf
-        """When a flush that has yet to choose its step first asked, and when it last did."""
+        self._flushes: dict[int, Flushing] = {}
         self.summons = 0
         self.time_counts = False
         """Whether the hosts should count the time against the snapshots that they keep."""
         self.is_stranded = False
-        """Whether a held snapshot cannot be tried, since some of its hosts do not reach the store."""
+        """Whether a snapshot cannot be tried, since some of its hosts do not reach the store."""
         self._patience, self._hearing = Patience(), Streak()
         self._looked_at = self._awaited_at = -math.inf
         self._was_readable = True
@@ -80,6 +79,8 @@ class Saves:
         self._hosts_due: float | None = None
         """None unless the launch began under another leader. With snapshots, it is infinite until a host calls."""
         self._keeps_all_snapshots = self._are_hosts_given_up = False
+        self._hastened = 0
+        """The count of the launch's restores when somebody last gave up waiting for the end of one."""
         self._launch = launch
         self._context = context
         self._records = context.records
@@ -159,6 +160,16 @@ class Saves:
             self.summons += 1
             self.wake()
 
+    def flushing(self, request: Flush, now: float) -> Flushing:
+        """Return that flush's wait. It begins anew if the flush has not asked for a while."""
+        self._flushes = {each: wait for each, wait in self._flushes.items() if now - wait.asked_at <= CONTROL_SECONDS}
+        if request.id not in self._flushes:
+            self._flushes[request.id] = Flushing(now)
+            if request.target is None:
+                self.summon_hosts(now)
+        (wait := self._flushes[request.id]).asked_at = now
+        return wait
+
     def may_hide_a_save(self, before: float) -> bool:
         """Whether all ranks may have staged a save by then that no host has reported. Any one host would know of it."""
         if self.is_stuck or not rules.may_have_staged_work(self._records.run(self._launch.run), self.record):
@@ -174,6 +185,15 @@ class Saves:
         """A restart goes on without word from the hosts. Others need not wait either, until some host calls."""
         self._are_hosts_given_up = True
         self.give_up(self._snapshots_in_doubt(), _IN_DOUBT)
+
+    def hasten_giving_back(self, is_restart: bool) -> bool:
+        """Stop waiting for the ranks that are still in a restore. Return whether some snapshot will be given back.
+
+        Only a restart may do this to a job that has lost no rank.
+        """
+        if is_due := bool(is_restart or self.membership.departed) and any(map(self._is_due_back, self.snapshots())):
+            self._hastened = self.record.restores
+        return is_due and not (self.is_stuck or rules.why_fenced(self._records.run(self._launch.run), self.record))
 
     @property
     def are_holders_unheard(self) -> bool:
@@ -207,8 +227,7 @@ class Saves:
         subject = self.record.committed_sequence, self.schedule.is_requested, rescued
         self._patience.look(subject, opened.mark if opened else 0, is_readable and is_due, now)
         self.time_counts = is_readable and not is_awaited and not (opened and self._patience.is_advancing)
-        held = [each for each in self.uncommitted_snapshots() if each.outcome == "held"]
-        self.is_stranded = bool(held) and not self._can_be_tried(held[-1], now)
+        self.is_stranded = not all(self._can_be_tried(each, now) for each in self._snapshots_kept())
 
     def is_readable(self, step: int | None = None) -> bool:
         """Whether a restore that gave up waiting would get an answer from the nodes, be it that its step is lost."""
@@ -274,12 +293,16 @@ class Saves:
 
     def unsaved(self) -> Unsaved | None:
         """What a restart must still know of this launch once the leader has dropped the rest."""
-        if self.uncommitted_snapshots() or self.are_holders_unheard:
+        if self._snapshots_kept() or self.are_holders_unheard:
             return self._what_silent_hosts_have()
         return self.lost_snapshot()
 
     def note_warning(self, warning: str) -> None:
         self._figures.given_up = warning
+
+    def has_new_work(self) -> bool:
+        sequences = (max([each.sequence, *each.barrier.sequences.values()]) for each in self.live.values())
+        return max(sequences, default=0) > self.record.committed_sequence
 
     def in_flight(self) -> list[LeaderSave]:
         """The saves, and the snapshot that is open in the catalog, if there is one."""
@@ -293,8 +316,12 @@ class Saves:
 
     def uncommitted_snapshots(self) -> list[LeaderSave]:
         record = self.record
-        newer = (each for each in self.snapshots() if each.sequence > record.committed_sequence)
-        return [each for each in newer if not (each.is_given_up or rules.why_undone(record, each.attempt))]
+        return [each for each in self._snapshots_kept() if not rules.why_undone(record, each.attempt)]
+
+    def _snapshots_kept(self) -> list[LeaderSave]:
+        """The uncommitted ones, and those that a restore has barred but may yet give back."""
+        committed = self.record.committed_sequence
+        return [each for each in self.snapshots() if each.sequence > committed and not each.is_given_up]
 
     def barred_sequence(self) -> int:
         """The newest snapshot's sequence, if its commit has failed and will fail until an operator acts. Else 0."""
@@ -337,6 +364,8 @@ class Saves:
         )
 
     async def advance(self, fenced: str) -> None:
+        if not fenced and any(map(self._is_due_back, self.snapshots())) and self._is_restore_over():
+            await self._update(lambda run: rules.give_back(run, self._launch.token, self.membership.rolled_back))
         for save in list(self.live.values()):
             await self._step(save, fenced)
         if not fenced:
@@ -378,9 +407,8 @@ class Saves:
             return None
         # If only some ranks have restored, the others' snapshots look rolled back. Let the barrier diagnose that case.
         lacks_ranks = save.is_snapshot and save.state is StateOnLeader.COLLECTING and not save.barrier.is_complete
-        if reason := fenced or (
-            "" if lacks_ranks or self._may_be_given_back(save) else rules.why_undone(self.record, save.attempt)
-        ):
+        undone = "" if lacks_ranks else rules.why_undone(self.record, save.attempt)
+        if reason := fenced or ("" if undone and self._may_be_given_back(save) else undone):
             if not (fenced or save.is_snapshot):
                 return SaveOutcome(save.attempt, "failed", reason)
             if not fenced and self._is_in_doubt(save):
@@ -579,8 +607,8 @@ class Saves:
             self._unsaved = Unsaved(save.attempt.step, save.sequence, reason or "A part of it has been lost.")
 
     def _what_silent_hosts_have(self) -> Unsaved:
-        if uncommitted := self.uncommitted_snapshots():
-            return Unsaved(uncommitted[-1].attempt.step, uncommitted[-1].sequence)
+        if kept := self._snapshots_kept():
+            return Unsaved(kept[-1].attempt.step, kept[-1].sequence)
         return self._unsaved or Unsaved(None, self.record.committed_sequence + 1)
 
     def _note_failure(self, save: LeaderSave, outcome: SaveOutcome) -> None:
@@ -594,14 +622,35 @@ class Saves:
         """The hosts keep a snapshot that a restore has discarded until that restore returns, since it may raise."""
         if save.state is StateOnLeader.COLLECTING or save.is_given_up:
             return False
-        is_possible = rules.may_be_given_back(self.record, save.attempt, self.membership.rolled_back)
+        record, attempt = self.record, save.attempt
+        if not rules.may_be_given_back(record, attempt, self.membership.rolled_back):
+            return False
+        if self._is_due_back(save):
+            return True
+        if not any(pin.number >= attempt.restores and not pin.is_fruitless for pin in record.pins):
+            return record.returning <= attempt.restores and not self._is_restore_over()  # the pin may have expired
         if self._is_in_doubt(save) and not save.has_held_up_a_stop(clock.now()):
-            return is_possible  # only somebody who waits may give a silent host up
-        # A new leader knows nothing of the ranks whose host was lost before it came.
-        lacks_a_host = (
-            self.membership.departed and self.membership.digest is None and not self.awaits_hosts(clock.now())
-        )
-        return is_possible and not (lacks_a_host or self.membership.has_lost_a_host(clock.now()))
+            return True  # only somebody who waits may give a silent host up
+        return not self._has_lost_a_host()
+
+    def _is_due_back(self, save: LeaderSave) -> bool:
+        """Whether the restore that bars this snapshot has raised on some rank, and cannot have returned on any."""
+        if save.is_given_up or not self._is_in_doubt(save):
+            return False
+        record = self.record
+        return self.membership.restores_done >= record.restores and record.returning <= save.attempt.restores
+
+    def _is_restore_over(self) -> bool:
+        """Whether to wait no longer for any rank to say how the launch's last restore has ended."""
+        record = self.record
+        has_ended = self.membership.have_finished_restore(record.restores - 1, record)
+        return has_ended or self._hastened == record.restores or self._has_lost_a_host()
+
+    def _has_lost_a_host(self) -> bool:
+        """A new leader knows nothing of the ranks whose host was lost before it came."""
+        membership, now = self.membership, clock.now()
+        lacks_a_host = bool(membership.departed) and membership.digest is None and not self.awaits_hosts(now)
+        return lacks_a_host or membership.has_lost_a_host(now)
 
     def _is_in_doubt(self, save: LeaderSave) -> bool:
         """Whether a restore has discarded this snapshot, and has raised on every rank that has said how it ended."""

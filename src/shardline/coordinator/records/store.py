@@ -19,26 +19,24 @@ from typing import TypeVar
 
 import msgspec
 
-from shardline.catalog import ABSENT, TooLargeError
+from shardline.catalog import TooLargeError
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.records import lineage, quorum, recovery, rules
+from shardline.coordinator.records.pieces import StoredRecords
 from shardline.coordinator.status import problems
 from shardline.errors import RefusedError, UnavailableError, VersionError
 from shardline.format import READABLE_RECORD_FORMATS, RECORD_FORMAT
-from shardline.format.checksums import with_crc, without_crc
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, RecordCopy, Run, Store, Term
 from shardline.limits import CONTROL_SECONDS
 from shardline.protocol.operator_api import Problem
 from shardline.runtime import clock
-from shardline.runtime.tasks import in_thread
 
 T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
-RECORDS_PREFIX = "records/"
 _LAST_WITNESS_SECONDS = 0.5
 _COMMIT_PATIENCE_SECONDS = 10.0
 """How long a commit waits for enough nodes that could witness it, before it fails without having been written."""
@@ -71,12 +69,10 @@ class Records:
         """For each run whose commit is stuck, the token of the launch that made it."""
         self.location: tuple[str, ...] = ()
         """Where the catalog is. The nodes learn it from the store's record, and repeat it to every coordinator."""
-        self.write_bytes_max: int | None = None
-        """What the catalog is expected to take in one write. It only decides when `status` warns."""
+        self.stored = StoredRecords(leadership)
         self._leadership = leadership
         self._registry = registry
         self._record_copies: dict[str, RecordCopy] = {}
-        self._revisions: dict[str, int] = {}
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._admission = registry.admission
         self._term = Term(0, 0)
@@ -98,15 +94,18 @@ class Records:
         return self.runs.get(name) or Run(name)
 
     async def load(self) -> None:
-        for key, entry in (await in_thread(self._leadership.catalog.scan, RECORDS_PREFIX)).items():
-            self._revisions[key.removeprefix(RECORDS_PREFIX)] = entry.revision
-            if body := without_crc(entry.value):  # a corrupt record counts as lost, and the nodes' copies reveal that
-                self._apply(msgspec.msgpack.decode(body, type=RecordCopy))
+        for record_copy in await self.stored.load():
+            self._apply(record_copy)
         self._admission.inherited = self._record_copies
 
-    def has_committed_in_this_term(self, name: str) -> bool:
+    @property
+    def term(self) -> int:
+        return self._term.number
+
+    def commit_term(self, name: str) -> int:
+        """The term that last changed the run's latest checkpoint."""
         record_copy = self._record_copies.get(RUN_KEY_PREFIX + name)
-        return record_copy is not None and record_copy.commit_term == self._term
+        return record_copy.commit_term.number if record_copy else 0
 
     def commit_bytes(self, name: str) -> int:
         """About how large the write of the run's next commit is. It holds the run twice, unlike other writes."""
@@ -116,7 +115,10 @@ class Records:
         known = self._record_copies
         if node.node_report and self._admission.unknown_terms(node.node_report.origin):
             return True
-        return any(key not in known or known[key].version < version for key, version in node.record_versions.items())
+        # Our versions only rise, so a copy that is not ahead of ours need not be looked at until it changes.
+        theirs = ((key, node.record_versions[key]) for key in node.keys_maybe_ahead if key in node.record_versions)
+        node.keys_maybe_ahead = {key for key, version in theirs if key not in known or known[key].version < version}
+        return bool(node.keys_maybe_ahead)
 
     def is_foreign(self) -> bool:
         """Whether the catalog is from a cloned store: it says that most nodes know some term, and none of ours does.
@@ -181,8 +183,16 @@ class Records:
         store, nodes = self._newest_store, self._nodes
         if not quorum.can_witness(store, nodes):
             return problems.too_few_witnesses(max(each.needed for each in store.quorums), quorum.unable(store, nodes))
+        if quorum.may_have_a_rival(store, nodes):
+            return problems.may_have_a_rival(quorum.unable(store, nodes))
         unaware = quorum.could_outvote(store, self._term, nodes, soon)
         return problems.term_unknown(unaware) if unaware else None
+
+    def excludes_a_rival(self, agreeing: Collection[NodeState], undisturbed: Collection[NodeState]) -> bool:
+        """A rival that began before us has disturbed no node. But it commits no more once most know our term."""
+        if undisturbed and not quorum.is_known_to_most(self._newest_store, self._term, self._nodes):
+            undisturbed = ()
+        return quorum.excludes_a_rival(self._newest_store, agreeing, undisturbed)
 
     def would_hear_enough(self, names: Collection[str], nodes_expected: int) -> bool:
         """`has_heard_enough` for a leader that reaches only these nodes.
@@ -198,6 +208,7 @@ class Records:
     async def begin_term(self) -> None:
         number = max((record_copy.term.number for record_copy in self._record_copies.values()), default=0) + 1
         self._term = Term(number, clock.new_id() | 1)
+        self._registry.note_start_of_term()
         self._admission.inherited = None
         self._admission.lineage = lineage.extend(self._admission.lineage, self._term)
         self._admission.store_id = self._admission.store_id or clock.new_name(8)
@@ -324,8 +335,8 @@ class Records:
                 + (f"What answers as {strays} has a history that most nodes do not share. " if strays else "")
                 + "Start them, or give them up with --force"
             )
-        if self.is_blank and not force:
-            self._require_most_nodes(plan, nodes_expected)
+        if self.is_blank:
+            self._require_most_nodes(plan, nodes_expected, force)
         if not force and (rivals := plan.rivals()):
             raise RefusedError(
                 f"Nothing was changed. {', '.join(f'{each.name} at {each.address}' for each in rivals)} may have the "
@@ -354,23 +365,29 @@ class Records:
             self.store = self._newest_store = store
             await self.begin_term()
 
-    def _require_most_nodes(self, plan: recovery.RecoveryPlan, nodes_expected: int) -> None:
+    def _require_most_nodes(self, plan: recovery.RecoveryPlan, nodes_expected: int, force: bool) -> None:
         """A blank catalog does not say which store this is, and another store's disk would vouch for that store.
 
         So the plan needs most of the nodes that the leader expects or has heard of, not counting emptied ones.
         One of two will do if the other has not disagreed, or such a store could not recover with a node down.
+        `force` gives up silent nodes, but does not choose between two stores.
         """
         store_ids = {node.name: node.node_report.origin.store_id for node in self._nodes if node.node_report}
         ours = {record_copy.store_id for node in plan.believed for record_copy in node.record_copies.values()}
         others = sorted(name for name, store_id in store_ids.items() if store_id and store_id not in ours)
+        others = [name for name in others if not force or self._registry.nodes[name].up]
         backers = {node.name for node in plan.heard if node.record_copies}
         emptied = {node.name for node in plan.heard} - backers
         count = max(nodes_expected, len(store_ids.keys() | backers | emptied))
-        if not (lineage.is_majority(len(backers), count - len(emptied)) or (count == 2 and not others)):
+        if not (lineage.is_majority(len(backers), count - len(emptied)) or ((count == 2 or force) and not others)):
             raise UnavailableError(
                 f"only {', '.join(sorted(backers))} of {count} nodes vouch for the records that were found, which may "
                 "be those of another store. "
-                + (f"The disks of {', '.join(others)} are of a different store than theirs. " if others else "")
+                + (
+                    f"The disks of {', '.join(others)} are of a different store than theirs. Stop the wrong ones. "
+                    if others
+                    else ""
+                )
                 + "Start the other nodes. Give them up with --force only if the nodes that vouch have the right disks"
             )
 
@@ -378,7 +395,7 @@ class Records:
         store.domains = {node.name: node.domain for node in self._nodes if node.name in store.nodes}
         store.quorum, store.former_quorum = quorum.next_quorums(store, self._record_copies, self._nodes)
 
-    async def _require_witnesses_at_hand(self, seconds: float) -> None:
+    async def require_witnesses_at_hand(self, seconds: float = _COMMIT_PATIENCE_SECONDS) -> None:
         """Fail a commit before it is written if no quorum is in reach.
 
         Once written, it blocks the run's saves until replicated.
@@ -393,8 +410,7 @@ class Records:
         record_copy = RecordCopy(self._admission.store_id, key, version, body, term_id=self._term.id)
         if run is None:
             return msgspec.structs.replace(record_copy, lineage=self._admission.lineage, catalog=self.location)
-        old, voters = old or record_copy, self._newest_store.quorum.witnesses
-        aware = sum(node.knows(self._term) for node in self._nodes if node.name in voters)
+        old = old or record_copy
         live, committed = rules.live_serials(run), tuple(rules.readable(run))
         if is_commit:  # keep what it retires, in case the catalog is lost before the commit is replicated
             live = tuple(sorted({*live, *old.live_serials}))
@@ -405,7 +421,7 @@ class Records:
             live_serials=live,
             committed_serials=committed,
             commit_term=self._term if is_commit else old.commit_term,
-            is_term_known=lineage.is_majority(aware, len(voters)),
+            is_term_known=quorum.is_known_to_most(self._newest_store, self._term, self._nodes),
             is_settled=not is_commit,
         )
 
@@ -429,7 +445,7 @@ class Records:
             await self._record(self._next_record_copy(key, msgspec.msgpack.encode(before), before))
         if is_commit:
             # A command that got no answer would ask again, and its requests would queue for the run's lock.
-            await self._require_witnesses_at_hand(
+            await self.require_witnesses_at_hand(
                 _OPERATOR_PATIENCE_SECONDS if is_for_operator else _COMMIT_PATIENCE_SECONDS
             )
         record_copy = self._next_record_copy(key, msgspec.msgpack.encode(run), run, is_commit)
@@ -495,13 +511,7 @@ class Records:
         return await changed.until(lambda: is_witnessed(record_copy, self._newest_store, self._nodes), seconds)
 
     async def _write(self, record_copy: RecordCopy) -> None:
-        old_revision, value = (
-            self._revisions.get(record_copy.key, ABSENT),
-            with_crc(msgspec.msgpack.encode(record_copy)),
-        )
-        self._revisions[record_copy.key] = await self._leadership.write(
-            RECORDS_PREFIX + record_copy.key, old_revision, value
-        )
+        await self.stored.write(record_copy)
         self._record_copies[record_copy.key] = record_copy
 
     def _apply(self, record_copy: RecordCopy) -> None:
