@@ -58,7 +58,8 @@ class ShardlineStrategy(ModelParallelStrategy):
 
     def state_with(self, rest: object) -> dict[str, Any]:
         """A tuple is saved as one value, so a restore need not know the keys of Lightning's loops and callbacks."""
-        return {"model": self.model, "optimizers": list(self.optimizers), "rest": (rest,)}
+        optimizers = {"optimizers": list(self.optimizers)} if self.optimizers else {}  # Only `fit` makes them.
+        return {"model": self.model, "rest": (rest,), **optimizers}
 
 
 class Model(lightning.LightningModule):

@@ -9,4 +9,4 @@ A `finally`, a `with`, and an `except` with any `raise` ahead still count as a c
 
 **Test.** `tests/unit/test_exits.py`.
 
-**Cost.** A program that catches a crash, calls `close` and then `sys.exit(1)` now waits for its save in flight, up to `save_deadline`.
+**Cost.** At first a program that caught a crash, called `close` and then `sys.exit(1)` waited for its save in flight. [That is mended](bug-crashed-rank-waits-in-close.md).

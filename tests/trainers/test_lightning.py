@@ -79,8 +79,9 @@ class Trainer(usual):
         best = train_lightning.ModelCheckpoint(monitor="score", mode=mode, save_top_k=2, every_n_train_steps=2)
         super().__init__(callbacks=[best], **options)
     def fit(self, model, *arguments, **options):
-        super().fit(model, *arguments, **options)
-        self.test(model, range(1), ckpt_path="best", verbose=False)
+        if not options["ckpt_path"]:
+            super().fit(model, *arguments, **options)
+        self.test(model, range(1), ckpt_path=options["ckpt_path"] or "best", verbose=False)
 
 lightning.Trainer, train_lightning.Model = Trainer, Model
 train_lightning.main()
@@ -96,3 +97,11 @@ def test_a_test_after_fit_loads_the_best_step(
     options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 4
     with torchrun(healthy, 1, program, ROOT / "examples", mode, *options) as launcher:
         assert f"loaded {best}" in output_of(launcher)
+
+
+def test_a_new_process_can_test_a_saved_run(healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    (program := tmp_path / "program.py").write_text(THEN_TEST)
+    losses(healthy, run := secrets.token_hex(8), ranks=1, steps=2, save_every=2)
+    with torchrun(healthy, 1, program, ROOT / "examples", "max", "--store", healthy.store, "--name", run) as launcher:
+        assert "loaded 2" in output_of(launcher)

@@ -1,6 +1,7 @@
 """`close` tells an exception that the program has caught for good from one that may yet end it."""
 
 import contextlib
+import sys
 from collections.abc import Callable
 
 import pytest
@@ -57,14 +58,40 @@ def closes_through_a_stack(close: Close) -> None:
         raise KeyError
 
 
+def exits_with_an_error(close: Close) -> None:
+    try:
+        raise KeyError
+    except KeyError as error:
+        print(error)
+        close()
+        sys.exit(1)
+
+
+def exits_well(close: Close) -> None:
+    try:
+        raise KeyError
+    except KeyError:
+        close()
+        sys.exit(0)
+
+
+def may_exit_with_an_error(close: Close) -> None:
+    try:
+        raise KeyError
+    except KeyError as error:
+        close()
+        if error.args:
+            sys.exit(1)
+
+
 def seen_by(program: Callable[[Close], object]) -> set[bool]:
     seen: set[bool] = set()
-    with contextlib.suppress(KeyError):
+    with contextlib.suppress(KeyError, SystemExit):
         program(lambda: seen.add(exception_on_its_way() is not None))
     return seen
 
 
-@pytest.mark.parametrize("program", [ends_with_its_data, stops_early_and_tidies_up])
+@pytest.mark.parametrize("program", [ends_with_its_data, stops_early_and_tidies_up, exits_well, may_exit_with_an_error])
 def test_an_exception_that_is_caught_for_good_is_no_crash(program: Callable[[Close], object]) -> None:
     assert seen_by(program) == {False}
 
@@ -72,3 +99,7 @@ def test_an_exception_that_is_caught_for_good_is_no_crash(program: Callable[[Clo
 @pytest.mark.parametrize("program", [raises_again, may_raise_again, closes_finally, closes_through_a_stack])
 def test_an_exception_that_may_go_on_is_a_crash(program: Callable[[Close], object]) -> None:
     assert seen_by(program) == {True}
+
+
+def test_an_exception_that_is_sure_to_end_in_an_exit_code_is_a_crash() -> None:
+    assert seen_by(exits_with_an_error) == {True}

@@ -13,7 +13,7 @@ import json
 import operator
 import re
 from collections import defaultdict
-from collections.abc import Callable, Container, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from itertools import chain
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
@@ -22,6 +22,7 @@ import torch
 
 from shardline import InvalidInputError
 from shardline.adapter import SCALAR_TYPES, Contents, Tensor
+from shardline.torch.low_bit import is_low_bit
 from shardline.torch.optimizers import blank, blank_state, no_place, numbers_of, parameters_of, refuse_reordered
 from shardline.torch.tensors import identity_of
 from shardline.torch.values import is_equal
@@ -149,9 +150,22 @@ class NamedTarget:
         held = [state["state"].get(number, {}) for number in self._numbers]
         owners = dict(zip(self._saved_names, zip(parameters, held, strict=True), strict=True))
         self.stored = {**state, "state": blank_state(name, optimizer, owners, saved)}
+        last = dict(zip(self._saved_names, self._numbers, strict=True))
+        self._untied = {
+            number: _moments_like(parameter, self.stored["state"].get(saved_name, {}))
+            for number, saved_name, parameter in zip(self._numbers, self._saved_names, parameters, strict=True)
+            if number != last[saved_name]
+        }
+        """Parameters that were tied may be sharded differently now, so each reads the saved moments for itself."""
         self.stored["param_groups"] = {key: self._blank_group(key, saved) for key in keys}
         if any(each.name == f"{name}.{_OTHER_STATE}" for each in saved):
             self.stored[_OTHER_STATE] = (state["state"],)  # Tensors that it has already are filled in place.
+
+    def untied_moments(self) -> Iterator[tuple[str, torch.Tensor]]:
+        """Yield more tensors to fill, with the names of the entries in `stored` whose values they get."""
+        for number, saved_name in zip(self._numbers, self._saved_names, strict=True):
+            for key, moment in self._untied.get(number, {}).items():
+                yield f"{self._name}.state.{saved_name}.{key}", moment
 
     def state_dict(self) -> dict[str, Any]:
         """Return what the optimizer can load. Raise if one of its parameters or groups has no counterpart."""
@@ -159,11 +173,12 @@ class NamedTarget:
         saved = [self._parse(key, options["params"]) for key, options in stored["param_groups"].items()]
         sources = [self._sources_of(group, saved) for group in self._groups]
         (entries,) = stored.pop(_OTHER_STATE, ({},))
-        taken = set()
         for number, name in zip(self._numbers, self._saved_names, strict=True):
-            if name in stored["state"]:  # Parameters that were tied, and no longer are, must not share their moments.
-                entries[number] = copy.deepcopy(stored["state"][name]) if name in taken else stored["state"][name]
-                taken.add(name)
+            if name in stored["state"]:
+                entries[number] = stored["state"][name]
+                if (own := self._untied.get(number)) is not None:  # It must share no state with the other parameter.
+                    in_their_place = {id(entries[number][key]): own[key] for key in own if key in entries[number]}
+                    entries[number] = copy.deepcopy(entries[number], in_their_place)
         groups = [
             self._restored_group(group, present, [source for source, _ in found], saved)
             for group, present, found in zip(self._groups, self._state["param_groups"], sources, strict=True)
@@ -254,6 +269,16 @@ class NamedTarget:
             if isinstance(value, torch.Tensor) and isinstance(present.get(option), torch.Tensor):
                 options[option] = value.to(present[option].device)
         return {**present, **copy.deepcopy(options)}
+
+
+def _moments_like(parameter: torch.Tensor | None, entries: Mapping[Any, Any]) -> dict[Any, torch.Tensor]:
+    if parameter is None:
+        return {}
+    return {
+        key: torch.zeros_like(parameter, dtype=each.dtype)
+        for key, each in entries.items()
+        if isinstance(each, torch.Tensor) and not is_low_bit(each) and key != "step" and each.shape == parameter.shape
+    }
 
 
 def _share_as_before(restored: list[dict[str, Any]], present: list[dict[str, Any]]) -> None:

@@ -7,7 +7,7 @@ is one value here, and an optimizer beside its model, which `by_name` describes.
 from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from dataclasses import replace
 from itertools import chain
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import torch
@@ -321,6 +321,8 @@ class Template(Tree):
                     name, state, optimizer, tensors, saved, self._read_values, self._checkpoint
                 )
                 self._enter(name, self._named[name].stored)
+                for stored_as, moment in self._named[name].untied_moments():
+                    self.flat[stored_as] = self.flat[stored_as] + cast(Sharder, self._sharder).shards(stored_as, moment)
                 continue
             if saved:  # Otherwise the whole optimizer is missing, and must keep its moments if it is skipped.
                 shape_by_position(name, state, optimizer, saved)
@@ -494,7 +496,7 @@ def _only_renames(hook: object) -> bool:
 def _materialize(name: str, module: torch.nn.Module, saved: list[Tensor]) -> None:
     """A lazy module's tensors have no shape until its first pass, so they take the saved one."""
     tensors: Any = chain(module.named_parameters(name), module.named_buffers(name))
-    lazy = {key: tensor for key, tensor in tensors if is_lazy(tensor)}
+    lazy = {_unwrapped(key): tensor for key, tensor in tensors if is_lazy(tensor)}
     for each in saved:
         if each.name in lazy:
             lazy[each.name].materialize(each.shape)
@@ -507,7 +509,12 @@ def _self_sizing_buffers(name: str, model: torch.nn.Module) -> Iterator[tuple[st
             is_observer = any(kind.__name__ in ("ObserverBase", "FakeQuantizeBase") for kind in type(module).__mro__)
             for key, buffer in module.named_buffers(path, recurse=False):
                 if type(buffer) is torch.Tensor and (is_observer or not buffer.numel()):
-                    yield key, buffer
+                    yield _unwrapped(key), buffer
+
+
+def _unwrapped(name: str) -> str:
+    """The name in a `state_dict()`, which leaves out the wrappers of activation checkpointing and FSDP 1."""
+    return name.replace("._checkpoint_wrapped_module.", ".").replace("._fsdp_wrapped_module.", ".")
 
 
 def _unshared(value: Any) -> Any:

@@ -73,6 +73,7 @@ def _exit_with_an_error() -> None:
 def _is_caught_for_good(error: BaseException) -> bool:
     """Whether the block that handles the exception has no `raise` ahead of it, as a `finally` or a `with` always has.
 
+    A block that cannot end but by `sys.exit(1)` or the like has not caught it for good either.
     Python says only that an exception is being handled, so this follows the block's instructions to its end.
     """
     if (traceback := error.__traceback__) is None:
@@ -81,17 +82,30 @@ def _is_caught_for_good(error: BaseException) -> bool:
     instructions = list(dis.get_instructions(frame.f_code))
     positions = {each.offset: position for position, each in enumerate(instructions)}
     ahead, seen = [sum(offset <= frame.f_lasti for offset in positions)], set[int]()
+    can_end_well = False
     while ahead:
         if (position := ahead.pop()) in seen:
             continue
         seen.add(position)
         if position == len(instructions) or (each := instructions[position]).opname.startswith(_LEAVES_UNCAUGHT):
             return False
+        if _exits_with_an_error(instructions[position : position + 4]):
+            continue
+        can_end_well |= each.opname == "POP_EXCEPT"
         if each.opcode in dis.hasjrel:
             ahead.append(positions[each.argval])
         if each.opname != "POP_EXCEPT" and not each.opname.startswith(("JUMP_FORWARD", "JUMP_BACKWARD")):
             ahead.append(position + 1)
-    return True
+    return can_end_well
+
+
+def _exits_with_an_error(instructions: list[dis.Instruction]) -> bool:
+    """Whether these call a function named `exit` with one constant that is not 0."""
+    match [each for each in instructions if each.opname != "PUSH_NULL"]:
+        case [function, code, call, *_] if function.argval in ("exit", "_exit") and "CALL" in call.opname:
+            is_named = function.opname in ("LOAD_ATTR", "LOAD_METHOD", "LOAD_GLOBAL", "LOAD_NAME")
+            return is_named and code.opname in ("LOAD_CONST", "LOAD_SMALL_INT") and bool(code.argval)
+    return False
 
 
 def _with_contexts(error: BaseException | None) -> Iterator[BaseException]:

@@ -218,3 +218,18 @@ def test_dcp_loads_arrays_at_any_depth_beside_tensors(healthy: Cluster) -> None:
         ckpt.commit(1, state(3))
     dcp.load(loaded := state(0), storage_reader=StorageReader(healthy.store, run, host=host))
     assert repr(loaded) == repr(state(3))
+
+
+_HAS_NO_LAUNCH = pytest.mark.xfail(strict=True, raises=dcp.CheckpointException, reason="The cached plan has no launch.")
+
+
+@pytest.mark.parametrize("order", [1, pytest.param(-1, marks=_HAS_NO_LAUNCH)])
+def test_a_cached_plan_serves_dcp_s_own_writer_too(healthy: Cluster, tmp_path: Path, order: int) -> None:
+    kind = type(f"Planner{secrets.token_hex(4)}", (dcp.DefaultSavePlanner,), {})  # It has a cache of its own.
+    run, host = secrets.token_hex(8), healthy.host("host-0")
+    for step in (1, 2):
+        writers = StorageWriter(healthy.store, run, step, host=host), dcp.FileSystemWriter(tmp_path / f"{step}")
+        for writer in writers[::order]:
+            dcp.save({"w": torch.ones(2) * step}, storage_writer=writer, planner=kind(enable_plan_caching=True))
+    job_of(healthy.store, run).leave_all()
+    assert healthy.steps(run) == [1, 2]

@@ -15,6 +15,7 @@ import torch
 import torch.distributed.checkpoint as dcp
 from harness import PATIENCE, Cluster
 from torch import nn
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 from torch.distributed.checkpoint.state_dict_loader import _load_state_dict_from_keys
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
@@ -370,3 +371,40 @@ def test_a_handler_s_overlapped_save_clones_nothing_half_filled(healthy: Cluster
     ):
         reader.restore(state)
     ckpt.commit(3, state)
+
+
+@pytest.mark.parametrize("kind", ["observer", "lazy"])
+def test_self_sizing_tensors_resume_under_activation_checkpointing(ckpt: Checkpointer, kind: str) -> None:
+    def build() -> Any:
+        return nn.Sequential(checkpoint_wrapper(nn.LazyLinear(4) if kind == "lazy" else observed(kind)))
+
+    (old := build())[0]._checkpoint_wrapped_module(torch.ones(2, 4))
+    ckpt.commit(1, {"model": old})
+    ckpt.restore({"model": (new := build())})
+    assert repr(new.state_dict()) == repr(old.state_dict())
+
+
+def untie_and_shard_apart(store: str, run: str) -> None:
+    def build(weights: list[torch.Tensor]) -> Any:
+        model = nn.ParameterDict(dict(zip("abc", weights, strict=True)))
+        return {"model": model, "optimizer": torch.optim.Adam(model.parameters(), foreach=False)}
+
+    old, mesh = build([nn.Parameter(random_tensor(1, (5, 4)))] * 3), init_device_mesh("cpu", (2,))
+    old["model"]["a"].grad = random_tensor(2, (5, 4))
+    old["optimizer"].step()
+    new = build([spread(torch.zeros(5, 4), mesh, [Shard(axis)]) for axis in (0, 1)] + [torch.zeros(5, 4)])
+    with Checkpointer(store, run) as ckpt:
+        ckpt.commit(1, old)
+        ckpt.restore(new)
+    for weight in new["model"].parameters():
+        moment = new["optimizer"].state[weight]["exp_avg"]
+        assert getattr(moment, "placements", None) == getattr(weight, "placements", None)
+        whole = moment.full_tensor() if hasattr(moment, "placements") else moment
+        assert whole.equal(old["optimizer"].state[old["model"]["a"]]["exp_avg"])
+        weight.grad = torch.ones_like(weight)
+    new["optimizer"].step()
+    assert [each["step"] for each in new["optimizer"].state.values()] == [2] * 3
+
+
+def test_weights_that_were_tied_get_moments_that_are_sharded_as_each_is_now(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, untie_and_shard_apart, secrets.token_hex(8))

@@ -29,6 +29,11 @@ class RankInfo(NamedTuple):
     world_size: int
     launch: str
 
+    @property
+    def prefix(self) -> str:
+        """DCP's own writer gets our plan from the planner's cache, and begins the names of its files with this."""
+        return f"__{self.rank}_"
+
 
 class _PlanCheckpointer(Checkpointer):
     """Also takes a function that makes the state from DCP's plan, so that the other ranks are told if that raises."""

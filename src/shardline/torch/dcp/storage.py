@@ -321,7 +321,11 @@ def _arrays_to_load() -> set[str]:
 
 
 def _seat_in(plan: dcp.SavePlan, planner: object) -> RankInfo:
-    seat: RankInfo = plan.storage_data
+    if not isinstance(seat := plan.storage_data, RankInfo):
+        raise InvalidInputError(
+            "DCP has cached this plan for another kind of writer. It keeps one cache for each class of planner, so "
+            "give the StorageWriter a subclass of its own."
+        )
     key = getattr(planner, "_cached_plans_key", type(planner).__name__), seat.rank
     if seat.launch == _AS_CACHED:
         return seat._replace(launch=_cached_launches[key])
