@@ -23,7 +23,15 @@ import torch
 from shardline import InvalidInputError
 from shardline.adapter import SCALAR_TYPES, Contents, Tensor
 from shardline.torch.low_bit import is_low_bit
-from shardline.torch.optimizers import blank, blank_state, no_place, numbers_of, parameters_of, refuse_reordered
+from shardline.torch.optimizers import (
+    blank_option,
+    blank_state,
+    no_place,
+    numbers_of,
+    parameters_of,
+    refuse_reordered,
+)
+from shardline.torch.outlines import LONE_ARRAY
 from shardline.torch.tensors import identity_of
 from shardline.torch.values import is_equal
 
@@ -235,12 +243,12 @@ class NamedTarget:
     def _blank_group(self, key: str, saved: Sequence[Tensor]) -> dict[str, Any]:
         prefix, group = f"{self._name}.param_groups.{key}.", dict[str, Any]()
         for each in saved:
-            if each.name.startswith(prefix):
+            if each.name.startswith(prefix) and not each.name.endswith(LONE_ARRAY[0]):
                 option, is_nested, _ = each.name.removeprefix(prefix).partition(".")
                 like = [present[option] for present in self._state["param_groups"] if option in present]
                 if is_nested and not like:
                     raise no_place(each.name, "a fresh optimizer cannot be given nested options.")
-                group[option] = copy.deepcopy(like[0]) if is_nested else blank(each)
+                group[option] = copy.deepcopy(like[0]) if is_nested else blank_option(each, saved, *like[:1])
         return group
 
     def _restored_group(self, group: Group, present: Any, sources: list[Group], saved: list[Group]) -> dict[str, Any]:

@@ -11,7 +11,7 @@ import torch
 from shardline import InvalidInputError
 from shardline.adapter import Tensor, is_outline
 from shardline.torch.low_bit import blank_low_bit
-from shardline.torch.outlines import regrown
+from shardline.torch.outlines import LONE_ARRAY, blank_array, regrown
 from shardline.torch.tensors import dtype_named, identity_of
 
 PARAMETER_ORDER = "shardline_parameter_order"
@@ -61,7 +61,7 @@ def shape_by_position(name: str, state: Any, optimizer: torch.optim.Optimizer, s
             case ["state", *_]:
                 raise no_place(each.name, "it is of another optimizer, or was saved by way of `get_state_dict`.")
             case ["param_groups", number, key] if number in groups and key not in groups[number]:
-                groups[number][key] = blank(each)
+                groups[number][key] = blank_option(each, saved)
     state["state"] = {int(owner): entries for owner, entries in blank_state(name, optimizer, owners, saved).items()}
 
 
@@ -121,6 +121,15 @@ def blank(saved: Tensor, parameter: torch.Tensor | None = None) -> torch.Tensor 
     if parameter is not None and saved.shape == parameter.shape and not saved.name.endswith(".step"):
         return torch.zeros_like(parameter, dtype=dtype)  # A resized restore leaves new padding as it is.
     return torch.empty(saved.shape, dtype=dtype, device="cpu")
+
+
+def blank_option(option: Tensor, saved: Sequence[Tensor], present: Any = None) -> Any:
+    """A group's option that was a NumPy array is saved with a mark. In older checkpoints, the present one tells."""
+    if option.is_array:
+        mark = f"{option.name}.{LONE_ARRAY[0]}"
+        if isinstance(present, np.ndarray) or any(each.name == mark for each in saved):
+            return blank_array(option)
+    return blank(option)
 
 
 def no_place(name: str, reason: str) -> InvalidInputError:

@@ -97,7 +97,7 @@ class Tree:
             self._enter(name, value)
         elif isinstance(value, np.ndarray):
             self._add(name, value)
-            if is_extra_state(name):
+            if is_extra_state(name) or name.rsplit(".", 3)[-3:-2] == ["param_groups"]:
                 self._add_outline(name, value, LONE_ARRAY)
         elif _is_array(value):
             shards = [value] if isinstance(value, Shard) else value

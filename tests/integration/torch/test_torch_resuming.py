@@ -1,6 +1,7 @@
 """A program that resumes in fresh objects goes on as if it had never stopped, and a save leaves it as it was."""
 
 import copy
+import gc
 import secrets
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
@@ -408,3 +409,29 @@ def untie_and_shard_apart(store: str, run: str) -> None:
 
 def test_weights_that_were_tied_get_moments_that_are_sharded_as_each_is_now(healthy: Cluster) -> None:
     on_ranks(healthy, 2, untie_and_shard_apart, secrets.token_hex(8))
+
+
+@pytest.mark.parametrize("has_model", [True, False])
+@pytest.mark.parametrize(("is_present", "is_older"), [(True, False), (False, False), (True, True)])
+def test_a_group_s_numpy_array_stays_an_array(
+    ckpt: Checkpointer, has_model: bool, is_present: bool, is_older: bool
+) -> None:
+    def build(**options: Any) -> Any:
+        optimizer = torch.optim.SGD([{"params": (model := nn.Linear(2, 2)).parameters(), **options}])
+        return {"optimizer": optimizer} | ({"model": model} if has_model else {})
+
+    with mock.patch.object(Tree, "_add_outline", mock.Mock() if is_older else Tree._add_outline):
+        ckpt.commit(1, build(rates=np.arange(3.0), scale=ONES))
+    ckpt.restore(new := build(rates=np.zeros(3)) if is_present else build(), unexpected="raise")
+    (group,) = new["optimizer"].param_groups
+    assert repr((group["rates"], group["scale"])) == repr((np.arange(3.0), ONES))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The search of the process misses frozen objects.")
+def test_an_overlapped_save_clones_a_large_buffer_of_a_frozen_module(ckpt: Checkpointer) -> None:
+    (model := nn.Module()).register_buffer("mean", mean := torch.zeros(5 << 20))
+    gc.freeze()
+    try:
+        assert save_around(ckpt, {"model": model.state_dict()}, lambda: mean.add_(1)).status == "committed"
+    finally:
+        gc.unfreeze()
