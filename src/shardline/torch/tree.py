@@ -7,7 +7,7 @@ is one value here, and an optimizer beside its model, which `by_name` describes.
 from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from dataclasses import replace
 from itertools import chain
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import torch
@@ -29,6 +29,7 @@ from shardline.adapter import (
 )
 from shardline.torch.aliases import refuse_different_objects, refuse_different_values, refuse_different_wrappers
 from shardline.torch.by_name import NamedTarget, Naming, ReadValues, saved_group_keys
+from shardline.torch.extra_state import is_no_pickle, names_of_other_modules, require_safe_extra_state
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.optimizers import (
     PARAMETER_ORDER,
@@ -97,7 +98,7 @@ class Tree:
             self._enter(name, value)
         elif isinstance(value, np.ndarray):
             self._add(name, value)
-            if is_extra_state(name):
+            if is_extra_state(name) or name.rsplit(".", 3)[-3:-2] == ["param_groups"]:
                 self._add_outline(name, value, LONE_ARRAY)
         elif _is_array(value):
             shards = [value] if isinstance(value, Shard) else value
@@ -228,6 +229,7 @@ class Template(Tree):
         """What is filled in place of an entry that has not yet got the form in which it was saved."""
         self._key_orders: dict[tuple[str, int], str] = {}
         self._arrays_for_empty_lists: set[str] = set()
+        self._never_unpickled: set[str] = set()
         super().__init__(state, sharder)
         self._filled = Filled(self._arrays())
         for name, branch in self._branches.items():
@@ -252,11 +254,16 @@ class Template(Tree):
             refuse_reordered_groups(name, branch, self.flat)
         for name, order in self._orders.items():
             refuse_reordered(name, self.flat[f"{name}.{PARAMETER_ORDER}"], order)
+        for name, owner in self.objects.items():
+            self._never_unpickled |= names_of_other_modules(name, owner)
         self._settle_branch("", self._state)
+        require_safe_extra_state("", self._state, self._never_unpickled)
 
     def _visit(self, name: str, value: Any) -> None:
         if is_extra_state(name) and name not in self.objects:
             self._make_room_for_extra_state(name, value)
+            if is_no_pickle(value):
+                self._never_unpickled.add(name)
         elif isinstance(value, np.ndarray | list | dict) and self._was_saved_whole(name) and may_be_whole(value):
             if isinstance(value, np.ndarray) or value:
                 self._wholes.add((name, id(value)))
@@ -321,6 +328,8 @@ class Template(Tree):
                     name, state, optimizer, tensors, saved, self._read_values, self._checkpoint
                 )
                 self._enter(name, self._named[name].stored)
+                for stored_as, moment in self._named[name].untied_moments():
+                    self.flat[stored_as] = self.flat[stored_as] + cast(Sharder, self._sharder).shards(stored_as, moment)
                 continue
             if saved:  # Otherwise the whole optimizer is missing, and must keep its moments if it is skipped.
                 shape_by_position(name, state, optimizer, saved)
@@ -418,7 +427,8 @@ class Template(Tree):
             for full_name, keyed in entries:
                 self._settle_wrapper(full_name, keyed)
         elif is_stateful(value):
-            load_state_dict_uncast(value, self._settle(name, self._state_dicts[name]))
+            require_safe_extra_state(name, state := self._settle(name, self._state_dicts[name]), self._never_unpickled)
+            load_state_dict_uncast(value, state)
         elif name in self._named:
             self._settle_branch(f"{name}.", self._named[name].stored)
             value.update(self._named[name].state_dict())
@@ -438,9 +448,12 @@ class Template(Tree):
         if name in self._missing:
             return
         if is_stateful(wrapper.value):
-            wrapper.value.load_state_dict(from_plain(name, self.flat[name].value))
+            state = from_plain(name, self.flat[name].value)
+            require_safe_extra_state(name, state, names_of_other_modules(name, wrapper.value))
+            wrapper.value.load_state_dict(state)
         else:
             wrapper.value = from_plain(name, self.flat[name].value, wrapper.value, self._filled)
+            require_safe_extra_state(name, wrapper.value)
 
     def _settle_branch(self, prefix: str, branch: Any) -> None:
         for key, old in _items(branch):
@@ -494,7 +507,7 @@ def _only_renames(hook: object) -> bool:
 def _materialize(name: str, module: torch.nn.Module, saved: list[Tensor]) -> None:
     """A lazy module's tensors have no shape until its first pass, so they take the saved one."""
     tensors: Any = chain(module.named_parameters(name), module.named_buffers(name))
-    lazy = {key: tensor for key, tensor in tensors if is_lazy(tensor)}
+    lazy = {_unwrapped(key): tensor for key, tensor in tensors if is_lazy(tensor)}
     for each in saved:
         if each.name in lazy:
             lazy[each.name].materialize(each.shape)
@@ -507,7 +520,12 @@ def _self_sizing_buffers(name: str, model: torch.nn.Module) -> Iterator[tuple[st
             is_observer = any(kind.__name__ in ("ObserverBase", "FakeQuantizeBase") for kind in type(module).__mro__)
             for key, buffer in module.named_buffers(path, recurse=False):
                 if type(buffer) is torch.Tensor and (is_observer or not buffer.numel()):
-                    yield key, buffer
+                    yield _unwrapped(key), buffer
+
+
+def _unwrapped(name: str) -> str:
+    """The name in a `state_dict()`, which leaves out the wrappers of activation checkpointing and FSDP 1."""
+    return name.replace("._checkpoint_wrapped_module.", ".").replace("._fsdp_wrapped_module.", ".")
 
 
 def _unshared(value: Any) -> Any:

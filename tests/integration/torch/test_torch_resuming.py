@@ -1,6 +1,7 @@
 """A program that resumes in fresh objects goes on as if it had never stopped, and a save leaves it as it was."""
 
 import copy
+import gc
 import secrets
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
@@ -15,6 +16,7 @@ import torch
 import torch.distributed.checkpoint as dcp
 from harness import PATIENCE, Cluster
 from torch import nn
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 from torch.distributed.checkpoint.state_dict_loader import _load_state_dict_from_keys
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
@@ -24,7 +26,7 @@ from torch.distributed.tensor.placement_types import _StridedShard
 from torch_ranks import on_ranks, random_tensor, spread
 
 from integration.torch.test_torch_overlap import save_around
-from shardline import Keyed, Outcome
+from shardline import InvalidInputError, Keyed, Outcome
 from shardline.adapter import is_outline
 from shardline.torch import Checkpointer, StorageReader
 from shardline.torch.placements import place_held
@@ -356,3 +358,80 @@ def test_what_set_extra_state_puts_in_its_own_dict_stays(ckpt: Checkpointer) -> 
     with mock.patch.object(Logging, "set_extra_state", lambda self, state: self.extra.update(state, is_warm=False)):
         ckpt.restore({"m": (module := Logging({"seen": 0, "is_warm": False}, copy.copy))})
     assert module.extra == {"seen": 7, "is_warm": False}
+
+
+def test_a_handler_s_overlapped_save_clones_nothing_half_filled(healthy: Cluster, ckpt: Checkpointer) -> None:
+    def save_first(loaded: Any) -> None:
+        with pytest.raises(InvalidInputError, match="is still filling 'w'"):
+            ckpt.save(2, state, overlap=True)
+
+    ckpt.commit(1, state := {"w": torch.zeros(8), "mixer": Mixer()})
+    with (
+        Checkpointer(healthy.store, ckpt.run, host=healthy.host("host-0"), read_only=True) as reader,
+        mock.patch.object(state["mixer"], "load_state_dict", save_first),
+    ):
+        reader.restore(state)
+    ckpt.commit(3, state)
+
+
+@pytest.mark.parametrize("kind", ["observer", "lazy"])
+def test_self_sizing_tensors_resume_under_activation_checkpointing(ckpt: Checkpointer, kind: str) -> None:
+    def build() -> Any:
+        return nn.Sequential(checkpoint_wrapper(nn.LazyLinear(4) if kind == "lazy" else observed(kind)))
+
+    (old := build())[0]._checkpoint_wrapped_module(torch.ones(2, 4))
+    ckpt.commit(1, {"model": old})
+    ckpt.restore({"model": (new := build())})
+    assert repr(new.state_dict()) == repr(old.state_dict())
+
+
+def untie_and_shard_apart(store: str, run: str) -> None:
+    def build(weights: list[torch.Tensor]) -> Any:
+        model = nn.ParameterDict(dict(zip("abc", weights, strict=True)))
+        return {"model": model, "optimizer": torch.optim.Adam(model.parameters(), foreach=False)}
+
+    old, mesh = build([nn.Parameter(random_tensor(1, (5, 4)))] * 3), init_device_mesh("cpu", (2,))
+    old["model"]["a"].grad = random_tensor(2, (5, 4))
+    old["optimizer"].step()
+    new = build([spread(torch.zeros(5, 4), mesh, [Shard(axis)]) for axis in (0, 1)] + [torch.zeros(5, 4)])
+    with Checkpointer(store, run) as ckpt:
+        ckpt.commit(1, old)
+        ckpt.restore(new)
+    for weight in new["model"].parameters():
+        moment = new["optimizer"].state[weight]["exp_avg"]
+        assert getattr(moment, "placements", None) == getattr(weight, "placements", None)
+        whole = moment.full_tensor() if hasattr(moment, "placements") else moment
+        assert whole.equal(old["optimizer"].state[old["model"]["a"]]["exp_avg"])
+        weight.grad = torch.ones_like(weight)
+    new["optimizer"].step()
+    assert [each["step"] for each in new["optimizer"].state.values()] == [2] * 3
+
+
+def test_weights_that_were_tied_get_moments_that_are_sharded_as_each_is_now(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, untie_and_shard_apart, secrets.token_hex(8))
+
+
+@pytest.mark.parametrize("has_model", [True, False])
+@pytest.mark.parametrize(("is_present", "is_older"), [(True, False), (False, False), (True, True)])
+def test_a_group_s_numpy_array_stays_an_array(
+    ckpt: Checkpointer, has_model: bool, is_present: bool, is_older: bool
+) -> None:
+    def build(**options: Any) -> Any:
+        optimizer = torch.optim.SGD([{"params": (model := nn.Linear(2, 2)).parameters(), **options}])
+        return {"optimizer": optimizer} | ({"model": model} if has_model else {})
+
+    with mock.patch.object(Tree, "_add_outline", mock.Mock() if is_older else Tree._add_outline):
+        ckpt.commit(1, build(rates=np.arange(3.0), scale=ONES))
+    ckpt.restore(new := build(rates=np.zeros(3)) if is_present else build(), unexpected="raise")
+    (group,) = new["optimizer"].param_groups
+    assert repr((group["rates"], group["scale"])) == repr((np.arange(3.0), ONES))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The search of the process misses frozen objects.")
+def test_an_overlapped_save_clones_a_large_buffer_of_a_frozen_module(ckpt: Checkpointer) -> None:
+    (model := nn.Module()).register_buffer("mean", mean := torch.zeros(5 << 20))
+    gc.freeze()
+    try:
+        assert save_around(ckpt, {"model": model.state_dict()}, lambda: mean.add_(1)).status == "committed"
+    finally:
+        gc.unfreeze()
