@@ -9,7 +9,7 @@ from torchtitan.components.checkpointer import DATALOADER
 from torchtitan.components.dataloader import ParallelAwareDataloader
 
 from shardline import InvalidInputError, Keyed
-from shardline.torch.dcp.unpickling import load_state
+from shardline.torch.dcp.unpickling import load_state, names_in
 
 
 def guard_unpickling(loader: Any) -> None:
@@ -30,6 +30,26 @@ def guard_unpickling(loader: Any) -> None:
         load_state_dict(state)
 
     loader.load_state_dict = load_checked
+
+
+def refuse_unloadable_states(loader: Any) -> None:
+    """Otherwise a job would save for days, and learn only at its first restart that it cannot resume."""
+    if not isinstance(loader, ParallelAwareDataloader):
+        return
+    state_dict, key, accepted = loader.state_dict, f"dp_rank_{loader.dp_rank}", set[tuple[str, str]]()
+
+    def checked() -> dict[str, Any]:
+        state: dict[str, Any] = state_dict()
+        if isinstance(data := state.get(key), bytes):
+            try:
+                if not (names := names_in(data)) <= accepted:  # The full check is too slow for every snapshot.
+                    load_state(data)
+                    accepted.update(names)
+            except pickle.UnpicklingError as error:
+                raise InvalidInputError(f"'{DATALOADER}.{key}' could not be restored, since {error}.") from None
+        return state
+
+    loader.state_dict = checked
 
 
 def make_position_exact(loader: Any) -> None:

@@ -20,7 +20,12 @@ from torchtitan.tools.logging import logger
 
 from shardline import Admin, Description, InvalidInputError, NotFoundError, ShardlineError
 from shardline.torch import Checkpointer
-from shardline.torchtitan.loader import guard_unpickling, make_position_exact, with_keyed_loader
+from shardline.torchtitan.loader import (
+    guard_unpickling,
+    make_position_exact,
+    refuse_unloadable_states,
+    with_keyed_loader,
+)
 from shardline.torchtitan.weights import Weights
 
 _KEEP_ALL = (1 << 63) - 1
@@ -71,6 +76,8 @@ class CheckpointManager(stock.CheckpointManager):
         self._weights = Weights(parts["model_parts"])
         self._is_prepared = False
         guard_unpickling(self.states[DATALOADER])
+        if DATALOADER not in self.exclude_from_loading and not config.load_only:
+            refuse_unloadable_states(self.states[DATALOADER])
         make_position_exact(self.states[DATALOADER])
         keep_last = config.keep_latest_k or _KEEP_ALL
         self._checkpointer = Checkpointer(

@@ -7,6 +7,7 @@ import io
 import math
 import operator
 import pickle
+import random
 import sys
 from collections.abc import Callable
 from enum import Enum
@@ -17,6 +18,7 @@ import numpy as np
 import torch
 
 from shardline.format.values import registered_enums
+from shardline.torch.dcp.generators import NUMPY_GENERATORS, require_sound_generator
 from shardline.torch.dcp.nesting import Outline
 
 _ALLOWED = {
@@ -43,6 +45,7 @@ _HAS_OBJECT, _ALIGNED_STRUCT = 0x01, 0x80
 """These are two of NumPy's flags of a dtype."""
 _STEPS: dict[int, Any] = pickle._Unpickler.dispatch
 """What the slow unpickler does for each opcode."""
+_GENERATORS = NUMPY_GENERATORS | {("random", "Random"): random.Random, ("torch._C", "Generator"): torch.Generator}
 _METHODS = "__setstate__", "add", "append", "extend"
 ZIP_MAGIC = b"PK\x03\x04"
 
@@ -157,6 +160,7 @@ class Unpickler(pickle._Unpickler):
         if has_slots and any(name in ("__dict__", "__class__") for name, _ in (state[1] or {}).items()):
             raise pickle.UnpicklingError("it replaces an object's class or all its attributes")
         _STEPS[pickle.BUILD[0]](self)
+        require_sound_generator(target)
 
     def _instantiate(self, kind: Any, arguments: Any) -> None:
         raise pickle.UnpicklingError("it makes an object as only Python 2 did")
@@ -199,6 +203,8 @@ class StateUnpickler(Unpickler):
             return super().find_other(module, name)  # only ever an argument of `_blank_array`
         if (module, name) == ("torch.storage", "_load_from_bytes"):  # PyTorch's own would unpickle anything.
             return self._load_storage
+        if generator := _GENERATORS.get((module, name)):
+            return generator
         for each in torch.serialization.get_safe_globals():
             found, full_name = each if isinstance(each, tuple) else (each, f"{each.__module__}.{each.__qualname__}")
             if full_name == f"{module}.{name}":
@@ -224,6 +230,19 @@ class StateUnpickler(Unpickler):
 def load_state(data: bytes) -> Any:
     """Raise UnpicklingError for a name that is neither in the list above nor declared safe by the program."""
     return StateUnpickler(io.BytesIO(data)).load()
+
+
+def names_in(data: bytes) -> set[tuple[str, str]]:
+    """Return what a pickle asks for, quickly and without making any of it. It must be this process's own."""
+    names = set()
+
+    class Lister(pickle.Unpickler):
+        def find_class(self, module: str, name: str) -> Any:
+            names.add((module, name))
+            return _Unknown
+
+    Lister(io.BytesIO(data)).load()
+    return names
 
 
 def load(file: Any, **options: Any) -> Any:
