@@ -11,4 +11,4 @@ That reader and the next found [more ways to crash the process](bug-pickle-crash
 **Test.** `tests/integration/security/test_forged_arrays.py`.
 
 **Cost.** Only Python's slow unpickler shows a state before it is set, so a loader's state and an imported folder's plain values are read more slowly.
-A structured dtype with titles and a scalar with objects in it are refused, and a dtype's own metadata is dropped.
+A scalar with objects in it is refused, and a dtype's own metadata is dropped. At first a dtype with titles was refused too, which 9c4015d had read. A tester saw that, and `test_a_dtype_keeps_its_titles` shows the fix.

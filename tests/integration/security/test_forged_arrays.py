@@ -90,3 +90,9 @@ def test_honest_arrays_come_back_as_from_python_s_own_unpickler(through: Any) ->
     values = [*arrays, np.float32(2), np.str_(""), np.array([""]), np.zeros(0)]
     for found, saved in zip(through(values), pickle.loads(pickle.dumps(values)), strict=True):
         assert repr(found) == repr(saved) and found.dtype == saved.dtype
+
+
+@ROADS
+def test_a_dtype_keeps_its_titles(through: Any) -> None:
+    saved = np.ones(2, [(("A title", "a"), "u1"), ("b", ">f8"), (("Another", "c"), "O")])
+    assert (found := through(saved)).dtype == saved.dtype and repr(found) == repr(saved)

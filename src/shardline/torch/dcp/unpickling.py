@@ -85,6 +85,7 @@ def _dtype_with(blank: np.dtype[Any], state: tuple[Any, ...]) -> np.dtype[Any]:
     elif names is not None:
         formats, offsets = ([fields[name][column] for name in names] for column in (0, 1))
         description = {"names": names, "formats": formats, "offsets": offsets, "itemsize": size}
+        description["titles"] = [fields[name][2] if len(fields[name]) > 2 else None for name in names]
         description["aligned"] = bool(flags & _ALIGNED_STRUCT)
     elif blank.kind in "mM":
         unit, count, *_ = extra[0][1]
