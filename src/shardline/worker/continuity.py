@@ -3,7 +3,7 @@
 import os
 import threading
 from dataclasses import dataclass, field
-from weakref import WeakSet
+from weakref import WeakKeyDictionary, WeakSet
 
 import msgspec
 import numpy as np
@@ -84,9 +84,11 @@ class Continuity:
         self._may_be_accepted = False
         self._launch = _Launch(0)
         self._restores_at_joining: dict[int, int] = {}
-        self._restores_apart = 0.0
+        self.restores_apart = 0.0
+        self._other_threads = WeakKeyDictionary[_Launch, threading.Thread]()
+        """For the launches that have restored on another thread than this rank's, the last such thread."""
         self._beside = WeakSet[_Launch]()
-        """The launches that have restored on another thread than this rank's, as a background evaluator does."""
+        """Those whose thread was still running at a save, as a background evaluator's is."""
         self.thread = threading.current_thread()
         """The one that last called `save` or `snapshot`, or else made the Checkpointer."""
         self._refusal: tuple[tuple[ResumePoint, ...], str] | None = None
@@ -110,10 +112,12 @@ class Continuity:
             for epoch, each in self._memory.launches.copy().items()
             if each.world_size == self._launch.world_size and each is not self._launch
         )
-        return OtherRestores(marks, self._restores_apart) if marks or self._restores_apart else None
+        return OtherRestores(marks, self.restores_apart) if marks or self.restores_apart else None
 
     def _mark_of(self, epoch: int, launch: _Launch) -> RestoreMark:
-        restores = launch.restores  # Another thread raises this only after it has added to `_beside`.
+        restores = launch.restores  # Another thread raises this only after it has added to `_other_threads`.
+        if (thread := self._other_threads.get(launch)) and thread.is_alive():
+            self._beside.add(launch)
         if launch in self._beside:  # Its restores come in no order with the saves, so they count as made apart.
             return RestoreMark(epoch, is_open=False)
         return RestoreMark(epoch, 0 if restores == self._restores_at_joining.get(epoch) else restores, launch.is_open)
@@ -121,10 +125,10 @@ class Continuity:
     def _count_other_restore(self, launch: _Launch, thread: threading.Thread | None, is_first: bool) -> None:
         """Of a launch's ranks in this process, the first to end a restore makes it for a launch of another size."""
         is_alike = launch.world_size == self._launch.world_size
-        if is_alike and thread not in (None, self.thread):
-            self._beside.add(launch)
-        if launch in self._beside if is_alike else is_first:
-            self._restores_apart += 1 / (len(self._launch.ranks) or 1)
+        if is_alike and thread and thread is not self.thread:
+            self._other_threads[launch] = thread
+        if launch in self._other_threads if is_alike else is_first:
+            self.restores_apart += 1 / (len(self._launch.ranks) or 1)
 
     def not_saved(self, message: str) -> NotSavedError:
         return (InvalidSaveError if self.refusal else NotSavedError)(message)

@@ -199,10 +199,9 @@ class WorkerProtocol:
 
     def notice_other_restores(self) -> None:
         """Call this after another Checkpointer's restore. Other ranks may join a save in flight with a later try."""
-        now = self.continuity.other_restores or OtherRestores()
         for flight in self.flights.undecided():
             then = flight.other_restores or OtherRestores()
-            if now.apart > then.apart and not then.has_restored_since:
+            if self.continuity.restores_apart > then.apart and not then.has_restored_since:
                 flight.other_restores = msgspec.structs.replace(then, has_restored_since=True)
                 if flight.staged:
                     flight.staged[0].other_restores = flight.other_restores

@@ -157,7 +157,12 @@ def test_readers_of_one_rank_mix_no_tries_though_one_rank_has_often_evaluated(he
         both.read_alone(1)
         both.read_alone(0)
         outcome = outcome_of([first_try, both.begin(verb, 1, 10, 200)])
-        assert outcome.status == "failed" and "by rank 0 before a restore" in outcome.reason
+        if (verb, outcome.status) == ("snapshot", "staged"):  # Rank 0's word of its restore came after rank 1's part.
+            news = both.job.ranks[1]._protocol
+            eventually(lambda: (failure := news._news.commit_failure) and "two tries" in failure.outcome.reason)
+        else:
+            assert outcome.status == "failed" and "by rank 0 before a restore" in outcome.reason
+        assert healthy.steps(both.job.ranks[0].run)[-1] == 3
         both.job.commit(10)
 
 
