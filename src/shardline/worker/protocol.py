@@ -6,6 +6,7 @@ the states of a save, and the choice of its arena.
 
 from collections import deque
 from collections.abc import Callable
+from threading import Thread
 
 import msgspec
 
@@ -181,9 +182,9 @@ class WorkerProtocol:
         """Whether this restore discards a snapshot by returning. If the host is then lost, the store must know that."""
         return self.unsaved_snapshot is not None and not pin.is_rewind
 
-    def end_restore(self, point: ResumePoint | None) -> None:
+    def end_restore(self, point: ResumePoint | None, thread: Thread | None = None) -> None:
         """The point is None if the restore raises. `close` then still commits the newest snapshot, or says why not."""
-        self.continuity.note_restore(self.member.restores_done, point)
+        self.continuity.note_restore(self.member.restores_done, point, thread)
         self.forget_failures()
         self._committed_steps.clear()
         if point:
@@ -198,10 +199,9 @@ class WorkerProtocol:
 
     def notice_other_restores(self) -> None:
         """Call this after another Checkpointer's restore. Other ranks may join a save in flight with a later try."""
-        now = self.continuity.other_restores or OtherRestores()
         for flight in self.flights.undecided():
             then = flight.other_restores or OtherRestores()
-            if now.apart > then.apart and not then.has_restored_since:
+            if self.continuity.restores_apart > then.apart and not then.has_restored_since:
                 flight.other_restores = msgspec.structs.replace(then, has_restored_since=True)
                 if flight.staged:
                     flight.staged[0].other_restores = flight.other_restores

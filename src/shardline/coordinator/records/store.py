@@ -43,6 +43,7 @@ _COMMIT_PATIENCE_SECONDS = 10.0
 _OPERATOR_PATIENCE_SECONDS = 2.0
 STUCK_SECONDS = 30.0
 """A save's commit that has found no quorum for this long is stuck. Restores then go on without it."""
+STUCK = "the run's last commit waits for enough storage nodes to take a copy of its record"
 
 
 def copy_of(record: T) -> T:
@@ -192,7 +193,7 @@ class Records:
         """A rival that began before us has disturbed no node. But it commits no more once most know our term."""
         if undisturbed and not quorum.is_known_to_most(self._newest_store, self._term, self._nodes):
             undisturbed = ()
-        return quorum.excludes_a_rival(self._newest_store, agreeing, undisturbed)
+        return quorum.excludes_a_rival(self._newest_store, agreeing, undisturbed, self._nodes)
 
     def would_hear_enough(self, names: Collection[str], nodes_expected: int) -> bool:
         """`has_heard_enough` for a leader that reaches only these nodes.
@@ -271,6 +272,8 @@ class Records:
                     with contextlib.suppress(RefusedError):  # it is too large, and the settled record is half of that
                         await self._record(self._next_unsettled_copy(key, combined, run))
                         return result
+            if is_for_operator:  # the command asks again for as long as it is willing to wait
+                raise UnavailableError(f"nothing was changed, since {STUCK}")
             await self._registry.changed.until(lambda: name not in self.stuck, None)
         await self.settle_if_stuck(name)
         return result
@@ -361,8 +364,14 @@ class Records:
             names = [name for name in nodes if name in vouching] or nodes
             witnesses = [NodeState(name, nodes[name], domain=domains.get(name, name)) for name in names]
             # The others are witnesses no longer. They stay nodes, or what they hold would be reported as lost.
-            store = Store(self.store.nodes | nodes, self.store.draining, drained, domains, quorum.quorum_of(witnesses))
-            self.store = self._newest_store = store
+            self.store = self._newest_store = msgspec.structs.replace(
+                self.store,
+                nodes=self.store.nodes | nodes,
+                domains=domains,
+                quorum=quorum.quorum_of(witnesses),
+                former_quorum=None,
+                maintenance=None,
+            )
             await self.begin_term()
 
     def _require_most_nodes(self, plan: recovery.RecoveryPlan, nodes_expected: int, force: bool) -> None:
