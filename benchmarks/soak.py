@@ -51,6 +51,8 @@ LOG_FILE_BYTES = 64_000_000
 GROWTH_ALLOWED = 0.05
 NOISE = {"memory, MB": 1.0, "descriptors": 4.0, "disk, MB": 0.5, "records, kB": 0.5}
 """Allowed on top of that. Over 500 saves it still shows a leak of one descriptor in a hundred saves."""
+NOISE |= {"with holes, MB": 20.0, "in use, MB": NOISE["disk, MB"]}
+"""The holes in an etcd member's heap drift by that much. They have a bound of their own, so that they hide no leak."""
 
 
 def on_every_rank(action: Callable[[int], T]) -> list[T]:
@@ -257,8 +259,10 @@ def measure(local: LocalStore, catalog: Catalog, log: EtcdLog | None) -> dict[tu
         resident_pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
         sample[name, "memory, MB"] = resident_pages * os.sysconf("SC_PAGESIZE") / 1e6
         sample[name, "descriptors"] = len(os.listdir(f"/proc/{pid}/fd"))
-    if log:  # The database's file never shrinks, so its size tells only of the largest burst. The log dwarfs both.
-        sample["catalog", "disk, MB"] = log.status("dbSizeInUse") / 1e6
+    if log:  # The database's file never shrinks, so it can hide growth within it. The log dwarfs both.
+        sample["catalog", "disk, MB"] = (local.process("etcd-0").dir / "member/snap/db").stat().st_size / 1e6
+        sample["catalog", "in use, MB"] = log.status("dbSizeInUse") / 1e6
+        sample["etcd-0", "with holes, MB"] = sample["etcd-0", "memory, MB"]
         sample["etcd-0", "memory, MB"] -= log.slack_bytes() / 1e6
     return sample | {(each.name, "disk, MB"): disk_bytes(each.dir) / 1e6 for each in local.processes}
 

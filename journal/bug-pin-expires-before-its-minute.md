@@ -10,6 +10,6 @@ The write then found the restore in doubt, and expired it at once. That fix had 
 **The test** is `test_they_also_get_their_minute_if_the_commit_is_being_written_as_the_restore_is_asked_for` in `tests/simulation/cases/test_one_answer.py`.
 
 **The history checker** did not know of that minute, so it would have failed now and then for a wait and an error that are documented. It now allows both, but only to a launch that has lost a rank, after a fault that can change the leader,
-if the run may have changed since. It allows the timeout until 80 s after that fault, and `PinExpiredError` only from a minute after it began. The record that failed still fails.
+if the run may have changed since. It allows the timeout until 80 s after that fault, and `PinExpiredError` only from a minute after both it and the launch began. The record that failed still fails.
 
 **What it costs.** Such a restore waits for the whole minute.

@@ -1,7 +1,7 @@
 # Narrower excuses
 
 The review of 9c4015d found twelve excuses that could hide a loss or a hang. [The fixes since](replaced-tests.md#the-changes-since-9c4015d) removed or narrowed most of the simulator's.
-A reader who had written none of the checks then went through the rest. Nobody else has read these edits yet. `test_history_excuses.py` has stories on both sides of the history checker's new rules.
+A reader who had written none of the checks then went through the rest. [A second reader](replaced-tests.md#the-changes-since-cc5024c) has checked these edits. `test_history_excuses.py` has stories on both sides of the history checker's new rules.
 
 ## The history checker
 
@@ -33,7 +33,7 @@ The floor "saves committed behind snapshots in flight" had come to be met only b
 | Excuse | It held | It now holds |
 |---|---|---|
 | Bits flipped during the restore | For `DataLossError` after any flipped bit. | Never. [It hid a bug.](bug-loss-reported-for-bits-flipped-on-the-way.md) |
-| A later restore of the job lifts the claim on its snapshot | Unless its step was not there. | Not if it raised on every rank, and was no rewind. A lost host then excuses the loss, which is a known issue. |
+| A later restore of the job lifts the claim on its snapshot | Unless its step was not there. | Not if it raised on every rank, and was no rewind. A lost host then excuses the loss only if the catalog had allowed that restore to return, which is a known issue. |
 | Every copy out of reach | A restore that had raised or died counted as waiting for ever, and so did any agent that had ever been told to stop. | Only while that restore or agent was there. |
 | No commit possible for five minutes | For two sick domains, however many were well. | If the others are too few for a commit. |
 

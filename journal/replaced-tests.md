@@ -424,3 +424,42 @@ A refused rewind was checked to have no effect only if it lacked `overwrite`, an
 The node then rightly had all records, and the test failed. It now pauses the leader as soon as the record is sent. Its seed and assertions are as they were, and both of its cases fail if the node's check is taken out.
 
 Three more tests had only their stand-ins changed. The status in `test_drain_verb.py` has warnings, the leader in `test_slow_leader.py` issues tickets, and the planted `rewind` in `test_late_rewind.py` takes keywords.
+
+## The changes since cc5024c
+
+A reader who had written none of them checked these, up to 595cfb8. Verdicts compare with cc5024c, and come from reading unless they name a run or a planted bug.
+
+### The fault checks
+
+| Check | Verdict |
+|---|---|
+| The history checker's excuses for an outage, a lost catalog, a rewind without witnesses and a skipped snapshot | Stricter. Each new condition implies the old one. |
+| Its excuse for an overloaded machine | Stricter, although it is new: it holds only between a fault and the next commit, where any timeout used to pass. A store that spins could excuse itself with it. None of six records used it. |
+| Its excuse for a new leader's minute | **Looser, and narrowed.** The wait and the error are documented, so it is needed. But it counted the minute from the fault alone, so a launch that came later could be given up early. It now also counts from the launch, and two stories show that. Five records still pass, one of which uses the excuse, and the record of the bug still fails. It hides no wrong step. It does not ask whether the rank was lost before the new leader heard it, and any cut from a coordinator counts, since a leader may give way for its hosts alone. |
+| Its excuse for full disks now counts domains as well as nodes | Looser in form only. It takes five minutes, and the checker fills no disk for more than 8 s. |
+| Launches that aim at a save behind snapshots take one snapshot, and not four | **An easier workload, and accepted.** Launches aim only after the planned faults, so the planned run is as it was, with its bursts of four. The floor and the judge of skips are unchanged, and the skip after four snapshots is documented. The floor no longer shows that a save ever commits behind more than one. |
+| The simulator: flipped bits, copies out of reach, five minutes without a commit, and the incidents that now look at their jobs' errors | Stricter. |
+| The simulator: a host lost after its job's restore had raised | Stricter, but **wider than it needed to be, and narrowed.** It excused the whole of [a bug that has been fixed](bug-raised-restore-and-lost-host-lose-a-snapshot.md). It now holds only if the catalog had allowed that restore to return. A planted leader that never gives a snapshot back passed before, and is caught now. |
+| The auditor joins pieces with the store's own `pieces.join` | As strict. It reads the pieces from the catalog itself, and the result must pass the record's checksum. It caught three planted bugs: pieces in use that are deleted, pieces in the wrong order, and a `join` that returns the head. Only `test_large_records.py` has records that are large enough for pieces. |
+| The simulator adds up the nodes' lists of changes, has a fixed amount of free memory, and replays more failures | As strict. No draw has changed, and a violation counts whether or not it replays. |
+| The soak fills etcd's log after the warm-up, with entries of the real size | As strict, with the same limits, faults and seed. The old filler made a bounded log look like a leak. |
+| The soak leaves out the holes in Go's heap | **Looser, and narrowed.** Live objects count in full, but holes could have grown without any bound. The whole resident memory is checked again, in a line of its own that allows 20 MB where the old one allowed 1 MB. That is still looser than at cc5024c, and it is a figure taken from the runs that failed, which grew by 10, 12 and 19 MB. What justifies it is one run of 2,400 saves that levelled off. |
+| The soak counts the database's bytes in use, and not its file | **Looser, and put back.** The file's size had not failed. Both are now checked, with the old limit. |
+
+### Other tests
+
+| Test | Verdict |
+|---|---|
+| `needs_gate=False` and `--own-etcd` in the simulator, `test_catalog.py`, `test_etcd_ports.py`, `test_etcd_member.py` and `test_strangers.py` | As strict. Each talks to an etcd that has no gate, and no assertion has changed. Without the option, the strangers would be refused before the check that is under test. `test_in_the_middle.py` keeps the default. |
+| `test_a_standby_without_etcd_does_not_found_a_second_store_on_new_nodes` | As strict, but it would also have passed over a folder that was only half removed. **It now passes over only one that does not exist.** |
+| The adapter's case in `test_long_values.py` | Stricter. It also asks for the reason. |
+| `test_such_keys_…` for JAX | As strict. The old body is kept as an expected failure for earlier versions' saves, and a new test really saves with another Checkpointer. |
+| `test_memory_is_not_freed_under_an_overlapped_copy` | Stricter. The case that was expected to fail must pass, and two are new. One of those is expected to fail. |
+| `test_large_records.py`: the limit and the warning | As strict. The assertions are the same, and the first now runs against both limits. |
+| `test_a_run_can_keep_a_year_of_commits` | **Looser, and mended.** It scaled the year and etcd's limit down by 256, but not the record's new bound, so it would have passed with a bound far too small for a year. It now scales that too, and passes. |
+| `test_record_format.py` | As strict. It has a count for the new format, and the released one is unchanged. |
+| `test_nodes_that_were_drained_long_ago_do_not_outvote_the_real_ones` | Stricter. Its steps and assertions have moved into helpers unchanged, and its second case must now pass. |
+| Three cases that expect a stranded snapshot's memory back, in `test_after_trouble.py`, `test_snapshots_mended.py` and `test_serving.py` | Looser, and forced: [the rule changed](bug-cut-off-hosts-cost-a-held-snapshot.md), so they first make memory short. None waits longer than it did. |
+| `test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_the_runs` | As strict. Its timing has changed, but only so that no poll mends the disk before the test looks. |
+| `test_restore_partitions.py`, `test_exits.py`, and the tests that lost an `xfail` mark | Stricter. The first keeps its seed and adds five. |
+| The stand-ins in `test_slow_leader.py`, `test_meanwhile.py`, `test_drain_verb.py` and `test_late_rewind.py` | As strict. |

@@ -96,7 +96,7 @@ class Excuses:
         spells = (each for each in self._spells if _may_change_the_leader(each.fault) and each.fault.at < last_change)
         spells = (each for each in spells if launch.at < each.ended + _HEALING_SECONDS)
         if has_given_up:
-            is_due = any(each.fault.at + _MUSTER_SECONDS < at for each in spells)
+            is_due = any(max(each.fault.at, launch.at) + _MUSTER_SECONDS < at for each in spells)
         else:
             is_due = any(at < each.ended + _HEALING_SECONDS + _MUSTER_SECONDS for each in spells)
         is_short = len(launch.hosts) > 1 and self._lacks_a_rank(launch, at)

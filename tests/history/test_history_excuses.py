@@ -52,6 +52,13 @@ def unheard(error: str, after: float, victim: str = "a", server: str = "coordina
     return story.add(record.Restoring(1, 1, 0), after=after).add(record.Raised(1, 1, 0, error))
 
 
+def unheard_since_its_launch(seconds: float) -> Story:
+    """The reader comes only as a coordinator's long pause ends."""
+    story = Story().add(fault("pause", "coordinator-0")).add(record.Lifted("pause", "coordinator-0"), after=50)
+    story = story.launch(writes=False).add(*passed("kill", "a")).save(0, 3)
+    return story.add(record.Restoring(1, 1, 0), after=seconds).add(record.Raised(1, 1, 0, "PinExpiredError"))
+
+
 def away(kind: str, *victims: str) -> list[record.Fault]:
     return [fault(kind, each) for each in victims]
 
@@ -82,6 +89,8 @@ STORIES = {
     "one that has lost no rank": ("pin", unheard("PinExpiredError", 60, victim="c")),
     "one under which the run has not changed": ("pin", unheard("PinExpiredError", 60, commits=False)),
     "an old leader that gives a rank up": ("pin", unheard("PinExpiredError", 60, server="node-0")),
+    "one that gives a later launch its minute": ("", unheard_since_its_launch(60)),
+    "one that counts that minute from the fault": ("pin", unheard_since_its_launch(20)),
     "a catalog that nobody has recovered": ("", lost(after=60)),
     "a catalog that was just recovered": ("", lost(record.Recovered())),
     "a catalog that was recovered long ago": ("errors", lost(record.Recovered(), after=11)),

@@ -91,6 +91,8 @@ class SnapshotChecks:
         self._cluster, self._history = cluster, history
         self._fenced: dict[Launch, float] = {}
         self._discarding = Counter[Launch]()
+        self._returning = Counter[Launch]()
+        """The last restore of each launch that the catalog has allowed to return, counted from 1."""
         self._unreachable = defaultdict[str, list[_Sample]](list)
         """For each host, the samples that found a fault there."""
         self._cannot_commit: list[float] = []
@@ -114,6 +116,7 @@ class SnapshotChecks:
                 continue
             if before.writer_epoch == record.epoch != run.writer_epoch:
                 self._fenced.setdefault(launch, now)
+            self._returning[launch] = max(self._returning[launch], record.returning)
             # Only a restore that was answered with an error leaves the snapshots alone.
             answered = [pin for pin in record.pins if pin.checkpoint or (pin.asked_step is None and not pin.refusal)]
             discarding = max([min(self._discarding[launch], record.restores), *(pin.number + 1 for pin in answered)])
@@ -235,9 +238,10 @@ class SnapshotChecks:
         is_kept = self._kept_until.get((old.run, version.step), -math.inf) >= began
         is_kept = is_kept and any(f"An operator has kept step {version.step} " in text for text in said)
         unable_seconds = _SAMPLE_SECONDS * len(_between(self._cannot_commit, began, restore.ended))
+        may_have_returned = has_tried_to_restore and version.restores < self._returning[old]
         return (
             cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
-            or cluster.excuses("host lost after its job's restore had raised", has_tried_to_restore and bool(lost))
+            or cluster.excuses("host lost after its job's restore had raised", may_have_returned and bool(lost))
             or cluster.excuses("snapshot would replace a kept step", is_kept)
             or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
         )

@@ -196,7 +196,7 @@ def test_a_standby_that_knows_the_same_etcd_by_another_url_takes_over(pair: Clus
 def test_a_standby_without_etcd_does_not_found_a_second_store_on_new_nodes(pair: Cluster) -> None:
     for process in pair.local.processes:
         pair.local.kill(process.name)
-        with contextlib.suppress(FileNotFoundError):  # The first coordinator may have been killed before it made one.
+        if process.dir.exists():  # The first coordinator may have been killed before it made one.
             shutil.rmtree(process.dir)
     pair.local.start("coordinator-1")  # its etcd is slower to start than the stranger's SQLite
     eventually(lambda: "catalog is unavailable" in pair.log("coordinator-1").rpartition("Standing by")[2])

@@ -68,7 +68,9 @@ def test_status_warns_long_before_that(monkeypatch: pytest.MonkeyPatch) -> None:
     play(script, Shape(domains=3))
 
 
-def test_a_run_can_keep_a_year_of_commits() -> None:
+def test_a_run_can_keep_a_year_of_commits(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(leader, "RECORD_BYTES_MAX", pieces.RECORD_BYTES_MAX // SCALE)
+
     async def script(cluster: Cluster, history: History) -> None:
         outcomes = await save_until_one_fails(cluster, history, count := 365 * 72 // SCALE)
         if "too large for etcd" in outcomes[-1]:
