@@ -14,11 +14,11 @@ The review of 9c4015d found it. Every restore in that run was right.
 - etcd keeps its last 5,000 writes in memory. The soak filled that log with entries of 6,400 bytes, and the real ones have about 9,700, so memory rose until they had replaced the filler.
 - Go's heap keeps holes between live objects, and those grow for some thousands of writes more. After 11,000 real writes the collector's target, which follows what is live, was 94 MB. It was the same in another run after 4,500, whose resident memory was 18 MB higher.
 
-**The new check** has the same limits, faults and seed. It still needs a second reader.
+**The new check** has the same limits, faults and seed. [A second reader](replaced-tests.md#the-changes-since-cc5024c) has since put back the database's file, and has given the holes a bound of 20 MB.
 
 - The log is filled after the first quarter, with entries as large as the mean of the real ones before. That alone was not enough: one such run failed with 143, 153 and 162 MB in the last three quarters.
-- A member's memory leaves out what Go's heap holds beyond that target. So a leak of live objects, or one outside the heap, counts in full, and 5% is of a smaller figure. Holes that grew for ever would not show, and only the long run speaks against those.
-- The database counts its bytes in use, since its file never shrinks and tells only of the largest burst.
+- A member's memory leaves out what Go's heap holds beyond that target. So a leak of live objects, or one outside the heap, counts in full, and 5% is of a smaller figure. The holes have a line of their own.
+- The database counts its bytes in use as well as its file, which never shrinks.
 
 **The test** is the soak. Each of these ran once, on 77d0a07.
 
@@ -26,5 +26,17 @@ The review of 9c4015d found it. Every restore in that run was right.
 |---|---|---|---|
 | The store as it is | 124.0, 124.0, 126.2 | 0.9, 1.1, 0.7 | Level |
 | With two old bugs put back: an hour of history, and a log that is seldom trimmed | 253, 282, 320 | 7.5, 22.9, 37.9 | Fails on both |
+
+**It is still open.** The second reader's one run, on 595cfb8 with those two lines, failed. It took 1,420 s on two crowded cores. Every restore was right.
+
+| Line | Quarters 2, 3 and 4 | Limit |
+|---|---|---|
+| The member's memory without holes, MB | 114.4, 119.0, 122.3 | 121.1 |
+| The same with holes, MB | 135.8, 148.5, 162.7 | 162.6 |
+| The catalog's records, kB | 11.8, 12.8, 13.2 | 12.9 |
+| The database's file, MB | 1.7, 2.4, 2.4 | 2.3 |
+
+The first and third lines are not the reader's, so the check fails without the added ones too. The cause is not known. The records grew by 12%, and the writes that replaced the filler may have grown with them, which would explain the memory.
+Four earlier runs had 11.0 to 11.4 kB in quarters 2 and 4. No limit was changed after this run, and it was not repeated. There is no expected failure, since a run is long and does not always fail.
 
 **What it costs.** Nothing in the store has changed. A member needs memory for about 5,000 times the size of a write. No soak has had a run with many kept steps.

@@ -446,6 +446,8 @@ A reader who had written none of them checked these, up to 595cfb8. Verdicts com
 | The soak leaves out the holes in Go's heap | **Looser, and narrowed.** Live objects count in full, but holes could have grown without any bound. The whole resident memory is checked again, in a line of its own that allows 20 MB where the old one allowed 1 MB. That is still looser than at cc5024c, and it is a figure taken from the runs that failed, which grew by 10, 12 and 19 MB. What justifies it is one run of 2,400 saves that levelled off. |
 | The soak counts the database's bytes in use, and not its file | **Looser, and put back.** The file's size had not failed. Both are now checked, with the old limit. |
 
+**The soak on etcd [failed its one run](bug-etcd-soak-does-not-level-off.md) after this,** on both of those lines and on two that the reader had not touched. The simulator's seeds 0 to 168 pass with its narrowed excuse.
+
 ### Other tests
 
 | Test | Verdict |
