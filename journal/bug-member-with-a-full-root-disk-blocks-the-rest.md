@@ -6,7 +6,7 @@
 
 **Fix.** It makes that folder in /dev/shm if the temporary folder takes none. It does not call itself damaged for this, since its log may be sound and the freshest.
 
-The script then showed a second cause. etcd passed its trial on the full disk, since a trial writes nothing, and ended at its first write once it had started in earnest. So a member now also says whether its directory has a mebibyte of room. One that has none leaves the line if the rest are a majority, and then rejoins them. If they are not, it starts as before.
+The script then showed a second cause. etcd passed its trial on the full disk, since a trial writes nothing, and ended at its first write once it had started in earnest. So a member now also says whether its directory has room for etcd's next log file and a mebibyte more. One that has not leaves the line if a majority with data can start without it, and then rejoins them. Otherwise it starts as before. A tester of this fix found that it had at first asked for only the mebibyte, and had counted members with no data, so that nobody served. Both have a test beside the others.
 
 **Test.** `test_a_member_needs_no_usable_temporary_folder` and `test_a_member_with_a_full_disk_leaves_the_line_if_the_rest_are_a_majority`, in `tests/integration/etcd/test_etcd_comebacks.py`.
 

@@ -1,5 +1,7 @@
 """A member that waits comes back by itself once nothing is in its way."""
 
+import errno
+import os
 import shutil
 import subprocess
 import tempfile
@@ -12,7 +14,7 @@ from integration.etcd.test_etcd_member import EVERYONE, read, write
 from shardline.catalog.gateway import Gateway
 from shardline.errors import InvalidInputError
 from shardline.local.etcd import gate
-from shardline.local.etcd.directory import require_ours
+from shardline.local.etcd.directory import fails_to_start, is_fault_of_the_disk, is_full, require_ours
 from shardline.local.etcd.member import is_serving
 from shardline.local.etcd.rules import RunningMember, Sighting, StartDecision, WaitingMember, decide
 from shardline.local.etcd.wal import EMPTY, Position, read_position
@@ -152,3 +154,37 @@ def test_a_member_with_a_full_disk_leaves_the_line_if_the_rest_are_a_majority(fu
     members = {name: WaitingMember(Position(1, 9 - place), is_full=name in full) for place, name in enumerate("abc")}
     others = {name: {other: seen for other, seen in members.items() if other != name} for name in members}
     assert [name for name, me in members.items() if decide(name, me, others[name]) is StartDecision.RESUME] == [starts]
+
+
+def test_a_member_with_a_full_disk_does_not_leave_the_line_for_one_that_has_no_data() -> None:
+    others = {"b": WaitingMember(Position(1, 8)), "c": WaitingMember(EMPTY)}
+    assert decide("a", WaitingMember(Position(1, 9), is_full=True), others) is StartDecision.RESUME
+
+
+def test_a_disk_is_full_if_etcd_s_next_log_file_would_fill_it(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def allocate(_: int, __: int, size: int) -> None:
+        if size > 20_000_000:
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    (wal := tmp_path / "member/wal").mkdir(parents=True)
+    with open(wal / "0.tmp", "wb") as left_behind:
+        os.posix_fallocate(left_behind.fileno(), 0, 64_000_000)
+    monkeypatch.setattr(os, "posix_fallocate", allocate)
+    assert not is_full(tmp_path)
+    (wal / "0.tmp").unlink()
+    assert is_full(tmp_path)
+
+
+def test_a_fault_of_the_temporary_folder_is_not_blamed_on_the_member_s_disk(tmp_path: Path) -> None:
+    workdir = tmp_path / "gone"
+    with subprocess.Popen(["false"]) as trial, pytest.raises(OSError) as raised:
+        fails_to_start(trial, workdir)
+    assert not is_fault_of_the_disk(OSError(errno.EROFS, "read-only", raised.value.filename), workdir)
+    assert is_fault_of_the_disk(OSError(errno.EROFS, "read-only", str(tmp_path / "member")), workdir)
+
+
+def test_a_member_knows_its_directory_though_one_file_cannot_be_read(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 1) as members, Gateway(members.urls["etcd-0"], TOKEN, timeout=30) as gateway:
+        (listed,) = patiently(lambda: gateway.call("cluster/member/list", {})["members"])
+    (members.members["etcd-0"].dir / "member/snap/unreadable.snap").mkdir()
+    require_ours(members.members["etcd-0"].dir, listed["peerURLs"])

@@ -28,6 +28,7 @@ from urllib.parse import quote
 
 from shardline.catalog.gateway import CHALLENGE_HEADER, NEEDS_LEADER_HEADER, PROOF_HEADER, Proofs, digest_of, split_url
 from shardline.errors import UnavailableError
+from shardline.local.etcd.directory import require_usable
 from shardline.rpc.auth.tls import etcd_context, etcd_tls_folder
 from shardline.rpc.config import family_of, parse_address
 from shardline.runtime.tasks import cancel_all
@@ -90,9 +91,12 @@ def start_gate(name: str, client_url: str, token: str) -> Path:
 
 def _make_folder() -> Path:
     """Return a private folder for etcd's socket, which in the data directory would trip up tools that copy it."""
+    draft = None
     try:
-        draft = Path(tempfile.mkdtemp(prefix="shardline-etcd-"))
+        require_usable(draft := Path(tempfile.mkdtemp(prefix="shardline-etcd-")))
     except OSError:  # a member that exited for a full or read-only /tmp would keep the others waiting
+        if draft:
+            shutil.rmtree(draft, ignore_errors=True)
         draft = Path(tempfile.mkdtemp(prefix="shardline-etcd-", dir="/dev/shm"))
     # The gate holds this lock while it lives, so that neither systemd nor another gate removes the folder.
     fcntl.flock(os.open(draft, os.O_RDONLY), fcntl.LOCK_SH)

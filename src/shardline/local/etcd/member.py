@@ -150,7 +150,7 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Etc
             if verdict is not StartDecision.REJOIN or _earn_vote(argv, workdir, data_dir, me, others, token):
                 break
         except OSError as error:
-            if not (others and is_fault_of_the_disk(error)):
+            if not (others and is_fault_of_the_disk(error, workdir)):
                 raise
             _await_disk(prepare_directory, error, workdir, me, keys)
     os.chdir(workdir)

@@ -8,7 +8,7 @@ that was rolled back can look like any other, so a member relies on its own only
   on some good one. The freshest logs start, one by one, until they are just a majority: then no leader is
   elected without the vote of the freshest of all. The rest find a majority, and join as new members.
 - A member whose etcd cannot start on its directory has the one bad disk. It says so, and leaves the line
-  until a later try succeeds. So does one whose disk is full, if the rest are a majority.
+  until a later try succeeds. So does one whose disk is full, if a majority can start without it.
 
 A silent member is waited for, however long that takes. It may be the only one that has a committed write, since a
 snapshot of another's whole disk cannot be told from the disk itself.
@@ -74,7 +74,8 @@ def decide(name: str, me: WaitingMember, others: Mapping[str, Sighting]) -> Star
     if None in others.values():
         return StartDecision.AWAIT_SILENT
     sound = {member: seen for member, seen in waiting.items() if not seen.is_damaged}
-    if len(running) + len(roomy := {member: seen for member, seen in sound.items() if not seen.is_full}) >= majority:
+    roomy = {member: seen for member, seen in sound.items() if not seen.is_full}
+    if len(running) + sum(seen.position != EMPTY for seen in roomy.values()) >= majority:
         sound = roomy
     if name not in sound:
         return StartDecision.AWAIT_MAJORITY
