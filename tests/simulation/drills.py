@@ -364,7 +364,10 @@ class Drill:
                 idle_seconds = cluster.processes[f"agent@{host}"].now() - launch._last_worker_left
                 kept_seconds = max(member.save_deadline, SNAPSHOT_KEPT_SECONDS) + _ABANDON_SECONDS
                 # One that was whole stays until its memory is needed, and no host here ever lacks any.
-                may_return = len(ranks) < member.world_size and (idle_seconds < kept_seconds or bool(part.status))
+                view = launch.view
+                is_wanted = view and not view.fenced and any(each.attempt == part.attempt for each in view.snapshots)
+                is_stranded = bool(part.status and is_wanted)
+                may_return = len(ranks) < member.world_size and (idle_seconds < kept_seconds or is_stranded)
                 failure = launch.view.commit_failure if launch.view else None
                 is_refused = failure is not None and f"has kept step {part.attempt.step} " in failure.outcome.reason
                 if not (

@@ -91,6 +91,8 @@ class SnapshotChecks:
         self._cluster, self._history = cluster, history
         self._fenced: dict[Launch, float] = {}
         self._discarding = Counter[Launch]()
+        self._overtaken: list[tuple[Launch, int, Attempt]] = []
+        """Restores that had their answer when an earlier snapshot committed. None of them may return."""
         self._unreachable = defaultdict[str, list[_Sample]](list)
         """For each host, the samples that found a fault there."""
         self._cannot_commit: list[float] = []
@@ -127,19 +129,28 @@ class SnapshotChecks:
                 self._history.commits.append(Commit(launch, outcome.attempt, now, latest[0].is_rescue))
                 if outcome.attempt.is_snapshot and outcome.attempt.restores < discarding:
                     self._violate("rollback", f"{outcome.attempt} of {launch} commits after its restore was answered")
+                if outcome.attempt.is_snapshot:
+                    later = (pin.number for pin in answered if pin.number >= outcome.attempt.restores)
+                    self._overtaken += [(launch, number, outcome.attempt) for number in later]
                 rescued = [each for each in run.checkpoints if each.is_rescue and each.step not in run.kept_steps]
                 if len(rescued) > run.retention.keep_last + 1:  # a rewind may rank the latest below the others
                     self._violate("retention", f"{run.name} keeps {len(rescued)} rescued commits")
 
     def _has_abandoned(self, launch: Launch, number: int) -> bool:
-        """Whether that restore has raised on some rank, and the job has lost a rank or is being replaced."""
+        """Whether that restore has raised on some rank, and the job has lost a rank or a restart has given it up."""
         calls = [each for each in self._history.restores if each.launch.run == launch.run]
         raised = [each.began for each in calls if each.launch is launch and each.number == number and each.has_raised]
-        is_replaced = any(each.launch is not launch and each.began > min(raised, default=math.inf) for each in calls)
+        now, first = self._cluster.loop.now, min(raised, default=math.inf)
+        others = (each for each in calls if each.launch is not launch and each.stopped > first)
+        is_replaced = any(min(each.stopped, now) - each.began >= _SILENCE_SECONDS for each in others)
         return bool(raised) and (launch.failed < math.inf or is_replaced)
 
     def check_record(self) -> None:
         """Call this at the end."""
+        returned = {(each.launch, each.number) for each in self._history.restores if each.ended < math.inf}
+        for launch, number, attempt in self._overtaken:
+            if (launch, number) in returned:
+                self._violate("rollback", f"restore {number} of {launch} returns, though {attempt} has committed")
         calls = defaultdict[Launch, list[tuple[Version, SaveCall]]](list)
         for version in self._history.versions.values():
             calls[version.launch] += [(version, call) for call in version.calls]

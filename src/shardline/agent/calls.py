@@ -98,14 +98,17 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
         raise RefusedError(pin.refusal)
     if pin.refusal:
         raise LaunchError(pin.refusal) if launch.view.fenced else InvalidInputError(pin.refusal)
+    if not pin.is_fruitless:
+        _require_not_overtaken(launch, request.number)
     call.answer(Resolved(pin))
 
 
 async def may_return(launch: HostLaunch, worker: Worker, call: Call) -> None:
     def is_answered() -> bool:
         view = launch.view
-        return view is not None and (view.returning > worker.member.restores_done or bool(view.fenced))
+        return view is not None and (max(view.returning, view.overtaken) > number or bool(view.fenced))
 
+    number = worker.member.restores_done
     if not is_answered():
         is_asked = any(other.member.is_returning for other in launch.present())
         worker.member.is_returning = True
@@ -113,7 +116,16 @@ async def may_return(launch: HostLaunch, worker: Worker, call: Call) -> None:
     while not await launch.changed.until(is_answered, _LOOK_SECONDS):
         why = "The store has yet to record that this restore discards the launch's snapshots. See `shardline status`."
         call.still_waiting(_passing_trouble(launch) or UnavailableError(why))
+    _require_not_overtaken(launch, number)
     call.answer(Done())
+
+
+def _require_not_overtaken(launch: HostLaunch, number: int) -> None:
+    if launch.view and number < launch.view.overtaken:
+        raise LaunchError(
+            "This restore has raised on another rank, and the store has since committed the snapshot that it would "
+            "have discarded. So nothing was rolled back. To go back, restore the step by name with `rewind=True`."
+        )
 
 
 async def list_steps(context: AgentContext, run: str, call: Call) -> None:

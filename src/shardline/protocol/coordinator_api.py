@@ -317,7 +317,8 @@ class LaunchView(msgspec.Struct):
     summons: int = 0
     """A change ends the hosts' held calls, so that their next ones tell somebody who waits that they have no news."""
     returning: int = 0
-    """As in the launch's record."""
+    overtaken: int = 0
+    """These two are as in the launch's record."""
     hindrance: str = ""
     """What the restore in `awaits_upload` waits for, unless that is making progress."""
 

@@ -50,7 +50,7 @@ class WorkerProtocol:
         self._send = send
         self._attempts = Attempts()
         self._sequence = self._committed_sequence = 0
-        self._is_restoring = False
+        self._is_restoring = self._began_with_a_snapshot = False
         self._last_save: Flight | None = None
         self._last_snapshot: Flight | None = None
         self._last_not_skipped: Flight | None = None
@@ -175,12 +175,15 @@ class WorkerProtocol:
 
     def begin_restore(self) -> int:
         """Return the restore's number. Every call counts, even one that raises, so that all ranks count alike."""
-        self._is_restoring = True
+        self._is_restoring, self._began_with_a_snapshot = True, self.unsaved_snapshot is not None
         return self.member.restores_done
 
     def must_ask_to_return(self, pin: Pin) -> bool:
-        """Whether this restore discards a snapshot by returning. If the host is then lost, the store must know that."""
-        return self.unsaved_snapshot is not None and not pin.is_rewind
+        """Whether this restore discards a snapshot by returning. If the host is then lost, the store must know that.
+
+        It also asks if the snapshot has been committed meanwhile, since it may then be too late to go back.
+        """
+        return self._began_with_a_snapshot and not pin.is_rewind
 
     def end_restore(self, point: ResumePoint | None, thread: Thread | None = None) -> None:
         """The point is None if the restore raises. `close` then still commits the newest snapshot, or says why not."""

@@ -2,13 +2,16 @@
 
 import asyncio
 import copy
+from collections.abc import Callable
+from typing import Any
 
 import pytest
 
 from shardline.agent import calls
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.worker_channel import Call
-from shardline.errors import NotSavedError
+from shardline.errors import NotSavedError, UnavailableError
+from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import HostStatusReply
 from simulation.cases.test_kept import call
 from simulation.cases.test_outages import change_leader, cut_off, flush, restart, step_of, warnings_of
@@ -20,6 +23,7 @@ from simulation.outages import begin_outage
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 from simulation.snapshot_checks import launches_on
+from simulation.worker import Worker as SimulatedWorker
 
 SHAPE = Shape(domains=3, hosts=2, is_warm=False)
 
@@ -104,6 +108,45 @@ def test_a_restore_that_the_store_cannot_record_raises_and_discards_nothing(monk
         await asyncio.sleep(10)
         await lose_host_1(cluster, job)
         assert await step_of(restart(cluster, history), history, 20) == 2
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("waits", ["before its call", "for its pin", "for its bytes", "to return"])
+def test_a_restore_raises_on_a_slow_rank_once_the_snapshot_was_committed_after_all(
+    waits: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def until_committed() -> None:
+            while not any(each.attempt.is_snapshot for each in history.commits):
+                await asyncio.sleep(0.1)
+            await asyncio.sleep(1)  # the rank hears of that commit
+
+        async def restore_late(self: SimulatedWorker, *arguments: Any, **options: Any) -> int | None:
+            if waits == "before its call" and is_slow(self):
+                await until_committed()
+            return await restore(self, *arguments, **options)
+
+        async def ask_late(self: SimulatedWorker, make: Callable[[int], api.Ask], *arguments: Any) -> Any:
+            if isinstance(make(0), api.Read) and self.protocol.member.rank == 0 and not has_raised:
+                has_raised.append(True)
+                raise UnavailableError("This rank's restore fails.")
+            late = {"for its pin": api.Resolve, "for its bytes": api.Read, "to return": api.MayReturn}.get(waits)
+            if type(make(0)) is late and is_slow(self):
+                await until_committed()
+            return await ask(self, make, *arguments)
+
+        def is_slow(worker: SimulatedWorker) -> bool:
+            return worker.protocol.member.rank == 1 and worker.protocol.has_taken_snapshots
+
+        has_raised: list[bool] = []
+        job, restore, ask = await roll_back_soon(cluster, history), SimulatedWorker.restore, SimulatedWorker._ask
+        monkeypatch.setattr(SimulatedWorker, "restore", restore_late)
+        monkeypatch.setattr(SimulatedWorker, "_ask", ask_late)
+        assert await job.changed.until(lambda: bool(job.errors), 10)
+        assert await step_of(restart(cluster, history), history, 40) == 2
+        assert await job.changed.until(lambda: len(job.errors) == 2, 10), "the restore has returned on rank 1"
+        assert job.errors[1].startswith("LaunchError") and "nothing was rolled back" in job.errors[1]
 
     play(script, SHAPE)
 

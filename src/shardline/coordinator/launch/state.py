@@ -291,7 +291,7 @@ class LaunchState:
 
     async def _let_restores_return(self) -> None:
         launch, wanted = self._launch, max(self._membership.returning.values(), default=0)
-        if launch and wanted > launch.returning:
+        if launch and wanted > max(launch.returning, launch.overtaken):
             await self._records.update(self._id.run, partial(rules.let_return, token=launch.token, restores=wanted))
 
     def _pin(self, number: int, asked: _AskedRestore, is_whole: bool, warning: str, refusal: str, run: Run) -> None:
@@ -398,5 +398,6 @@ class LaunchState:
             barred_sequence=self.saves.unawaited_sequence(clock.now()),
             summons=self.saves.summons,
             returning=launch.returning,
+            overtaken=launch.overtaken,
             hindrance=self._rescue.hindrance if self._rescue else self.saves.trouble if self.only_listens else "",
         )

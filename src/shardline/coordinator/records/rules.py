@@ -229,6 +229,8 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
     outcome = SaveOutcome(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
     if outcome.attempt.is_snapshot:
         launch.last_snapshot_commit = outcome
+        if outcome.attempt.restores < launch.restores:
+            launch.overtaken = launch.restores
     else:
         launch.last_commit, launch.last_snapshot_commit = outcome, None
     launch.committed_sequence, launch.open = launch.open.sequence, None
@@ -466,7 +468,7 @@ def release_pins(run: Run, token: str, numbers: Collection[int], rolled_back: in
 
 def let_return(run: Run, token: str, restores: int) -> None:
     """Let that restore of the launch return, counted from 1. It bars again any snapshot that was given back."""
-    if launch := find_launch(run, token):
+    if (launch := find_launch(run, token)) and restores > launch.overtaken:
         launch.returning = max(launch.returning, restores)
         launch.fruitless = min(launch.fruitless, max(launch.restores - restores, 0))
         if launch.open and launch.open.attempt.is_snapshot and why_undone(launch, launch.open.attempt):
