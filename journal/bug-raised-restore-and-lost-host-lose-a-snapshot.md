@@ -9,12 +9,12 @@ The restart resumed from the last commit. The same happened with no lost host if
 
 **Fix.** A restore that would discard a snapshot asks before it returns (`MayReturn`), and waits until the launch's record says that it may (`Launch.returning`). Without that record it has returned nowhere.
 So if it has raised on some rank, the leader gives the snapshot back once the job has lost a host, or a restart has waited for 10 s (`rules.give_back`). That no longer needs the pin.
-A rank that was only slow or cut off, and asks later, bars the snapshot again with the same write, unless it has been committed by then.
+A rank that was only slow or cut off, and asks later, bars the snapshot again with the same write. If that has been committed by then, [its restore raises](bug-rollback-returns-after-its-snapshot-committed.md).
 
 **Tests.** `tests/simulation/cases/test_raised_restores.py`, and `test_a_restore_that_raised_on_every_rank_and_a_lost_host_do_not_cost_a_held_snapshot` in `test_serving.py`.
 
 **Replaced check.** The simulator allowed a snapshot to commit after a later pin only once that pin had gone. A lost host's pin must stay for ten minutes, so it now also allows that if the restore has raised on some rank,
-and the job has lost a rank or another launch has begun to restore. It still allows no such commit after the restore has returned on any rank.
+and the job has lost a rank or another launch's restore has waited for 5 s. It allows no such commit if the restore returns on any rank, before or after.
 
 **Cost.** The first restore after a snapshot that is not committed takes one more write to the catalog, and a round trip. It needs the leader at its end too, and raises after `timeout` without one. Other restores ask nothing.
 Format: a launch gains `returning`, which may be absent, so records have format 4. Protocol: `MayReturn` is new, and `LaunchMember` and `LaunchView` gain a field.

@@ -424,3 +424,16 @@ A refused rewind was checked to have no effect only if it lacked `overwrite`, an
 The node then rightly had all records, and the test failed. It now pauses the leader as soon as the record is sent. Its seed and assertions are as they were, and both of its cases fail if the node's check is taken out.
 
 Three more tests had only their stand-ins changed. The status in `test_drain_verb.py` has warnings, the leader in `test_slow_leader.py` issues tickets, and the planted `rewind` in `test_late_rewind.py` takes keywords.
+
+## Checks of snapshots that were given back or stranded
+
+The fixes for [a restore that raised](bug-raised-restore-and-lost-host-lose-a-snapshot.md) and for [hosts that are cut off](bug-cut-off-hosts-cost-a-held-snapshot.md) each widened a check of the simulator.
+A tester who wrote neither read them, and found both wider than the fixes needed. A second developer read the tester's narrower checks, and applied them unchanged.
+
+| Check | What it let through | What it requires now |
+|---|---|---|
+| A snapshot that commits after a later restore was answered | That restore could still return afterwards, which hid [a wrong answer](bug-rollback-returns-after-its-snapshot-committed.md). | It returns on no rank, before or after the commit. |
+| When a restore counts as abandoned | It was enough that any other launch began to restore. | The job has lost a rank, or the other launch's restore has waited for 5 s. |
+| A snapshot that lacks a part and stays in memory | Any that had once been whole could stay for ever. | Beyond ten minutes, the launch is not fenced and the leader still lists the snapshot. |
+
+`test_record_format.py` counts one more field for format 4, which has not been released.
