@@ -508,6 +508,8 @@ def _add_pin(run: Run, launch: Launch, pin: Pin) -> None:
     doomed = [serial for serial in pinned if serial not in listed][:-_SPARE_PINS_MAX]
     pins = [each for each in pins if not (each.checkpoint and each.checkpoint.serial in doomed)]
     launch.pins = [*pins, pin][-_PINS_MAX:]
+    if pin.is_rewind and not pin.is_fruitless:  # in a run with no checkpoint, it goes back to the start
+        launch.rewound = max(launch.rewound, pin.number + 1)
 
 
 def _find_described(run: Run, launch: Launch, step: int | None) -> Checkpoint | None:
@@ -529,7 +531,6 @@ def _rewind_launch(run: Run, launch: Launch, number: int, checkpoint: Checkpoint
         except RefusedError as error:
             return str(error)
         _take_over(run, launch.job, launch.epoch)
-        launch.rewound = number + 1
     return ""
 
 
