@@ -1,8 +1,11 @@
 """A `dcp.load` counts as a restore only if it has returned."""
 
 import contextlib
+import functools
 import secrets
+import warnings
 from typing import Any
+from unittest import mock
 
 import pytest
 import torch
@@ -47,3 +50,31 @@ def test_a_job_whose_load_state_dict_has_raised_cannot_save_over_the_run(healthy
     on_ranks(healthy, 2, save_step, run := secrets.token_hex(8), 1)
     on_ranks(healthy, 2, load_in_vain_and_save, run)
     assert healthy.steps(run) == [1, 3, 4]
+
+
+class ModelThatReads(Model):
+    """It looks into the checkpoint to size itself."""
+
+    def __init__(self, store: str, run: str) -> None:
+        super().__init__()
+        self._store, self._run, self._calls = store, run, 0
+
+    def state_dict(self) -> dict[str, Any]:
+        self._calls += 1
+        assert self._calls == 1, "dcp.load has come to the same key again"
+        with warnings.catch_warnings(action="ignore", category=FutureWarning):
+            dcp.load_state_dict(state := {"model": super().state_dict()}, StorageReader(self._store, self._run))
+        return state["model"]
+
+
+def load_in_unusual_ways_and_save(store: str, run: str) -> None:
+    dcp.load({"model": ModelThatReads(store, run)}, storage_reader=StorageReader(store, run))
+    with mock.patch.object(dcp, "load", functools.partial(dcp.load)):
+        dcp.load({"model": Model()}, storage_reader=StorageReader(store, run))
+    save_step(store, run, 2)
+
+
+def test_a_load_ends_though_an_object_reads_within_it_or_the_program_has_wrapped_it(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, save_step, run := secrets.token_hex(8), 1)
+    on_ranks(healthy, 2, load_in_unusual_ways_and_save, run)
+    assert healthy.steps(run) == [1, 2]

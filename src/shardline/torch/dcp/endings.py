@@ -5,12 +5,12 @@ has are put around the others, and note when they are looked up. A release of DC
 and its load counts once it has been read.
 """
 
-import inspect
 import traceback
 from collections.abc import Callable
+from types import FrameType
 from typing import Self
 
-import torch.distributed.checkpoint as dcp
+from torch.distributed.checkpoint import state_dict_loader
 
 from shardline.adapter import memory_of
 
@@ -46,7 +46,13 @@ class Load:
             if memory.point == before:
                 memory.remember(after)
 
-        code = inspect.unwrap(dcp.load).__code__
-        frame = next((frame for frame, _ in traceback.walk_stack(None) if frame.f_code is code), None)
-        if frame and isinstance(keys := frame.f_locals.get("keys"), list):
+        # Any `load` further out is not this read's, and may be in the middle of a loop over its keys.
+        load, read = frame_of("load"), frame_of("_load_state_dict")
+        if load and read and read.f_back is load and isinstance(keys := load.f_locals.get("keys"), list):
             keys[:] = [_Bell(take_back), *keys, _Bell(put_back)]
+
+
+def frame_of(function: str) -> FrameType | None:
+    """Find the nearest call of that function of DCP's loader, since DCP tells a reader nothing of it."""
+    frames = (frame for frame, _ in traceback.walk_stack(None) if frame.f_globals is vars(state_dict_loader))
+    return next((frame for frame in frames if frame.f_code.co_name == function), None)

@@ -1,17 +1,15 @@
 """A backend for `dcp.save`, `dcp.async_save` and `dcp.load`. DCP still plans; Shardline stores and commits."""
 
 import contextlib
-import inspect
 import io
 import os
 import secrets
 import time
 import traceback
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from dataclasses import replace
 from functools import cached_property, partial
-from types import FrameType
 from typing import Any, TypeVar, cast
 
 import numpy as np
@@ -40,7 +38,7 @@ from shardline.adapter import (
     require_saved_keys,
 )
 from shardline.torch.by_name import optimizer_of_group
-from shardline.torch.dcp.endings import Load
+from shardline.torch.dcp.endings import Load, frame_of
 from shardline.torch.dcp.launches import RankInfo, job_of
 from shardline.torch.extra_state import is_no_pickle, require_safe_extra_state
 from shardline.torch.group import identity
@@ -205,7 +203,7 @@ class StorageReader(dcp.StorageReader):
                     self._refuse_unplanned({*pinned.tensors, *pinned.values}, pinned.step, planner, branches)
                 targets = [data_of(item.storage_index.fqn, target) for item, target, _ in tensors]
                 with pinned.filling(targets):
-                    if load := _frame_of(dcp.load):  # It calls the objects' `load_state_dict` after this has returned.
+                    if load := frame_of("load"):  # It calls the objects' `load_state_dict` after this has returned.
                         keep_from_saves(load, targets)
                     pinned.fill(state)
                     for name, branch in branches:
@@ -305,15 +303,9 @@ def _ranks_of_this_save() -> _DistWrapper:
     return _DistWrapper(None, dist.is_initialized(), 0)  # The program takes DCP's steps by itself.
 
 
-def _frame_of(function: Callable[..., Any]) -> FrameType | None:
-    """Find the call that led here, since DCP tells a reader nothing of it."""
-    code = inspect.unwrap(function).__code__
-    return next((frame for frame, _ in traceback.walk_stack(None) if frame.f_code is code), None)
-
-
 def _arrays_to_load() -> set[str]:
     """DCP asks for these NumPy arrays as values, though a Checkpointer stores them as tensors."""
-    frame = _frame_of(dcp.state_dict_loader._load_state_dict)
+    frame = frame_of("_load_state_dict")
     state = frame.f_locals.get("state_dict", {}) if frame else {}
     return {
         f"{prefix}{key}"
