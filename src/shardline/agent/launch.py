@@ -95,7 +95,7 @@ class HostLaunch:
         self._seconds_counted = 0.0
         """How much time has counted against the launch's snapshots since its last worker left this host."""
         self._seconds_stranded = 0.0
-        """The time in which the store served this host, but not others that a snapshot needs."""
+        """For how long the store has served this host, but not others that a snapshot needs."""
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -270,6 +270,8 @@ class HostLaunch:
                 self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
                 answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
                 is_stranded, received_at = watched.is_stranded, clock.now()
+                if not is_stranded and old and old.snapshots and old.session == (watched.view or old).session:
+                    self._seconds_stranded = 0.0  # the other hosts are back, says a leader that knew of the snapshot
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()

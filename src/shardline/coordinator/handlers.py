@@ -214,7 +214,7 @@ class Handlers:
 
         def remove(run: Run) -> None:
             states = self._launch_states.items()
-            vanished = {launch.token for launch, state in states if launch.run == name and state.has_vanished}
+            vanished = {launch.token for launch, state in states if launch.run == name and state.is_deserted}
             if request.gives_up == "run":
                 rules.remove_run(run, serials, vanished)
             else:

@@ -7,13 +7,17 @@ import os
 import pytest
 
 from shardline.agent.save import memory
-from shardline.errors import NotSavedError
+from shardline.errors import NotSavedError, RefusedError
 from shardline.limits import MIB
-from simulation.cases.test_outages import cut_off, hold_step_2, restart, step_of
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Remove
+from simulation.cases.test_kept import call
+from simulation.cases.test_outages import change_leader, cut_off, hold_step_2, restart, step_of
 from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
+from simulation.outages import begin_outage
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
 from simulation.snapshot_checks import launches_on
@@ -99,6 +103,60 @@ def test_an_agent_that_cannot_read_how_much_memory_is_free_keeps_it(monkeypatch:
         await asyncio.sleep(630)
         assert has_a_snapshot(cluster)
         heal(cluster)
+
+    play(script, SHAPE)
+
+
+def test_it_is_not_freed_for_lack_of_memory_once_its_hosts_have_returned(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await hold_step_2(cluster, history)
+        begin_outage(cluster, "disks full")
+        cut_off(cluster, ["host1", "host3"])
+        job.kill()
+        await asyncio.sleep(625)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        await asyncio.sleep(20)
+        with monkeypatch.context() as patch:
+            patch.setattr(memory, "available_bytes", lambda: 0)
+            await asyncio.sleep(3)
+        heal(cluster)
+        assert await step_of(restart(cluster, history), history, 60) == 2
+
+    play(script, Shape(domains=3, hosts=4))
+
+
+@pytest.mark.parametrize("how", ["with the job", "after the job", "and the leader changes", "beside live workers"])
+def test_the_run_can_be_removed_a_minute_after_its_job_has_died_and_a_host_is_lost(how: str) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        program = Program([Action("save"), Action("snapshot"), FOR_GOOD], 3, mirror=False, uses_all_hosts=True)
+        await outcomes(job := Job(cluster, history, MODEL, program), 2)
+        if how == "after the job":
+            begin_outage(cluster, "disks full")
+            job.kill()
+            await asyncio.sleep(2)
+        cluster.power_off("host1")
+        if how == "beside live workers":
+            job._ranks[2].process.kill()
+        else:
+            job.kill()
+        heal(cluster)
+        if how == "and the leader changes":
+            change_leader(cluster)
+        remove = Remove(MODEL.run, [1], is_dry_run=False, gives_up="run")
+        await asyncio.sleep(45)
+        with pytest.raises(RefusedError, match="is being written"):
+            await call(cluster, remove, Done)
+        await asyncio.sleep(30)
+        if how == "beside live workers":
+            with pytest.raises(RefusedError, match="is being written"):
+                await call(cluster, remove, Done)
+            job.kill()
+            await asyncio.sleep(65)
+        await call(cluster, remove, Done)
+        await asyncio.sleep(3)
+        assert not has_a_snapshot(cluster)
+        assert "step 1 of main is gone" in str(cluster.violations.pop())  # the auditor knows nothing of `rm --all`
 
     play(script, SHAPE)
 

@@ -102,6 +102,12 @@ class LaunchState:
     def has_vanished(self) -> bool:
         return clock.now() - self._agents_heard > IDLE_SECONDS
 
+    @property
+    def is_deserted(self) -> bool:
+        """Whether it has vanished, or its job has died and the hosts that answer only keep a stranded snapshot."""
+        has_died = bool(self._membership.departed) and clock.now() - self._workers_heard > IDLE_SECONDS
+        return self.has_vanished or (has_died and self.saves.is_stranded)
+
     async def report_status(self, host_status: HostStatus) -> HostStatusReply:
         self._agents_heard = clock.now()
         if not self._launch and not host_status.epoch and host_status.members:

@@ -293,7 +293,7 @@ def remove_checkpoints(
 ) -> None:
     """With `gives_up`, an operator has agreed that kept steps and the latest may go too.
 
-    `vanished` has the tokens of the launches whose hosts have long been silent. Their open saves do not prevent that.
+    `vanished` has the tokens of the launches whose jobs have long been gone. Their open saves do not prevent that.
     """
     readers = {pin.checkpoint.serial: launch.token for launch in run.launches for pin in launch.pins if pin.checkpoint}
     doomed = [each for each in run.checkpoints if each.serial in serials]
