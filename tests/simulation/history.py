@@ -107,6 +107,7 @@ class Restore:
     has_found_nothing: bool = False
     """Whether it has raised because its step is not there."""
     has_raised: bool = False
+    has_asked_to_return: bool = False
 
 
 @dataclass

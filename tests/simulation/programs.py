@@ -290,6 +290,7 @@ class Job:
             step = await worker.restore(state, action.step, action.verb == "rewind")
         except errors.ShardlineError as error:
             restore.has_raised, restore.has_found_nothing = True, isinstance(error, errors.NotFoundError)
+            restore.has_asked_to_return = worker.last_asked_to_return == restore.number
             detail = f"restore {restore.number} of {launch} raised {error!r}"
             if isinstance(error, errors.DataLossError):
                 cluster.violate("safety", "survives", detail)

@@ -219,6 +219,7 @@ class SnapshotChecks:
         rewinds = {each.number for each in self._history.rewinds if each.launch is old}
         tries = {each.number for each in own if not each.has_found_nothing}
         rollbacks = [each for each in tries if raised[each] < old.world_size or each in rewinds]
+        last_asked = max((each.number for each in own if each.has_asked_to_return), default=-1)
         heard = [
             each for each in calls if each[1].heard < restore.began and each[0].restores > max(rollbacks, default=-1)
         ]
@@ -229,13 +230,13 @@ class SnapshotChecks:
             got = restore.version.calls if restore.version and restore.version.launch is old else []
             if any(each.rank == call.rank and each.began >= call.began for each in got):
                 self.checked[f"resumed from the newest {status}"] += 1
-            elif not self._is_excused(restore, version, call, version.restores <= max(tries, default=-1)):
+            elif not self._is_excused(restore, version, call, version.restores <= last_asked):
                 detail = (
                     f"{version} was {status}, and restore {restore.number} of {restore.launch} got {restore.version}"
                 )
                 self._violate("fifth promise", detail)
 
-    def _is_excused(self, restore: Restore, version: Version, call: SaveCall, has_tried_to_restore: bool) -> bool:
+    def _is_excused(self, restore: Restore, version: Version, call: SaveCall, has_asked_to_return: bool) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
         lost = {host for time, host in cluster.memory_losses if began <= time <= restore.ended}
         lost |= {host for host in old.hosts if self._was_out_of_reach(host, old, restore)}
@@ -248,7 +249,7 @@ class SnapshotChecks:
         unable_seconds = _SAMPLE_SECONDS * len(_between(self._cannot_commit, began, restore.ended))
         return (
             cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
-            or cluster.excuses("host lost after its job's restore had raised", has_tried_to_restore and bool(lost))
+            or cluster.excuses("host lost after its job's restore had raised", has_asked_to_return and bool(lost))
             or cluster.excuses("snapshot would replace a kept step", is_kept)
             or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
         )

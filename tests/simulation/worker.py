@@ -97,6 +97,7 @@ class Worker:
         self._link: _AgentEnd | None = None
         self._answers: asyncio.Queue[tuple[api.Answer, SharedMemory | None, _AgentEnd]] = asyncio.Queue()
         self._calls = 0
+        self.last_asked_to_return = -1
         self._question: api.Ask | None = None
         self._news = Notifier()
         process.on_death.append(lambda: self._link.to_agent.put_nowait(None) if self._link else None)
@@ -147,6 +148,7 @@ class Worker:
             elif step is not None:
                 raise NotFoundError(f"The run has no committed step {step}.")
             if self.protocol.must_ask_to_return(pin):
+                self.last_asked_to_return = number
                 await self._ask(api.MayReturn, Done)
             point = pin.point
         finally:

@@ -195,6 +195,43 @@ def test_a_restart_is_warned_if_the_restore_may_have_returned_on_the_lost_host(m
     play(script, SHAPE)
 
 
+@pytest.mark.parametrize("then", ["another restore raises and a host is lost", "the pin expires"])
+def test_a_leave_to_return_that_no_rank_has_used_costs_no_snapshot_later(
+    then: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def ask_unanswered(launch: HostLaunch, worker: Worker, call: Call) -> None:
+            worker.member.is_returning = True
+            launch.report_status(urgently=True)
+            if then == "the pin expires":
+                await asyncio.sleep(1)
+                cut_off(cluster, cluster.hosts)
+
+        def count_raised() -> int:
+            return sum(each.has_raised for each in history.restores)
+
+        again = [Action("restore", after_seconds=5)] * (then != "the pin expires")
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), *again, FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 2, timeout=4, ignores_errors=True, uses_all_hosts=True))
+        with monkeypatch.context() as patch:
+            patch.setattr(calls, "may_return", ask_unanswered)
+            assert await job.changed.until(lambda: count_raised() == 2, 20)
+        if again:
+            await asyncio.sleep(4)
+            begin_outage(cluster, "hosts cut off from the nodes")
+            await asyncio.sleep(2)
+            cut_off(cluster, cluster.hosts)
+            assert await job.changed.until(lambda: count_raised() == 4, 20)
+            await lose_host_1(cluster, job)
+        else:
+            job.kill()
+            await asyncio.sleep(700)
+            heal(cluster)
+        assert await step_of(restart(cluster, history), history, 40) == 2
+
+    play(script, SHAPE)
+
+
 @pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Nobody can know whether the last answer has arrived.")
 def test_the_snapshot_is_committed_if_no_rank_heard_that_it_may_return(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:

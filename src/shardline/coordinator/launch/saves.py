@@ -365,7 +365,8 @@ class Saves:
 
     async def advance(self, fenced: str) -> None:
         if not fenced and any(map(self._is_due_back, self.snapshots())) and self._is_restore_over():
-            await self._update(lambda run: rules.give_back(run, self._launch.token, self.membership.rolled_back))
+            token, rolled_back, has_ended = self._launch.token, self.membership.rolled_back, self._has_restore_ended()
+            await self._update(lambda run: rules.give_back(run, token, rolled_back, has_ended))
         for save in list(self.live.values()):
             await self._step(save, fenced)
         if not fenced:
@@ -628,7 +629,7 @@ class Saves:
         if self._is_due_back(save):
             return True
         if not any(pin.number >= attempt.restores and not pin.is_fruitless for pin in record.pins):
-            return record.returning <= attempt.restores and not self._is_restore_over()  # the pin may have expired
+            return not self._is_restore_over()  # the pin may have expired
         if self._is_in_doubt(save) and not save.has_held_up_a_stop(clock.now()):
             return True  # only somebody who waits may give a silent host up
         return not self._has_lost_a_host()
@@ -638,13 +639,15 @@ class Saves:
         if save.is_given_up or not self._is_in_doubt(save):
             return False
         record = self.record
-        return self.membership.restores_done >= record.restores and record.returning <= save.attempt.restores
+        is_known = record.returning <= save.attempt.restores or self._has_restore_ended()
+        return self.membership.restores_done >= record.restores and is_known
+
+    def _has_restore_ended(self) -> bool:
+        return self.membership.have_finished_restore(self.record.restores - 1, self.record)
 
     def _is_restore_over(self) -> bool:
         """Whether to wait no longer for any rank to say how the launch's last restore has ended."""
-        record = self.record
-        has_ended = self.membership.have_finished_restore(record.restores - 1, record)
-        return has_ended or self._hastened == record.restores or self._has_lost_a_host()
+        return self._has_restore_ended() or self._hastened == self.record.restores or self._has_lost_a_host()
 
     def _has_lost_a_host(self) -> bool:
         """A new leader knows nothing of the ranks whose host was lost before it came."""

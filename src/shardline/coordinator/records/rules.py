@@ -463,7 +463,7 @@ def release_pins(run: Run, token: str, numbers: Collection[int], rolled_back: in
         if rolled_back is not None:
             launch.marks = b""
         if rolled_back is not None and all(pin.is_fruitless for pin in launch.pins):
-            launch.fruitless = max(launch.fruitless, launch.restores - max(rolled_back, launch.rewound))
+            give_back(run, token, rolled_back, has_ended=True)
 
 
 def let_return(run: Run, token: str, restores: int) -> None:
@@ -475,9 +475,14 @@ def let_return(run: Run, token: str, restores: int) -> None:
             launch.open = None
 
 
-def give_back(run: Run, token: str, rolled_back: int) -> None:
-    """Let the snapshots commit again that no restore has discarded by returning, whatever silent ranks have done."""
+def give_back(run: Run, token: str, rolled_back: int, has_ended: bool) -> None:
+    """Let the snapshots commit again that no restore has discarded by returning, whatever silent ranks have done.
+
+    `has_ended` says that no rank is silent or still restores, so a leave to return that none has used is void.
+    """
     if launch := find_launch(run, token):
+        if has_ended:
+            launch.returning = min(launch.returning, rolled_back)
         launch.fruitless = max(launch.fruitless, launch.restores - max(rolled_back, launch.rewound, launch.returning))
 
 
