@@ -102,6 +102,12 @@ class LaunchState:
     def has_vanished(self) -> bool:
         return clock.now() - self._agents_heard > IDLE_SECONDS
 
+    @property
+    def is_deserted(self) -> bool:
+        """Whether it has vanished, or its job has died and the hosts that answer only keep a stranded snapshot."""
+        has_died = bool(self._membership.departed) and clock.now() - self._workers_heard > IDLE_SECONDS
+        return self.has_vanished or (has_died and self.saves.is_stranded)
+
     async def report_status(self, host_status: HostStatus) -> HostStatusReply:
         self._agents_heard = clock.now()
         if not self._launch and not host_status.epoch and host_status.members:
@@ -291,7 +297,7 @@ class LaunchState:
 
     async def _let_restores_return(self) -> None:
         launch, wanted = self._launch, max(self._membership.returning.values(), default=0)
-        if launch and wanted > launch.returning:
+        if launch and wanted > max(launch.returning, launch.overtaken):
             await self._records.update(self._id.run, partial(rules.let_return, token=launch.token, restores=wanted))
 
     def _pin(self, number: int, asked: _AskedRestore, is_whole: bool, warning: str, refusal: str, run: Run) -> None:
@@ -398,5 +404,6 @@ class LaunchState:
             barred_sequence=self.saves.unawaited_sequence(clock.now()),
             summons=self.saves.summons,
             returning=launch.returning,
+            overtaken=launch.overtaken,
             hindrance=self._rescue.hindrance if self._rescue else self.saves.trouble if self.only_listens else "",
         )
