@@ -28,6 +28,7 @@ from shardline.worker.state import Box
 _MEGATRON_COMMON = "common_state/shard_0_1"
 _PER_RANK_NAMES = "shardline-per-rank.json"
 """An export lists here the lists that stand for PerRank values, so that an import can turn them back."""
+_LEAVE_OUT = "Leave it out with --match."
 
 
 def _register_types_for(names: Container[str]) -> None:
@@ -149,9 +150,9 @@ def _check_members(archive: zipfile.ZipFile) -> None:
 def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) -> list[str]:
     """Write a file for each batch, as if each were a rank's. Return the names that were left out."""
     arrays = [tensor for tensor in tensors if tensor.is_array]
-    batches = exporter.plan({tensor: dtype_named(tensor.dtype, tensor.name).itemsize for tensor in arrays})
+    batches = exporter.plan({tensor: _writable_dtype(tensor).itemsize for tensor in arrays})
     _register_types_for({each.name for each in exporter.tensors})
-    values = {name: from_plain(name, value) for name, value in _values(exporter, tensors).items()}
+    values = {name: _pickled(name, from_plain(name, value)) for name, value in _values(exporter, tensors).items()}
     value_items = [dcp.WriteItem(dcp.metadata.MetadataIndex(name), WriteItemType.BYTE_IO) for name in values]
     plans = [dcp.SavePlan(value_items), *(dcp.SavePlan([_item_of(slab) for slab in batch]) for batch in batches)]
     plans, metadata = dcp.default_planner.create_default_global_save_plan(plans)
@@ -160,7 +161,7 @@ def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) ->
     writer = dcp.FileSystemWriter(folder)
     writer.set_up_storage_writer(is_coordinator=True)
     value_plan, *plans = writer.prepare_global_plan(plans)
-    results = [_write(writer, value_plan, list(map(_pickled, values.values())))]
+    results = [_write(writer, value_plan, list(values.values()))]
     for plan, batch in zip(plans, batches, strict=True):
         contents = [_tensor_of(slab, data) for slab, data in zip(batch, exporter.read(batch), strict=True)]
         results.append(_write(writer, plan, contents))
@@ -197,8 +198,29 @@ def _tensor_of(slab: Slab, data: Any) -> torch.Tensor:
     return torch.from_numpy(data).view(dtype).view(slab.shape) if slab.size else torch.empty(slab.shape, dtype=dtype)
 
 
-def _pickled(value: object) -> io.BytesIO:
-    torch.save(value, buffer := io.BytesIO())
+def _writable_dtype(tensor: Tensor) -> torch.dtype:
+    """PyTorch has names for dtypes, such as int4, that it cannot write to a file."""
+    dtype = dtype_named(tensor.dtype, tensor.name)
+    if not _can_write(dtype):
+        raise InvalidInputError(f"DCP cannot hold {tensor.name!r}, which is {tensor.describe()}. {_LEAVE_OUT}")
+    return dtype
+
+
+@cache
+def _can_write(dtype: torch.dtype) -> bool:
+    with contextlib.suppress(Exception):
+        torch._utils._element_size(dtype)  # DCP asks for this, which the types of raw bits lack.
+        torch.save(torch.zeros(dtype.itemsize, dtype=torch.uint8).view(dtype), file := io.BytesIO())
+        unpickling.load_tensor(file, "meta")  # A quantized dtype is written, but has no scale to be read with.
+        return True
+    return False
+
+
+def _pickled(name: str, value: object) -> io.BytesIO:
+    try:
+        torch.save(value, buffer := io.BytesIO())
+    except (KeyError, RuntimeError, TypeError) as error:
+        raise InvalidInputError(f"DCP cannot hold {name!r}, since PyTorch raises {error!r}. {_LEAVE_OUT}") from error
     return buffer
 
 

@@ -29,7 +29,6 @@ _ALLOWED = {
     "__builtin__": "bool bytearray bytes complex dict float frozenset int list long set tuple unicode",
     "collections": "Counter OrderedDict defaultdict deque",
     "numpy": "dtype",
-    "ml_dtypes": "bfloat16 float8_e4m3fn float8_e5m2",
     "pathlib": "PosixPath",
     "types": "SimpleNamespace",
     "torch": "Size device",
@@ -97,6 +96,14 @@ def _dtype_with(blank: np.dtype[Any], state: tuple[Any, ...]) -> np.dtype[Any]:
     return dtype
 
 
+def _extension_type(name: str) -> type | None:
+    """These are bfloat16, int4 and the like, of which each release of ml_dtypes has more."""
+    import ml_dtypes
+
+    found = vars(ml_dtypes).get(name)
+    return found if isinstance(found, type) and issubclass(found, np.generic) else None
+
+
 def _require_own_methods(target: object) -> None:
     """An unpickler fills an object through its methods. A pickle may not choose those, or change what is shared."""
     own = getattr(target, "__dict__", {})
@@ -119,11 +126,11 @@ def _guarded(opcode: bytes, check: Callable[[object], None], find: Callable[[Any
 
 
 class _Memo(dict[int, Any]):
-    """Gives each dtype that has been rebuilt in the place of its blank."""
+    """Gives each dtype or array that has been rebuilt in the place of its blank."""
 
     def __init__(self) -> None:
         self.rebuilt: dict[int, tuple[object, object]] = {}
-        """By the blank's `id`, the blank and the dtype."""
+        """By the blank's `id`, the blank and what takes its place."""
 
     def __getitem__(self, key: int) -> Any:
         found = super().__getitem__(key)
@@ -147,14 +154,17 @@ class Unpickler(pickle._Unpickler):
     def load_build(self) -> None:
         target, state = self.stack[-2:]
         if isinstance(target, np.dtype):
-            self.stack[-2:] = [dtype := _dtype_with(target, state)]
-            self.memo.rebuilt[id(target)] = target, dtype
+            self._replace(target, _dtype_with(target, state))
             return
         if isinstance(target, np.ndarray):
             shape, dtype, _, items = state[-4:]
             count = math.prod(operator.index(length) for length in shape)  # NumPy's own integers could wrap round
             if target.size or (dtype.hasobject and not (type(items) is list and len(items) == count)):
                 raise pickle.UnpicklingError("it fills an array twice, or with the wrong number of objects")
+            if dtype.byteorder in "<>" and not dtype.isnative:  # NumPy would convert it, and so change its dtype.
+                target.__setstate__((*state[:-3], dtype.newbyteorder("="), *state[-2:]))
+                self._replace(target, target.view(dtype))
+                return
         _require_own_methods(target)
         # With `__dict__` among its slots, an object would fill another dict, and nest more than its outline shows.
         has_slots = not hasattr(target, "__setstate__") and isinstance(state, tuple) and len(state) == 2
@@ -162,6 +172,10 @@ class Unpickler(pickle._Unpickler):
             raise pickle.UnpicklingError("it replaces an object's class or all its attributes")
         _STEPS[pickle.BUILD[0]](self)
         require_sound_generator(target)
+
+    def _replace(self, blank: object, rebuilt: object) -> None:
+        self.stack[-2:] = [rebuilt]
+        self.memo.rebuilt[id(blank)] = blank, rebuilt
 
     def _instantiate(self, kind: Any, arguments: Any) -> None:
         raise pickle.UnpicklingError("it makes an object as only Python 2 did")
@@ -182,6 +196,8 @@ class Unpickler(pickle._Unpickler):
             return super().find_class(module, name)
         if module in ("numpy._core.multiarray", "numpy.core.multiarray") and name in ("_reconstruct", "scalar"):
             return _scalar if name == "scalar" else _blank_array
+        if module == "ml_dtypes" and (scalar := _extension_type(name)):
+            return scalar
         if module == "torch" and isinstance(dtype := vars(torch).get(name), torch.dtype):
             return dtype
         for kind in registered_enums():  # Calling an enum only looks up one of its members.
