@@ -1,6 +1,7 @@
 """A job may roll back with a rewind before the run has any commit."""
 
 import asyncio
+from typing import Any
 
 import pytest
 
@@ -10,7 +11,7 @@ from simulation.cluster import Cluster
 from simulation.history import History
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
-from simulation.worker import State, Worker
+from simulation.worker import Worker
 
 
 @pytest.mark.parametrize("goes_on", [False, True])
@@ -18,7 +19,7 @@ def test_a_rewind_before_the_first_commit_returns_and_discards_the_snapshot(
     goes_on: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        async def rewind(self: Worker, state: State, step: int | None, _: bool) -> int | None:
+        async def rewind(self: Worker, state: Any, step: int | None, _: bool) -> int | None:
             return await restore(self, state, step, self.protocol.has_taken_snapshots)
 
         restore = Worker.restore
