@@ -9,10 +9,10 @@ At the second try, that rank's call completed the other's old save. The commit h
 The leader knows that in two ways.
 
 - All ranks of a launch make each of its restores. So for a launch of as many ranks, it is enough that the other rank has not made the restore and has not closed that launch.
-- A launch of another size may be an evaluator on one rank, and one that restores [on another thread](bug-background-evaluator-kills-the-job.md) keeps no order with the saves. Their restores are counted, from the last save that all ranks made. A rank that makes one while its save still waits for other ranks tells its agent.
+- A launch of another size may be an evaluator on one rank, and one that restores [on another thread](bug-background-evaluator-kills-the-job.md) keeps no order with the saves. Their restores are counted, from the last save that all ranks made and that was [not mixed](bug-second-rollback-mixes-two-tries.md). A rank that makes one while its save still waits for other ranks tells its agent.
   The save fails if such a rank had made fewer than another when they saved. The leader looks when the last rank has come, again until a snapshot is held, and again before the commit, since neither the host's mirror nor its report can overtake that word. A snapshot whose word comes late ends as "staged", and the job is told that it cannot commit.
 
-A job's second try needs a collective after the rollback, so every rank has restored before any rank saves it. The second way therefore catches every rollback of such a job, but for the last two cases below.
+A job's second try needs a collective after the rollback, so every rank has restored before any rank saves it. The second way therefore catches every rollback of such a job, but for the last two cases below and one through [a thread that keeps its own reader](bug-lone-evaluators-kill-the-job.md).
 
 **What stays open, and why no fix is possible.** In each pair below the ranks make the same calls in the same order until the outcome is due. Only the bytes differ, and the store cannot tell which try bytes belong to.
 

@@ -29,6 +29,8 @@ class _Launch:
     """Those that are open. A process may have several."""
     restores: int = 0
     is_open: bool = True
+    reader_thread: threading.Thread | None = None
+    """The one that has opened it, if it is read-only."""
 
 
 class ProcessMemory:
@@ -89,6 +91,8 @@ class Continuity:
         """For the launches that have restored on another thread than this rank's, the last such thread."""
         self._beside = WeakSet[_Launch]()
         """Those whose thread was still running at a save, as a background evaluator's is."""
+        self._evaluators = WeakSet[threading.Thread]()
+        """Threads that have had a reader of their own open while this rank saved. They do not serve its loop."""
         self.thread = threading.current_thread()
         """The one that last called `save` or `snapshot`, or else made the Checkpointer."""
         self._refusal: tuple[tuple[ResumePoint, ...], str] | None = None
@@ -107,12 +111,20 @@ class Continuity:
     @property
     def other_restores(self) -> OtherRestores | None:
         """Any of these may be a rollback, so saves from before it must not join those from after it."""
+        self._find_evaluators()
         marks = tuple(
             self._mark_of(epoch, each)
             for epoch, each in self._memory.launches.copy().items()
             if each.world_size == self._launch.world_size and each is not self._launch
         )
         return OtherRestores(marks, self.restores_apart) if marks or self.restores_apart else None
+
+    def _find_evaluators(self) -> None:
+        """The main thread is never one, since `async_save` saves on another."""
+        loops = {threading.main_thread(), *(rank.thread for rank in self._launch.ranks.copy())}
+        for launch in self._memory.launches.copy().values():
+            if launch.is_open and (thread := launch.reader_thread) and thread not in loops:
+                self._evaluators.add(thread)
 
     def _mark_of(self, epoch: int, launch: _Launch) -> RestoreMark:
         restores = launch.restores  # Another thread raises this only after it has added to `_other_threads`.
@@ -125,6 +137,8 @@ class Continuity:
     def _count_other_restore(self, launch: _Launch, thread: threading.Thread | None, is_first: bool) -> None:
         """Of a launch's ranks in this process, the first to end a restore makes it for a launch of another size."""
         is_alike = launch.world_size == self._launch.world_size
+        if not is_alike and thread in self._evaluators and thread is launch.reader_thread and thread is not self.thread:
+            return
         if is_alike and thread and thread is not self.thread:
             self._other_threads[launch] = thread
         if launch in self._other_threads if is_alike else is_first:
@@ -145,6 +159,8 @@ class Continuity:
         self._run_has_checkpoints = run_has_checkpoints
         if is_writer:
             self._memory.last_writer = epoch
+        else:
+            self._launch.reader_thread = threading.current_thread()
 
     def note_restore(self, number: int, point: ResumePoint | None, thread: threading.Thread | None = None) -> None:
         """The point is None if the restore has raised. `thread` is the one that has called it."""

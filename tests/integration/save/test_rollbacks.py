@@ -4,7 +4,7 @@ import contextlib
 import secrets
 import threading
 from collections.abc import Iterator
-from concurrent.futures import wait
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any
 from unittest import mock
 
@@ -211,3 +211,33 @@ def test_no_tries_mix_if_a_rank_saves_the_second_before_another_has_rolled_back(
         outcome = outcome_of([first_try, both.begin("save", 1, 10, 200)])
         both.read_alone(0)
     assert outcome.status != "committed"
+
+
+def test_a_second_rollback_in_a_row_through_readers_of_one_rank_mixes_no_tries(healthy: Cluster) -> None:
+    with two_processes(healthy) as both:
+        for step in (2, 3, 4):
+            first_try = both.begin("save", 0, step, 100)
+            for rank in (0, 1):
+                both.read_alone(rank)
+            outcome = outcome_of([first_try, both.begin("save", 1, step, 200)])
+            assert outcome.status == "failed" and "by rank 0 before a restore" in outcome.reason
+        both.job.commit(5)
+
+
+@pytest.mark.parametrize("is_kept_open", [True, False])
+def test_a_thread_that_reads_alone_costs_no_save_if_it_keeps_its_reader(healthy: Cluster, is_kept_open: bool) -> None:
+    """One that opens its reader between two saves may be a pool's, to which the loop has handed its rollback."""
+
+    def open_reader(rank: int) -> Checkpointer:
+        options: Any = {"rank": 0, "world_size": 1, "launch": secrets.token_hex(8), "host": healthy.host("host-0")}
+        with mock.patch("shardline.worker.agent_client.memory_of", return_value=both._memories[rank]):
+            return Checkpointer(healthy.store, both.job.ranks[0].run, read_only=True, **options)
+
+    with two_processes(healthy) as both, ThreadPoolExecutor(1) as thread, contextlib.ExitStack() as stack:
+        kept = [stack.enter_context(thread.submit(open_reader, rank).result()) for rank in (0, 1) if is_kept_open]
+        assert outcome_of([both.begin("save", rank, 2, 2) for rank in (0, 1)]).status == "committed"
+        first = both.begin("save", 0, 3, 3)
+        for rank in (0, 1):
+            with contextlib.nullcontext(kept[rank]) if kept else thread.submit(open_reader, rank).result() as reader:
+                thread.submit(reader.restore, {}).result()
+        assert outcome_of([first, both.begin("save", 1, 3, 3)]).status == ("committed" if kept else "failed")

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from shardline.coordinator.launch.membership import Membership
-from shardline.coordinator.launch.tries import require_one_try
+from shardline.coordinator.launch.tries import CompleteSave, Tries
 from shardline.coordinator.status.traces import TraceBuilder
 from shardline.format.records import Attempt, OtherRestores, ResumePoint, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
@@ -64,7 +64,7 @@ class SaveBarrier:
         self._unequal_until: float | None = None
         self._staged: set[int] = set()
         self._other_restores: dict[int, OtherRestores] = {}
-        self._earlier_restores: dict[int, float] | None = None
+        self._among_tries: CompleteSave | None = None
         self._part_of: dict[int, bytes] = {}
         self._plan_digest: bytes | None = None
 
@@ -107,17 +107,10 @@ class SaveBarrier:
     def unstaged_ranks(self) -> set[int]:
         return set(range(self._world_size)) - self._staged
 
-    def require_one_try(self, restores_apart: dict[int, float]) -> None:
-        """Raise if some ranks have staged this step before a restore through another Checkpointer, and some after.
-
-        `restores_apart` has the ranks' counts at the launch's last complete save. The first call puts this one's there.
-        """
-        if self._earlier_restores is None:
-            self._earlier_restores = restores_apart.copy()
-            restores_apart.update((rank, each.apart) for rank, each in self._other_restores.items())
-        if self._other_restores:
-            ranks = dict.fromkeys(self._staged, OtherRestores()) | self._other_restores
-            require_one_try(self.attempt.step, ranks, self._earlier_restores)
+    def require_one_try(self, tries: Tries) -> None:
+        """Raise if some ranks have staged this step before a restore through another Checkpointer, and some after."""
+        self._among_tries = self._among_tries or tries.add(self._staged, self._other_restores)
+        self._among_tries.require_one_try(self.attempt.step)
 
     def layout_digests(self) -> list[bytes]:
         return sorted(self.parts, key=lambda digest: min(self.parts[digest].ranks))

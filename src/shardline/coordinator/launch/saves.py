@@ -17,6 +17,7 @@ from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.patience import Flushing, Patience, Streak
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
+from shardline.coordinator.launch.tries import Tries
 from shardline.coordinator.records import quorum, rules
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveId, SaveOutcome, Unsaved
@@ -87,7 +88,7 @@ class Saves:
         self._figures = context.figures[launch.run]
         self.wake = wake
         self._planner = Planner()
-        self._restores_apart: dict[int, float] = {}
+        self._tries = Tries()
         self._is_accepted = False
         self._forgotten_until = -1, 0
         self._endings: dict[Attempt, SaveOutcome] = {}
@@ -426,7 +427,7 @@ class Saves:
         elif save.state is StateOnLeader.UPLOADING:
             return await self._follow_upload(save)
         elif save.state is StateOnLeader.STAGED and save.barrier.is_complete and not save.outcome:
-            save.barrier.require_one_try(self._restores_apart)  # once it is held, the hosts drop the one before it
+            save.barrier.require_one_try(self._tries)  # once it is held, the hosts drop the one before it
         return None
 
     async def _collect(self, save: LeaderSave) -> SaveOutcome | None:
@@ -440,7 +441,7 @@ class Saves:
                 # The ranks that are missing may have skipped it in an outage, which is no fault of the program's.
                 return msgspec.structs.replace(outcome, is_invalid=False)
             return outcome
-        barrier.require_one_try(self._restores_apart)
+        barrier.require_one_try(self._tries)
         if save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
             if plan.digest != barrier.plan_digest() or barrier.failure:  # a host has spoken during the planning
                 return None
@@ -489,7 +490,7 @@ class Saves:
             return await self._open(save)
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
             # A host's word of a restore may have been slower than the last rank's save, but not than its report.
-            save.barrier.require_one_try(self._restores_apart)
+            save.barrier.require_one_try(self._tries)
             self._begin_commit(save, reports)
             return None
         return self._why_upload_fails(save)

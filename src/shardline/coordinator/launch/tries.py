@@ -4,29 +4,75 @@ A save fails if one rank had made a restore before it that another rank makes on
 rollback or only an evaluator's. journal/bug-rollback-by-a-reader-mixes-two-tries.md shows what can be told apart.
 """
 
+from collections import deque
 from collections.abc import Mapping, Set
 
 from shardline.errors import InvalidInputError
 from shardline.format.records import OtherRestores, RestoreMark
+from shardline.limits import ARENAS
 from shardline.plan.ranks import name_ranks
 
 _NEARLY_ONE = 0.9999
 """Ranks that share a process count fractions of a restore, whose sum is rounded."""
+_SAVES_IN_DOUBT = ARENAS + 1
+"""A rank has no more saves in flight than arenas, and sends word of a restore only for those."""
 
 
-def require_one_try(step: int, ranks: Mapping[int, OtherRestores], earlier: Mapping[int, float]) -> None:
-    """`earlier` has each rank's count of restores `apart`, as of the last save that all ranks made."""
+class Tries:
+    """The last saves that all ranks of one launch have made. A save's restores apart count from the one before it.
+
+    A save that mixes two tries is passed over, since its ranks' counts differ by the very rollback that later saves
+    must see. Word of that may come after later saves are complete, so the last few are judged anew each time.
+    """
+
+    def __init__(self) -> None:
+        self._saves: deque[CompleteSave] = deque(maxlen=_SAVES_IN_DOUBT)
+
+    def add(self, ranks: Set[int], restores: Mapping[int, OtherRestores]) -> "CompleteSave":
+        """Take a save that has just become complete. The caller puts any later word into `restores`."""
+        self._saves.append(save := CompleteSave(ranks, restores, self._saves[-1] if self._saves else None))
+        self._saves[0].stop_doubting()
+        return save
+
+
+class CompleteSave:
+    def __init__(self, ranks: Set[int], restores: Mapping[int, OtherRestores], previous: "CompleteSave | None") -> None:
+        self._all, self._restores, self._previous = ranks, restores, previous
+        self._earlier: Mapping[int, float] = {}
+
+    def require_one_try(self, step: int) -> None:
+        if (ranks := self._ranks()) and (sides := _two_tries(ranks, self._earlier_counts())):
+            raise _mixed(step, *sides)
+
+    def stop_doubting(self) -> None:
+        self._earlier, self._previous = self._earlier_counts(), None
+
+    def _ranks(self) -> dict[int, OtherRestores]:
+        return {**dict.fromkeys(self._all, OtherRestores()), **self._restores} if self._restores else {}
+
+    def _earlier_counts(self) -> Mapping[int, float]:
+        if not (previous := self._previous):
+            return self._earlier
+        ranks, earlier = previous._ranks(), previous._earlier_counts()
+        if not ranks or _two_tries(ranks, earlier):
+            return earlier
+        return {rank: each.apart for rank, each in ranks.items()}
+
+
+def _two_tries(ranks: Mapping[int, OtherRestores], earlier: Mapping[int, float]) -> tuple[Set[int], Set[int]] | None:
+    """Return the ranks that have saved before a restore, and those after it. Restores apart count from `earlier`."""
     made = {(mark.epoch, mark.restores) for each in ranks.values() for mark in each.together if mark.restores}
     for epoch, restores in sorted(made):
         # All ranks of a launch make each of its restores, so those that still can will do so.
         if before := {rank for rank, each in ranks.items() if _may_yet_make(each.together, epoch, restores)}:
-            raise _mixed(step, before, ranks.keys() - before)
+            return before, ranks.keys() - before
     # Nothing says that a rank will follow another's restore apart, until it has.
     counts = {rank: each.apart - earlier.get(rank, 0) for rank, each in ranks.items()}
     most = max(counts.values(), default=0)
     behind = {rank for rank, count in counts.items() if most - count > _NEARLY_ONE}
     if before := {rank for rank in behind if ranks[rank].has_restored_since}:
-        raise _mixed(step, before, ranks.keys() - behind)
+        return before, ranks.keys() - behind
+    return None
 
 
 def _may_yet_make(marks: tuple[RestoreMark, ...], epoch: int, restores: int) -> bool:

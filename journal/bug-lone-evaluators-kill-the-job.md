@@ -1,0 +1,14 @@
+# Evaluators that read alone, on a thread of each rank, failed the job's saves
+
+A tester of the fixes found this, as `lone_evaluators_kill_the_job`. Commit cc5024c did not have it.
+
+**How it showed.** A thread of each rank restored now and then through a reader with `world_size=1`. If one rank came to its saves half a second late, most saves failed with "could mix two tries", and the job stopped.
+
+**Cause.** [The check for rollbacks](bug-rollback-by-a-reader-mixes-two-tries.md) had begun to count every restore through a launch of another size.
+
+**Fix.** A thread that has a reader of its own open while the rank saves is an evaluator, unless it is the main thread or one that saves. Its restores through its own readers of another size do not count.
+A pool's thread that opens a reader for one rollback still counts, and so does one that uses a reader which the loop has opened.
+
+**Test.** `test_a_thread_that_reads_alone_costs_no_save_if_it_keeps_its_reader` in `tests/integration/save/test_rollbacks.py` has both sides.
+
+**Cost.** A rollback through such a thread's own reader is not seen, as on cc5024c. A thread that opens a reader for each evaluation can still cost saves, until one save has met its reader open.
