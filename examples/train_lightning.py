@@ -40,14 +40,22 @@ class ShardlineStrategy(ModelParallelStrategy):
         # Lightning never asks whether a save was skipped, and this one may be the job's last. Once all ranks have
         # waited for the save before it, it is not skipped.
         self.ckpt.wait()
-        self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
         self.step_of_path[str(filepath)] = checkpoint["global_step"]
+        checkpoint["step_of_path"] = self.step_of_path  # The callbacks still name these paths after a restart.
+        self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
 
     def load_checkpoint(self, checkpoint_path: object, weights_only: bool | None = None) -> Any:
-        """Load the step that this process has saved under the path, as for "best", and otherwise the run's latest."""
+        """Load the step that was saved under the path, as for "best", and otherwise the run's latest."""
         self.ckpt.wait()  # A restore does not wait for its own job's save.
-        self.ckpt.restore(state := self.state_with(None), self.step_of_path.get(str(checkpoint_path)))
+        step = self.ckpt.restore(state := self.state_with(None), self.step_of_path.get(str(checkpoint_path)))
+        self.step_of_path = state["rest"][0].get("step_of_path", {}) | self.step_of_path
+        if (wanted := self.step_of_path.get(str(checkpoint_path), step)) != step:
+            self.ckpt.restore(state := self.state_with(None), wanted)
         return state["rest"][0]
+
+    def remove_checkpoint(self, filepath: Any) -> None:
+        self.step_of_path.pop(str(filepath), None)
+        super().remove_checkpoint(filepath)
 
     def lightning_module_state_dict(self) -> dict[str, Any]:
         """The base class would copy the weights to the host before each save. The Checkpointer reads them in place."""

@@ -6,7 +6,7 @@ A tester of the clients found this, as `lightning_tests_the_step_before`.
 
 **Cause.** The strategy restored the latest step while its own last save was still being uploaded. It also ignored the path, so it could never load a best step that was not the latest.
 
-**Fix.** It waits for the save, and asks for the step that it has saved under that path. If that save has failed, or retention has taken the step, the restore raises. A path that another process saved still means the latest step.
+**Fix.** It waits for the save, and asks for the step that it has saved under that path. If that save has failed, or retention has taken the step, the restore raises.
 
 **Test.** `tests/trainers/test_lightning.py::test_a_test_after_fit_loads_the_best_step`.
 

@@ -6,9 +6,9 @@ A tester of the fixes to programs suspected this, and its test confirmed it.
 
 **Cause.** The fix that lets extra state grow builds a new dict, and gives the plain values only to that.
 
-**Fix.** The old dict gets each restored leaf that it has a place for. `set_extra_state` still gets the new dict, so one that clears its own first loses nothing.
-Filling the old dict after that call was tried first. It undid a `set_extra_state` that resets a flag to its fresh value.
+**Fix.** The old dict gets each restored leaf that it has a place for, after `set_extra_state` has had the new dict and has changed nothing in the old one.
+Filling it in any case undid a `set_extra_state` that resets a flag, and [filling it beforehand lost lists](bug-own-extra-state-comes-back-empty.md).
 
 **Tests.** `test_a_module_s_own_dict_of_extra_state_is_filled` and `test_what_set_extra_state_puts_in_its_own_dict_stays`, in `tests/integration/torch/test_torch_resuming.py`.
 
-**Cost.** A module that returns its own dict finds the saved values in it already when `set_extra_state` runs, as it does under DCP. So one that adds the saved values to its own counts them twice, as it does there.
+**Cost.** That second file has it.

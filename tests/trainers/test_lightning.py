@@ -105,3 +105,15 @@ def test_a_new_process_can_test_a_saved_run(healthy: Cluster, tmp_path: Path, mo
     losses(healthy, run := secrets.token_hex(8), ranks=1, steps=2, save_every=2)
     with torchrun(healthy, 1, program, ROOT / "examples", "max", "--store", healthy.store, "--name", run) as launcher:
         assert "loaded 2" in output_of(launcher)
+
+
+def test_the_best_step_may_be_from_before_a_restart(
+    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    resumes = THEN_TEST.replace('if not options["ckpt_path"]:', "if True:").replace('options["ckpt_path"] or ', "")
+    (program := tmp_path / "program.py").write_text(resumes)
+    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps"
+    for steps in (4, 6):
+        with torchrun(healthy, 1, program, ROOT / "examples", "min", *options, steps) as launcher:
+            assert output_of(launcher).rpartition("loaded ")[2].startswith("2")

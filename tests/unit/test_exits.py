@@ -67,6 +67,14 @@ def exits_with_an_error(close: Close) -> None:
         sys.exit(1)
 
 
+def asks_for_a_requeue(close: Close) -> None:
+    try:
+        raise KeyError
+    except KeyError:
+        close()
+        sys.exit(75)
+
+
 def exits_well(close: Close) -> None:
     try:
         raise KeyError
@@ -91,7 +99,9 @@ def seen_by(program: Callable[[Close], object]) -> set[bool]:
     return seen
 
 
-@pytest.mark.parametrize("program", [ends_with_its_data, stops_early_and_tidies_up, exits_well, may_exit_with_an_error])
+@pytest.mark.parametrize(
+    "program", [ends_with_its_data, stops_early_and_tidies_up, exits_well, asks_for_a_requeue, may_exit_with_an_error]
+)
 def test_an_exception_that_is_caught_for_good_is_no_crash(program: Callable[[Close], object]) -> None:
     assert seen_by(program) == {False}
 

@@ -13,10 +13,11 @@ from typing import Any
 import numpy as np
 import torch
 
-from shardline import Keyed, PerRank, Shard
+from shardline import InvalidInputError, Keyed, PerRank, Shard
 from shardline.adapter import Contents, Tensor, is_outline, numpy_dtype, outline_key, pack_value
 from shardline.torch.low_bit import is_low_bit
 from shardline.torch.tensors import PLAIN_TYPES, name_of
+from shardline.torch.values import to_plain
 
 PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict
 LONE_ARRAY = outline_key([""]), (True,)
@@ -39,12 +40,27 @@ class Regrown(dict[str, Any]):
         _add_absent(branch := _map_leaves(self[key][0], self._leaf, in_outline=True), self.kept)
         return branch
 
-    def fill(self, held: Any) -> None:
-        """Give the branch as it was the restored leaves too, wherever it has a place for them."""
+    def filler(self, held: Any) -> Callable[[], None]:
+        """Return a function for when the branch's owner has loaded the new one.
+
+        An owner that has changed nothing in the branch as it was may count on its being filled in place, as DCP does.
+        The function then gives that the restored leaves too, wherever it has a place for them.
+        """
         (key,) = filter(is_outline, self)
         restored: dict[str, Any] = {}
         _map_leaves(self[key][0], lambda path, kind: restored.setdefault(path, self._leaf(path, kind)), in_outline=True)
-        _put_leaves(held, restored)
+        # The leaves are kept, so that no new object gets the `id` of one.
+        before = dict(_leaves_of(held))
+        contents = {path: _bytes_of(leaf) for path, leaf in before.items() if not _is_filled(leaf, restored.get(path))}
+
+        def fill() -> None:
+            now = dict(_leaves_of(held))
+            is_same = now.keys() == before.keys() and all(now[path] is before[path] for path in now)
+            if is_same and all(_bytes_of(now[path]) == data for path, data in contents.items()):
+                stale = (path for path in contents.keys() & restored if _differs(restored[path], contents[path]))
+                _put_leaves(held, {path: _own_copy(restored[path]) for path in stale})
+
+        return fill
 
     def _leaf(self, path: str, is_array: bool) -> Any:
         return np.asarray(self[path]) if is_array else self[path]
@@ -142,6 +158,26 @@ def _put_leaves(held: Any, restored: Mapping[str, Any], prefix: str = "") -> Non
                 held[key] = restored[path]
             else:
                 _put_leaves(item, restored, f"{path}.")
+
+
+def _is_filled(leaf: object, restored: object) -> bool:
+    return leaf is restored and isinstance(leaf, torch.Tensor | np.ndarray)
+
+
+def _differs(restored: object, data: bytes | None) -> bool:
+    return isinstance(restored, torch.Tensor | np.ndarray) or _bytes_of(restored) != data
+
+
+def _own_copy(leaf: Any) -> Any:
+    """The program may yet load the new branch into the old one, and clear a list before it extends it."""
+    return leaf if isinstance(leaf, torch.Tensor | np.ndarray) else copy.deepcopy(leaf)
+
+
+def _bytes_of(leaf: object) -> bytes | None:
+    try:
+        return pack_value(to_plain("", leaf))
+    except (InvalidInputError, TypeError, ValueError):  # A fresh value need not be one that can be saved.
+        return None
 
 
 def _add_absent(branch: Any, held: Any) -> None:

@@ -4,7 +4,7 @@ Names are those that DCP gives, so checkpoints can pass between the two. The exc
 is one value here, and an optimizer beside its model, which `by_name` describes.
 """
 
-from collections.abc import Collection, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from dataclasses import replace
 from itertools import chain
 from typing import Any, cast
@@ -230,6 +230,7 @@ class Template(Tree):
         self._key_orders: dict[tuple[str, int], str] = {}
         self._arrays_for_empty_lists: set[str] = set()
         self._never_unpickled: set[str] = set()
+        self._after_loading: list[Callable[[], None]] = []
         super().__init__(state, sharder)
         self._filled = Filled(self._arrays())
         for name, branch in self._branches.items():
@@ -257,6 +258,8 @@ class Template(Tree):
         for name, owner in self.objects.items():
             self._never_unpickled |= names_of_other_modules(name, owner)
         self._settle_branch("", self._state)
+        for finish in self._after_loading:
+            finish()
         require_safe_extra_state("", self._state, self._never_unpickled)
 
     def _visit(self, name: str, value: Any) -> None:
@@ -436,7 +439,7 @@ class Template(Tree):
             self._settle_branch(f"{name}.", value)
             if isinstance(value, Regrown):
                 branch = value.branch()
-                value.fill(held)  # DCP fills extra state in place, so its owner may not take the new branch.
+                self._after_loading.append(value.filler(held))
                 return branch
             if entry := self._key_orders.get((name, id(value))):
                 reorder(value, self.flat[entry])

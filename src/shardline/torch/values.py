@@ -40,7 +40,7 @@ def to_plain(name: str, value: Any) -> Any:
             return _TAG, "requires_grad", to_plain(name, value.detach())
         case torch.Tensor() if type(value) is torch.Tensor:
             require_dense(name, value)
-            return _TAG, "tensor", name_of(value.dtype), tuple(value.shape), bytes_of(value).cpu().numpy().tobytes()
+            return _TAG, "tensor", name_of(value.dtype), tuple(value.shape), _bytes_in(value)
         case torch.Size():
             return _TAG, "size", *value
         case torch.dtype():
@@ -105,6 +105,7 @@ def _tensor(
 
 
 def _bytes_in(tensor: torch.Tensor) -> bytes:
+    """It goes through a copy, since a tensor that NumPy has seen can never grow again."""
     host = torch.empty((*tensor.shape, tensor.itemsize), dtype=torch.uint8, device="cpu")
     host.copy_(bytes_of(tensor))
     return host.numpy().tobytes()

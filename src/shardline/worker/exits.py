@@ -73,7 +73,7 @@ def _exit_with_an_error() -> None:
 def _is_caught_for_good(error: BaseException) -> bool:
     """Whether the block that handles the exception has no `raise` ahead of it, as a `finally` or a `with` always has.
 
-    A block that cannot end but by `sys.exit(1)` or the like has not caught it for good either.
+    A block that cannot end but by `sys.exit(1)` has not caught it for good either.
     Python says only that an exception is being handled, so this follows the block's instructions to its end.
     """
     if (traceback := error.__traceback__) is None:
@@ -100,11 +100,11 @@ def _is_caught_for_good(error: BaseException) -> bool:
 
 
 def _exits_with_an_error(instructions: list[dis.Instruction]) -> bool:
-    """Whether these call a function named `exit` with one constant that is not 0."""
+    """Whether these call a function named `exit` with 1. Another code may ask for a requeue."""
     match [each for each in instructions if each.opname != "PUSH_NULL"]:
         case [function, code, call, *_] if function.argval in ("exit", "_exit") and "CALL" in call.opname:
             is_named = function.opname in ("LOAD_ATTR", "LOAD_METHOD", "LOAD_GLOBAL", "LOAD_NAME")
-            return is_named and code.opname in ("LOAD_CONST", "LOAD_SMALL_INT") and bool(code.argval)
+            return is_named and code.opname in ("LOAD_CONST", "LOAD_SMALL_INT") and code.argval == 1
     return False
 
 

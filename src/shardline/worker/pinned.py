@@ -20,7 +20,7 @@ from shardline.worker.agent_client import AgentClient
 from shardline.worker.filling import Arrays, being_filled
 from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
 from shardline.worker.restore import RestoreTarget
-from shardline.worker.state import FlatState, State, gains_keys, require_saved_keys
+from shardline.worker.state import FlatState, State, gains_keys, outline_key, require_saved_keys
 
 log = logging.getLogger("shardline")
 
@@ -89,7 +89,9 @@ class Pinned:
         return frozenset(each.name for each in self._saved if not each.is_array)
 
     def describe(self) -> Description:
-        return Description(self.step, self.world_size, self.tensors, self.values)
+        mark = f".{outline_key([])}"  # A save puts it among some Keyed values, and it is none of the program's keys.
+        values = frozenset(name for name in self.values if not name.endswith(mark))
+        return Description(self.step, self.world_size, self.tensors, values)
 
     def contents(self, **options: Unpack[RestoreOptions]) -> Contents:
         return Contents(self._saved, Fitting(**options))

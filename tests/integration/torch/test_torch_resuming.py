@@ -2,6 +2,7 @@
 
 import copy
 import gc
+import pickle
 import secrets
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
@@ -326,9 +327,36 @@ def test_memory_is_not_freed_under_an_overlapped_copy(healthy: Cluster, how: str
     on_ranks(healthy, 1, free_during_the_copy, secrets.token_hex(8), how)
 
 
+def test_a_functionalized_pass_may_resize_during_an_overlapped_copy(ckpt: Checkpointer) -> None:
+    forward = torch.func.functionalize(lambda x: x.new_empty(0).resize_(4).fill_(1.0) + x)
+    assert save_around(ckpt, {"model": nn.Linear(2, 2)}, lambda: forward(torch.ones(4))) == Outcome("committed")
+
+
+def resize_a_subclass(store: str, run: str) -> None:
+    before = {torch.Tensor.resize_: "handled"}
+
+    class Fixed(torch.Tensor):
+        @classmethod
+        def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+            return before.get(func), {torch.Tensor.resize_: "handled"}.get(func)
+
+    with Checkpointer(store, run) as ckpt:
+        ckpt.save(1, {"model": nn.Linear(2, 2)}, overlap=True).wait(PATIENCE)
+    fixed: Any = torch.zeros(2).as_subclass(Fixed)
+    assert fixed.resize_(3) == ("handled", "handled")
+    assert pickle.loads(pickle.dumps(torch.Tensor.resize_)) in before
+    assert torch.compile(lambda x: (x + 1).resize_(1) + 1, backend="eager")(torch.zeros(2)).tolist() == [2]
+
+
+def test_a_subclass_still_knows_resize_after_an_overlapped_save(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, resize_a_subclass, secrets.token_hex(8))
+
+
 def test_keys_that_look_like_positions_are_saved_with_a_mark(ckpt: Checkpointer) -> None:
     ckpt.commit(1, {"loader": [Keyed("0.5", 1)], "other": [Keyed("a.0.5", 2)]})
-    assert (saved := ckpt.describe()) and [name[:6] for name in saved.values if is_outline(name)] == ["loader"]
+    assert (described := ckpt.describe()) and described.values == {"loader.0.5", "other.a.0.5"}
+    with ckpt.pin() as saved:
+        assert saved and [name[:6] for name in saved.values if is_outline(name)] == ["loader"]
     ckpt.restore({"loader": [first := Keyed("0.5")], "other": [second := Keyed("a.0.5")]}, unexpected="raise")
     assert (first.value, second.value) == (1, 2)
 
@@ -358,6 +386,30 @@ def test_what_set_extra_state_puts_in_its_own_dict_stays(ckpt: Checkpointer) -> 
     with mock.patch.object(Logging, "set_extra_state", lambda self, state: self.extra.update(state, is_warm=False)):
         ckpt.restore({"m": (module := Logging({"seen": 0, "is_warm": False}, copy.copy))})
     assert module.extra == {"seen": 7, "is_warm": False}
+
+
+def test_a_module_refills_the_lists_and_tensors_in_its_own_dict_of_extra_state(ckpt: Checkpointer) -> None:
+    def copy_in_place(module: Any, state: Any) -> None:
+        module.extra["seen"].clear()
+        module.extra["seen"].extend(state["seen"])
+        module.extra["same"][:] = state["same"]
+        module.extra["queue"].resize_(state["queue"].shape).copy_(state["queue"])
+
+    ckpt.commit(1, {"m": Logging(saved := {"seen": [7, 8], "same": [1], "queue": torch.ones(2)}, copy.copy)})
+    aliases = {"seen": [], "same": [1], "queue": torch.zeros(0)}
+    with mock.patch.object(Logging, "set_extra_state", copy_in_place):
+        ckpt.restore({"m": (module := Logging(dict(aliases), copy.copy))})
+    assert repr(aliases) == repr(saved) and all(module.extra[key] is each for key, each in aliases.items())
+
+
+def test_set_extra_state_finds_the_fresh_values_in_its_own_dict(ckpt: Checkpointer) -> None:
+    def require_same(module: Any, state: Any) -> None:
+        if state != module.extra:
+            raise ValueError("another configuration")
+
+    ckpt.commit(1, {"m": Logging({"heads": 8}, copy.copy)})
+    with mock.patch.object(Logging, "set_extra_state", require_same), pytest.raises(ValueError, match="another"):
+        ckpt.restore({"m": Logging({"heads": 4}, copy.copy)})
 
 
 def test_a_handler_s_overlapped_save_clones_nothing_half_filled(healthy: Cluster, ckpt: Checkpointer) -> None:
