@@ -17,5 +17,4 @@
 
 **Cost.** Every pickle is now read twice in Python, and DCP's metadata no longer takes the fast unpickler. The metadata of 100,000 chunks takes 10 to 15 s to read where it took 1.7, and about 200 MiB more meanwhile. A state in which more than 2,000 objects lead to a circle is refused.
 
-**Still open.** A small pickle can ask for any amount of memory: with `bytes(n)`, with codecs that double a string, with a tensor whose stride is 0, or with a compressed archive. Sound states have such tensors too, so a list of rules would be both too strict and incomplete, and none was tried. It would take a process of its own with a limit.
-`test_a_small_pickle_cannot_ask_for_much_memory` is the expected failure.
+A small pickle could also [ask for any amount of memory](bug-small-pickle-asks-for-any-memory.md).

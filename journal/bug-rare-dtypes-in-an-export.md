@@ -7,5 +7,6 @@
 **Fix.** The export tries each dtype, and pickles each value, before it writes any file, and refuses by name what PyTorch cannot write. The unpickler allows every scalar type of ml_dtypes, and keeps the byte order.
 
 **Test.** `tests/integration/admin/test_transfer_dtypes.py` takes every dtype of NumPy, ml_dtypes and PyTorch through both formats, as an array and within a plain value.
+`test_honest_arrays_come_back_as_they_were` in `tests/integration/security/test_forged_arrays.py` compared with Python's own unpickler, which converts the byte order. It now compares with the arrays that were pickled, with the same assertion.
 
 **Cost.** None.

@@ -1,13 +1,15 @@
 """Pickles that name only what is allowed, and would still crash the process or change it."""
 
 import argparse
+import codecs
 import enum
 import io
 import pickle
+import random
 import subprocess
 import sys
 import zipfile
-from collections import OrderedDict, defaultdict, deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +20,7 @@ import torch.distributed.checkpoint as dcp
 
 from integration.security.test_forged_arrays import ROADS, Call
 from shardline import InvalidInputError
-from shardline.torch.dcp import unpickling
+from shardline.torch.dcp import allowance, unpickling
 from shardline.torch.dcp.folders import read_folder
 
 DEEP = 200_000
@@ -135,9 +137,87 @@ def test_sound_states_come_back(protocol: int) -> None:
     assert found[0] == plain and found[1][0][0] is found[1] and found[2].tolist() == [0, 1, 2]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="Nothing bounds the memory that a pickle asks for."
-)
 def test_a_small_pickle_cannot_ask_for_much_memory() -> None:
     with pytest.raises(pickle.UnpicklingError):
         unpickling.load_state(pickle.dumps(Call(bytes, (1 << 30,))))  # These pages are never touched.
+
+
+def doubled(make: Any, seed: Any, times: int) -> Any:
+    for _ in range(times):
+        seed = make(seed)
+    return seed
+
+
+def older_form(value: Any) -> bytes:
+    torch.save(value, file := io.BytesIO(), _use_new_zipfile_serialization=False)
+    return file.getvalue()
+
+
+def compressed(value: Any) -> bytes:
+    torch.save(value, sound := io.BytesIO())
+    with zipfile.ZipFile(sound) as source, zipfile.ZipFile(file := io.BytesIO(), "w", zipfile.ZIP_DEFLATED) as target:
+        for name in source.namelist():
+            target.writestr(name, source.read(name))
+    return file.getvalue()
+
+
+MANY, LOAD_STORAGE = 1 << 24, torch.storage._load_from_bytes
+ITEMS, REBUILD = [None] * 4096, torch._utils._rebuild_tensor_v2
+STORAGE = torch.zeros(1 << 14)._typed_storage()
+HUNGRY: dict[str, Any] = {
+    "a length": lambda: Call(bytearray, (np.int64(MANY),)),
+    "a codec": lambda: doubled(lambda inner: Call(codecs.encode, (inner, "hex")), b"x", 24),
+    "a repr": lambda: Call(str, (doubled(lambda inner: [inner, inner], "x" * 4096, 12),)),
+    "paths": lambda: doubled(lambda inner: Call(type(Path()), (inner, inner)), "x" * 64, 18),
+    "copies": lambda: [Call(list, (ITEMS,)) for _ in range(1024)],
+    "a stride of 0": lambda: Call(deque, (torch.zeros(1).expand(1 << 16),)),
+    "a scalar": lambda: Call(np.int8().__reduce__()[0], (np.dtype(f"V{MANY}"),)),
+    "a grown storage": lambda: Call(REBUILD, (STORAGE, 0, (MANY,), (1,), False, OrderedDict())),
+    "a shared storage": lambda: [Call(REBUILD, (STORAGE, 0, (1,), (1,), False, None)) for _ in range(1024)],
+    "a long storage": lambda: Call(LOAD_STORAGE, (older_form(STORAGE).replace(b"M\x00\x40", b"J\0\0\0\1", 1),)),
+    "a compressed storage": lambda: Call(LOAD_STORAGE, (compressed(torch.zeros(MANY // 4)._typed_storage()),)),
+}
+
+
+@pytest.fixture
+def little_is_free(monkeypatch: pytest.MonkeyPatch) -> None:
+    """So a test that fails takes no more than some tens of MiB."""
+    monkeypatch.setattr(allowance, "FREE_BYTES", 1 << 20)
+
+
+@pytest.mark.usefixtures("little_is_free")
+@pytest.mark.parametrize("how", HUNGRY)
+def test_no_allowed_constructor_takes_far_more_memory_than_the_pickle(how: str) -> None:
+    with pytest.raises(pickle.UnpicklingError, match="memory"):
+        unpickling.load_state(pickle.dumps(HUNGRY[how]()))
+
+
+@pytest.mark.usefixtures("little_is_free")
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+@pytest.mark.parametrize("value", [(torch.zeros(1).expand(MANY),), ("x" * 8192,) * 8192], ids=["stride", "repeats"])
+def test_an_imported_value_is_not_far_larger_than_its_folder(tmp_path: Path, value: Any) -> None:
+    dcp.save({"value": value}, checkpoint_id=tmp_path, no_dist=True)
+    with pytest.raises(InvalidInputError, match=r"'value'.*memory"):
+        read_folder(tmp_path)
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+def test_a_tensor_of_an_imported_folder_cannot_ask_for_much_memory(tmp_path: Path) -> None:
+    with pytest.raises(InvalidInputError, match="memory"):
+        import_with_chunk(tmp_path, pickle.dumps(Call(bytearray, (MANY,)), protocol=2))
+
+
+@pytest.mark.usefixtures("little_is_free")
+@pytest.mark.parametrize("protocol", [2, pickle.DEFAULT_PROTOCOL])
+def test_a_sound_state_of_any_size_pays_for_itself(protocol: int) -> None:
+    vocabulary, flat = dict.fromkeys(map(str, range(5000))), torch.zeros(1 << 18, dtype=torch.uint8)
+    (holders := np.empty(5000, object)).fill(vocabulary)
+    for state in (
+        [np.zeros(1 << 20, np.uint8), bytes(1 << 20), bytearray(1 << 20), io.BytesIO(bytes(1 << 20)), flat],
+        [set(range(50_000)), Counter(vocabulary), holders, [argparse.Namespace(v=vocabulary) for _ in range(5000)]],
+        [[torch.Generator(), random.Random(n), np.random.default_rng(n), np.random.RandomState(n)] for n in range(50)],
+        [torch.zeros(1).expand(1 << 40), torch.nn.Parameter(torch.zeros(1).expand(1 << 30)), torch.zeros(0, 1 << 40)],
+    ):
+        assert len(unpickling.load_state(pickle.dumps(state, protocol))) == len(state)
+    torch.save(flat.split(64), file := io.BytesIO())
+    assert len(unpickling.load_archive(file.getvalue())) == 4096

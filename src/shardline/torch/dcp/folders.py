@@ -21,6 +21,7 @@ from shardline.admin.transfer.importing import READ_BYTES, Choose, Incoming, fil
 from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.torch.dcp import unpickling
+from shardline.torch.dcp.allowance import allowance, charge, charge_for_copying, charge_for_walking
 from shardline.torch.tensors import bytes_of, dtype_named, name_of
 from shardline.torch.values import from_plain, to_plain
 from shardline.worker.state import Box
@@ -39,10 +40,16 @@ def _register_types_for(names: Container[str]) -> None:
 
 
 def read_folder(folder: Path, choose: Choose = set) -> list[Incoming]:
-    """List the contents of a DCP folder."""
+    """List the contents of a DCP folder. Its values share one allowance, since many may name the same bytes."""
+    with allowance(sum(each.stat().st_size for each in folder.rglob("*") if each.is_file())):
+        return _read_folder(folder, choose)
+
+
+def _read_folder(folder: Path, choose: Choose) -> list[Incoming]:
     path_of = cache(partial(file_in, folder))
     with _naming_damage(str(folder / ".metadata")), path_of(".metadata").open("rb") as file:
         metadata = unpickling.load(file)
+        charge_for_walking(metadata.state_dict_metadata)
     with _naming_damage(str(folder / _PER_RANK_NAMES)):
         per_rank = set(json.loads(listing.read_bytes()) if (listing := path_of(_PER_RANK_NAMES)).exists() else ())
     # Megatron Core 0.16 keeps what is not sharded in a file of its own. It gets the name that later versions give it.
@@ -111,8 +118,11 @@ def _open(path: Path, place: Any, name: str) -> Iterator[Any]:
 
 
 def _load_value(data: bytes) -> Any:
-    _check_members(_archive_in(io.BytesIO(data)))
-    return unpickling.load_archive(data)
+    archive = _archive_in(io.BytesIO(data))
+    charge(sum(member.file_size for member in archive.infolist()))
+    _check_members(archive)
+    charge_for_copying(value := unpickling.load_archive(data))
+    return value
 
 
 def _read_chunk(path: Path, place: Any, box: Box) -> Iterator[bytes]:

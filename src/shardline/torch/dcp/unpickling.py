@@ -3,6 +3,7 @@
 This module has the shape that `torch.load` wants of a `pickle_module`.
 """
 
+import codecs
 import io
 import math
 import operator
@@ -18,6 +19,7 @@ import numpy as np
 import torch
 
 from shardline.format.values import registered_enums
+from shardline.torch.dcp.allowance import OBJECT_BYTES, allowance, bytes_in, charge, charge_for_walking
 from shardline.torch.dcp.generators import NUMPY_GENERATORS, require_sound_generator
 from shardline.torch.dcp.nesting import Outline
 
@@ -46,6 +48,8 @@ _STEPS: dict[int, Any] = pickle._Unpickler.dispatch
 """What the slow unpickler does for each opcode."""
 _GENERATORS = NUMPY_GENERATORS | {("random", "Random"): random.Random, ("torch._C", "Generator"): torch.Generator}
 _METHODS = "__setstate__", "add", "append", "extend"
+_ALLOWED_PACKAGES = {module.partition(".")[0] for module in _ALLOWED} | {"ml_dtypes", "random", "shardline"}
+_ITEM_BYTES_MAX = 16
 ZIP_MAGIC = b"PK\x03\x04"
 
 
@@ -117,6 +121,70 @@ def _require_callable(target: object) -> None:
         raise pickle.UnpicklingError("it makes a storage of its own")
 
 
+def _require_container(target: object) -> None:
+    if isinstance(target, torch.Tensor | np.ndarray):
+        raise pickle.UnpicklingError("it writes into an array by index")
+
+
+def _is_program_s_own(target: Any) -> bool:
+    """The program answers for a class or function that it has declared safe. What stands in for others does nothing."""
+    if isinstance(target, type) and issubclass(target, _Unknown | Enum):
+        return issubclass(target, _Unknown)
+    return str(getattr(target, "__module__", "shardline")).partition(".")[0] not in _ALLOWED_PACKAGES
+
+
+def _charge_for_call(target: Any, arguments: Any, keywords: Any = None) -> None:
+    _require_callable(target)
+    if type(arguments) is not tuple or not (keywords is None or type(keywords) is dict):
+        raise pickle.UnpicklingError("it makes a call with something else than arguments")
+    charge(8 * (len(arguments) + len(keywords or ())))
+    if isinstance(target, _Unknown) or _is_program_s_own(target):
+        return
+    if target in (bytes, bytearray, str, codecs.encode):  # They also take a length, or a codec that makes much more.
+        is_copy = len(arguments) <= 1 and all(type(each) in (bytes, str, list) for each in arguments)
+        is_text = len(arguments) == 2 and type(arguments[1]) is str and arguments[1] in ("latin1", "latin-1")
+        if keywords or not (is_copy or is_text):
+            raise pickle.UnpicklingError("it makes bytes or text in a way that could ask for any amount of memory")
+    if target in (torch._utils._rebuild_tensor_v2, torch._utils._rebuild_tensor_v3):
+        charge_for_walking(arguments[1:])
+        _require_within_storage(*arguments)
+    elif target is torch._utils._rebuild_parameter and isinstance(arguments[0], torch.Tensor):
+        charge_for_walking(arguments[1:])
+    elif arguments or keywords:
+        charge_for_walking((arguments, keywords))
+
+
+def _require_within_storage(storage: Any, offset: int, shape: Any, strides: Any, *rest: Any) -> None:
+    """PyTorch would grow the storage to any size."""
+    if not isinstance(storage, torch.TypedStorage):
+        raise pickle.UnpicklingError("it has something else in the place of a tensor's bytes")
+    dtype = next((each for each in rest[2:3] if isinstance(each, torch.dtype)), storage.dtype)
+    steps = ((operator.index(n) - 1) * operator.index(stride) for n, stride in zip(shape, strides, strict=True))
+    if all(shape) and (operator.index(offset) + sum(steps) + 1) * dtype.itemsize > bytes_in(storage):
+        raise pickle.UnpicklingError("it has a tensor that asks for more memory than its storage has")
+
+
+def _charge_for_state(target: Any, state: Any) -> None:
+    if isinstance(target, torch.Tensor | torch.UntypedStorage | torch.TypedStorage):
+        raise pickle.UnpicklingError("it changes a tensor")
+    if isinstance(target, np.ndarray) and type(state) is tuple and type(state[-3]) is np.dtypes.ObjectDType:
+        charge_for_walking(state[:-1])  # The items are only pointed to.
+        charge(8 * len(state[-1]))
+    elif not hasattr(target, "__setstate__"):
+        for part in state if isinstance(state, tuple) else [state]:
+            charge(OBJECT_BYTES * (len(part) if isinstance(part, dict) else 1))
+    elif not _is_program_s_own(type(target)):
+        charge_for_walking(state)
+
+
+def _charged(opcode: bytes, count: int) -> dict[int, Any]:
+    def step(unpickler: Any) -> None:
+        _charge_for_call(*unpickler.stack[-count:])
+        _STEPS[opcode[0]](unpickler)
+
+    return {opcode[0]: step}
+
+
 def _guarded(opcode: bytes, check: Callable[[object], None], find: Callable[[Any], object]) -> dict[int, Any]:
     def step(unpickler: Any) -> None:
         check(find(unpickler))
@@ -146,13 +214,33 @@ class Unpickler(pickle._Unpickler):
     def __init__(self, file: io.BytesIO, **options: Any) -> None:
         super().__init__(file, **options)
         self._file, self.memo = file, _Memo()
+        self._storage_keys: set[object] = set()
 
     def load(self) -> Any:
-        Outline(self._file.getvalue(), self._file.tell())
-        return super().load()
+        Outline(data := self._file.getvalue(), self._file.tell())
+        with allowance(len(data)):
+            return super().load()
+
+    def load_binpersid(self) -> None:
+        """`torch.load` makes a storage of the length that the pickle names, once for each key."""
+        charge_for_walking(name := self.stack[-1])
+        if not (type(name) is tuple and name[0] in ("storage", b"storage")):
+            raise pickle.UnpicklingError("it refers to something else than a tensor's bytes")
+        if name[2] not in self._storage_keys:
+            self._storage_keys.add(name[2])
+            charge(_ITEM_BYTES_MAX * operator.index(name[4]))
+        _STEPS[pickle.BINPERSID[0]](self)
+
+    def load_reduce(self) -> None:
+        _charge_for_call(*(call := self.stack[-2:]))
+        _STEPS[pickle.REDUCE[0]](self)
+        # Outside an archive no two tensors share a storage. If they did, to pickle them again would copy it for each.
+        if isinstance(made := self.stack[-1], torch.Tensor) and call[0] is not torch._utils._rebuild_parameter:
+            charge(0 if self._storage_keys or made.layout != torch.strided else bytes_in(made.untyped_storage()))
 
     def load_build(self) -> None:
         target, state = self.stack[-2:]
+        _charge_for_state(target, state)
         if isinstance(target, np.dtype):
             self._replace(target, _dtype_with(target, state))
             return
@@ -161,6 +249,7 @@ class Unpickler(pickle._Unpickler):
             count = math.prod(operator.index(length) for length in shape)  # NumPy's own integers could wrap round
             if target.size or (dtype.hasobject and not (type(items) is list and len(items) == count)):
                 raise pickle.UnpicklingError("it fills an array twice, or with the wrong number of objects")
+            charge(count * dtype.itemsize)
             if dtype.byteorder in "<>" and not dtype.isnative:  # NumPy would convert it, and so change its dtype.
                 target.__setstate__((*state[:-3], dtype.newbyteorder("="), *state[-2:]))
                 self._replace(target, target.view(dtype))
@@ -183,9 +272,12 @@ class Unpickler(pickle._Unpickler):
     dispatch: ClassVar[dict[int, Any]] = {
         **_STEPS,
         pickle.BUILD[0]: load_build,
-        **_guarded(pickle.REDUCE, _require_callable, lambda self: self.stack[-2]),
-        **_guarded(pickle.NEWOBJ, _require_callable, lambda self: self.stack[-2]),
-        **_guarded(pickle.NEWOBJ_EX, _require_callable, lambda self: self.stack[-3]),
+        pickle.BINPERSID[0]: load_binpersid,
+        pickle.REDUCE[0]: load_reduce,
+        **_charged(pickle.NEWOBJ, 2),
+        **_charged(pickle.NEWOBJ_EX, 3),
+        **_guarded(pickle.SETITEM, _require_container, lambda self: self.stack[-3]),
+        **_guarded(pickle.SETITEMS, _require_container, lambda self: self.metastack[-1][-1]),
         **_guarded(pickle.APPEND, _require_own_methods, lambda self: self.stack[-2]),
         **_guarded(pickle.APPENDS, _require_own_methods, lambda self: self.metastack[-1][-1]),
         **_guarded(pickle.ADDITEMS, _require_own_methods, lambda self: self.metastack[-1][-1]),
@@ -233,10 +325,11 @@ class StateUnpickler(Unpickler):
     @classmethod
     def load_saved(cls, data: bytes) -> Any:
         """Read what `torch.save` wrote, as an archive or in its older form, which is several pickles in a row."""
-        if data.startswith(ZIP_MAGIC):
-            _open_archive(io.BytesIO(data))
         module: Any = SimpleNamespace(__name__=__name__, Unpickler=cls, load=lambda *a, **k: cls(*a, **k).load())
-        return torch.load(io.BytesIO(data), cls.device, pickle_module=module, weights_only=False)
+        with allowance(len(data)):
+            if data.startswith(ZIP_MAGIC):
+                _open_archive(io.BytesIO(data))
+            return torch.load(io.BytesIO(data), cls.device, pickle_module=module, weights_only=False)
 
     def _load_storage(self, data: bytes) -> Any:
         if not isinstance(found := self.load_saved(data), torch.UntypedStorage | torch.TypedStorage):
@@ -268,20 +361,22 @@ def load(file: Any, **options: Any) -> Any:
 
 def load_archive(data: bytes) -> Any:
     """Read what `torch.save` wrote."""
-    _open_archive(io.BytesIO(data))
-    return torch.load(io.BytesIO(data), "cpu", pickle_module=sys.modules[__name__], weights_only=False)
+    with allowance(len(data)):
+        _open_archive(io.BytesIO(data))
+        return torch.load(io.BytesIO(data), "cpu", pickle_module=sys.modules[__name__], weights_only=False)
 
 
-def load_tensor(file: Any, device: str) -> Any:
-    """Read an archive that is too large to copy, with PyTorch's own list of names.
-
-    Megatron adds NumPy's constructors to that list, and those would take any bytes for pointers.
-    """
-    Outline(pickled := _open_archive(file).get_record("data.pkl"))
-    if b"numpy" in pickled:
-        raise pickle.UnpicklingError("it has something of NumPy's in the place of a tensor")
-    file.seek(0)
-    return torch.load(file, device, weights_only=True)
+def load_tensor(file: Any, device: str) -> torch.Tensor:
+    """Read an archive that is too large to copy. A stride of 0 may not make the tensor far larger than that."""
+    with allowance(file.seek(0, io.SEEK_END)):
+        if b"numpy" in _open_archive(file).get_record("data.pkl"):
+            raise pickle.UnpicklingError("it has something of NumPy's in the place of a tensor")
+        file.seek(0)
+        tensor = torch.load(file, device, pickle_module=sys.modules[__name__], weights_only=False)
+        if not isinstance(tensor, torch.Tensor):
+            raise pickle.UnpicklingError("it has something else in the place of a tensor")
+        charge(tensor.nbytes)
+    return tensor
 
 
 def _open_archive(file: Any) -> Any:
@@ -292,4 +387,5 @@ def _open_archive(file: Any) -> Any:
     file.seek(0)
     if "constants.pkl" in (archive := torch._C.PyTorchFileReader(file)).get_all_records():
         raise ValueError("it is a TorchScript program, which is never run")
+    charge(sum(map(archive.get_record_size, archive.get_all_records())))  # They may be compressed.
     return archive
