@@ -4,7 +4,7 @@ A tester of the clients found these, as `committed_torch_states_cannot_resume_2`
 
 **Observers and lazy modules under activation checkpointing** could not be restored into a fresh model. Their names were taken from `named_modules`, which has the wrapper's name in them, and the state's do not. The wrapper's name is now left out.
 
-**Weights that were tied and are now sharded differently** got moments that were sharded like the last of them, and the next step raised. Each now reads the saved moments into tensors of its own. Low-bit and nested moments are still copied from the last.
+**Weights that were tied and are now sharded differently** got moments that were sharded like the last of them, and the next step raised. Each now reads the saved moments into tensors of its own. Those begin as copies of its present moments, so that with `resize` it keeps its new rows as its twin does, which `test_weights_that_were_tied_each_keep_their_own_moments_in_new_rows` shows. Low-bit and nested moments are still copied from the last.
 
 **With plan caching, DCP's own writer failed after a save to Shardline.** DCP keeps one cache for each class of planner, and gave that writer our plan. Our plan now has the prefix that it asks for.
 **The other order is open.** If DCP's writer has filled the cache, the plan names no launch, and DCP drops the one that the coordinator sends. Ranks could agree on one only by a collective, which would hang if just some of their plans had changed. The save now raises and says to give the `StorageWriter` a planner class of its own.

@@ -10,4 +10,4 @@ A tester of the fixes found this, as `second_rollback_mixes_two_tries` and `two_
 
 **Tests.** `test_a_second_rollback_in_a_row_through_readers_of_one_rank_mixes_no_tries` in `tests/integration/save/test_rollbacks.py`, and `tests/unit/test_tries.py` for snapshots and for word that comes late.
 
-**Cost.** In a job that restores through other Checkpointers, each check goes over the ranks up to four times. No message has changed.
+**Cost.** In a job that restores through other Checkpointers, each check goes over the ranks up to four times. A program in which one rank always evaluates after its save, and another always before, now loses every such save, since those are the calls of repeated rollbacks.

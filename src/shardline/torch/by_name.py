@@ -160,8 +160,10 @@ class NamedTarget:
         self.stored = {**state, "state": blank_state(name, optimizer, owners, saved)}
         last = dict(zip(self._saved_names, self._numbers, strict=True))
         self._untied = {
-            number: _moments_like(parameter, self.stored["state"].get(saved_name, {}))
-            for number, saved_name, parameter in zip(self._numbers, self._saved_names, parameters, strict=True)
+            number: _moments_like(parameter, own, self.stored["state"].get(saved_name, {}))
+            for number, saved_name, parameter, own in zip(
+                self._numbers, self._saved_names, parameters, held, strict=True
+            )
             if number != last[saved_name]
         }
         """Parameters that were tied may be sharded differently now, so each reads the saved moments for itself."""
@@ -279,14 +281,21 @@ class NamedTarget:
         return {**present, **copy.deepcopy(options)}
 
 
-def _moments_like(parameter: torch.Tensor | None, entries: Mapping[Any, Any]) -> dict[Any, torch.Tensor]:
+def _moments_like(
+    parameter: torch.Tensor | None, own: Mapping[Any, Any], entries: Mapping[Any, Any]
+) -> dict[Any, torch.Tensor]:
+    """They begin as copies of the parameter's `own`, since `resize` leaves new rows as they are."""
     if parameter is None:
         return {}
-    return {
+    moments = {
         key: torch.zeros_like(parameter, dtype=each.dtype)
         for key, each in entries.items()
         if isinstance(each, torch.Tensor) and not is_low_bit(each) and key != "step" and each.shape == parameter.shape
     }
+    for key, moment in moments.items():
+        if type(old := own.get(key)) is type(moment) and old.shape == moment.shape:
+            moment.copy_(old)
+    return moments
 
 
 def _share_as_before(restored: list[dict[str, Any]], present: list[dict[str, Any]]) -> None:

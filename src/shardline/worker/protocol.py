@@ -354,7 +354,7 @@ class WorkerProtocol:
             self._faults = deque(others, _FAULTS_MAX)
         elif outcome.has_unequal_restores and not flight.is_late:  # a late rank may only be a rollback behind
             self._unequal_restores = outcome.reason
-        elif outcome.is_invalid:
+        elif outcome.is_invalid and not outcome.may_be_sound:
             self._faults.append(flight)
 
     def _settle_closing(self, news: SaveOutcome | None = None) -> None:

@@ -241,3 +241,15 @@ def test_a_thread_that_reads_alone_costs_no_save_if_it_keeps_its_reader(healthy:
             with contextlib.nullcontext(kept[rank]) if kept else thread.submit(open_reader, rank).result() as reader:
                 thread.submit(reader.restore, {}).result()
         assert outcome_of([first, both.begin("save", 1, 3, 3)]).status == ("committed" if kept else "failed")
+
+
+@pytest.mark.parametrize("verb", ["save", "snapshot"])
+def test_saves_that_evaluators_have_cost_do_not_stop_the_job(healthy: Cluster, verb: str) -> None:
+    with two_processes(healthy) as both:
+        for step in (2, 3, 4):
+            first = both.begin(verb, 0, step, step)
+            for rank in (0, 1):
+                both.read_alone(rank)
+            for save in (first, both.begin(verb, 1, step, step)):
+                save.wait(PATIENCE)  # Its `status` stays unread.
+        assert outcome_of([both.begin("save", rank, 5, 5) for rank in (0, 1)]).status == "committed"

@@ -487,3 +487,17 @@ def test_an_overlapped_save_clones_a_large_buffer_of_a_frozen_module(ckpt: Check
         assert save_around(ckpt, {"model": model.state_dict()}, lambda: mean.add_(1)).status == "committed"
     finally:
         gc.unfreeze()
+
+
+def test_weights_that_were_tied_each_keep_their_own_moments_in_new_rows(ckpt: Checkpointer) -> None:
+    def stepped(weights: list[torch.Tensor]) -> Any:
+        model = nn.ParameterDict(dict(zip("ab", weights, strict=True)))
+        optimizer = torch.optim.SGD(model.parameters(), momentum=0.5)
+        for number, weight in enumerate(model.parameters()):
+            weight.grad = torch.full_like(weight, len(weight) + number)
+        optimizer.step()
+        return {"model": model, "optimizer": optimizer}
+
+    ckpt.commit(1, stepped([nn.Parameter(torch.zeros(1))] * 2))
+    ckpt.restore(new := stepped([torch.zeros(2), torch.zeros(2)]), resize=["*"])
+    assert [each["momentum_buffer"].tolist() for each in new["optimizer"].state.values()] == [[1, 2], [1, 3]]

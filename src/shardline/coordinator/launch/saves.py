@@ -17,7 +17,7 @@ from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.patience import Flushing, Patience, Streak
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
-from shardline.coordinator.launch.tries import Tries
+from shardline.coordinator.launch.tries import RestoredApartError, Tries
 from shardline.coordinator.records import quorum, rules
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveId, SaveOutcome, Unsaved
@@ -689,4 +689,7 @@ def _outcome_of(attempt: Attempt, error: Exception) -> SaveOutcome:
     is_refused = isinstance(error, rules.NotContinuingError)
     is_invalid = isinstance(error, InvalidInputError) and not is_refused
     reason = str(as_shardline_error(error, "coordinator"))
-    return SaveOutcome(attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused)
+    may_be_sound = isinstance(error, RestoredApartError)
+    return SaveOutcome(
+        attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused, may_be_sound=may_be_sound
+    )

@@ -6,6 +6,7 @@ rollback or only an evaluator's. journal/bug-rollback-by-a-reader-mixes-two-trie
 
 from collections import deque
 from collections.abc import Mapping, Set
+from typing import NamedTuple
 
 from shardline.errors import InvalidInputError
 from shardline.format.records import OtherRestores, RestoreMark
@@ -16,6 +17,16 @@ _NEARLY_ONE = 0.9999
 """Ranks that share a process count fractions of a restore, whose sum is rounded."""
 _SAVES_IN_DOUBT = ARENAS + 1
 """A rank has no more saves in flight than arenas, and sends word of a restore only for those."""
+
+
+class RestoredApartError(InvalidInputError):
+    """The restores were made apart, so they may be those of evaluators that met a save by chance."""
+
+
+class _Sides(NamedTuple):
+    before: Set[int]
+    after: Set[int]
+    error: type[InvalidInputError]
 
 
 class Tries:
@@ -59,19 +70,19 @@ class CompleteSave:
         return {rank: each.apart for rank, each in ranks.items()}
 
 
-def _two_tries(ranks: Mapping[int, OtherRestores], earlier: Mapping[int, float]) -> tuple[Set[int], Set[int]] | None:
+def _two_tries(ranks: Mapping[int, OtherRestores], earlier: Mapping[int, float]) -> _Sides | None:
     """Return the ranks that have saved before a restore, and those after it. Restores apart count from `earlier`."""
     made = {(mark.epoch, mark.restores) for each in ranks.values() for mark in each.together if mark.restores}
     for epoch, restores in sorted(made):
         # All ranks of a launch make each of its restores, so those that still can will do so.
         if before := {rank for rank, each in ranks.items() if _may_yet_make(each.together, epoch, restores)}:
-            return before, ranks.keys() - before
+            return _Sides(before, ranks.keys() - before, InvalidInputError)
     # Nothing says that a rank will follow another's restore apart, until it has.
     counts = {rank: each.apart - earlier.get(rank, 0) for rank, each in ranks.items()}
     most = max(counts.values(), default=0)
     behind = {rank for rank, count in counts.items() if most - count > _NEARLY_ONE}
     if before := {rank for rank in behind if ranks[rank].has_restored_since}:
-        return before, ranks.keys() - behind
+        return _Sides(before, ranks.keys() - behind, RestoredApartError)
     return None
 
 
@@ -82,8 +93,8 @@ def _may_yet_make(marks: tuple[RestoreMark, ...], epoch: int, restores: int) -> 
     return all(mark.epoch < epoch for mark in marks)  # otherwise the rank has closed it, and forgotten it
 
 
-def _mixed(step: int, before: Set[int], after: Set[int]) -> InvalidInputError:
-    return InvalidInputError(
+def _mixed(step: int, before: Set[int], after: Set[int], error: type[InvalidInputError]) -> InvalidInputError:
+    return error(
         f"Step {step} was saved by {name_ranks(before)} before a restore through another Checkpointer or a "
         f"StorageReader, and by {name_ranks(after)} after it. That could mix two tries at the step. All ranks must "
         "save and restore alike. Give a rank that reads alone a Checkpointer with `world_size=1`."
