@@ -220,10 +220,7 @@ def test_dcp_loads_arrays_at_any_depth_beside_tensors(healthy: Cluster) -> None:
     assert repr(loaded) == repr(state(3))
 
 
-_HAS_NO_LAUNCH = pytest.mark.xfail(strict=True, raises=dcp.CheckpointException, reason="The cached plan has no launch.")
-
-
-@pytest.mark.parametrize("order", [1, pytest.param(-1, marks=_HAS_NO_LAUNCH)])
+@pytest.mark.parametrize("order", [1, -1])
 def test_a_cached_plan_serves_dcp_s_own_writer_too(healthy: Cluster, tmp_path: Path, order: int) -> None:
     kind = type(f"Planner{secrets.token_hex(4)}", (dcp.DefaultSavePlanner,), {})  # It has a cache of its own.
     run, host = secrets.token_hex(8), healthy.host("host-0")
@@ -233,3 +230,20 @@ def test_a_cached_plan_serves_dcp_s_own_writer_too(healthy: Cluster, tmp_path: P
             dcp.save({"w": torch.ones(2) * step}, storage_writer=writer, planner=kind(enable_plan_caching=True))
     job_of(healthy.store, run).leave_all()
     assert healthy.steps(run) == [1, 2]
+
+
+def save_with_one_planner_for_both_writers(store: str, run: str, folder: Path) -> None:
+    kind = type(f"Planner{run}", (dcp.DefaultSavePlanner,), {})
+    planner, rank = kind(enable_plan_caching=True), torch.distributed.get_rank()
+    for step in (1, 2, 3):  # At the last step only one rank's plan changes.
+        state = {f"w{rank}": torch.ones(2) * step} | ({"new": torch.ones(1)} if (step, rank) == (3, 1) else {})
+        for writer in (dcp.FileSystemWriter(folder / f"{step}"), StorageWriter(store, run, step)):
+            dcp.save(state, storage_writer=writer, planner=planner)
+    job_of(store, run).leave_all()
+    for reader in (dcp.FileSystemReader(folder / "3"), StorageReader(store, run)):
+        dcp.load(loaded := {"w0": torch.zeros(2), "w1": torch.zeros(2), "new": torch.zeros(1)}, storage_reader=reader)
+        assert [each.tolist() for each in loaded.values()] == [[3, 3], [3, 3], [1]]
+
+
+def test_one_planner_caches_the_plans_of_both_writers(healthy: Cluster, tmp_path: Path) -> None:
+    on_ranks(healthy, 2, save_with_one_planner_for_both_writers, secrets.token_hex(8), tmp_path)

@@ -53,6 +53,8 @@ Plan = TypeVar("Plan", dcp.SavePlan, dcp.LoadPlan)
 _LISTING_SECONDS = 30.0
 _AS_CACHED = ""
 """Stands for the launch in the plans that DCP has cached. A rank whose plan is unchanged can be told of no other."""
+_OWN_CACHE = " for Shardline"
+"""Ends the key of a planner's cache while it plans for us. A plan that another writer has cached names no launch."""
 _cached_launches: dict[tuple[str, int], str] = {}
 """By the planner's class and the rank. DCP keeps one cache for each class, whatever the run."""
 
@@ -83,6 +85,7 @@ class StorageWriter(dcp.StorageWriter):
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         self._rank_info = job_of(self._store, self._run).rank_info_of(kwargs.get("rank", 0))
         self._is_coordinator, ranks = is_coordinator, _ranks_of_this_save()
+        _set_cache_key(_local_of_this_save(dcp.SavePlanner), _OWN_CACHE)
         is_alone = not (dist.is_initialized() and ranks.use_dist)
         self._has_coordinator = kwargs.get("use_collectives", True) or is_alone
         if not self._has_coordinator and (not self._rank_info or self._rank_info.world_size != ranks.get_world_size()):
@@ -109,6 +112,7 @@ class StorageWriter(dcp.StorageWriter):
         return _seated(plans, launch)
 
     def write_data(self, plan: dcp.SavePlan, planner: Any) -> Future[list[WriteResult]]:
+        _set_cache_key(planner, "")  # The program may give the same planner to another writer next.
         launch = job_of(self._store, self._run).join(_seat_in(plan, planner), self._options)
         with launch.turns:
             save = launch.checkpointer.save(self.step, cast(Any, partial(_state_to_save, plan, planner)))
@@ -295,12 +299,22 @@ def _ranks_of_this_save() -> _DistWrapper:
 
     A collective on any other group could cross the trainer's own, or wait for ranks that take no part in the save.
     """
+    ranks: _DistWrapper | None = _local_of_this_save(_DistWrapper)
+    return ranks or _DistWrapper(None, dist.is_initialized(), 0)  # The program may take DCP's steps by itself.
+
+
+def _local_of_this_save(kind: Any) -> Any:
     for frame, _ in traceback.walk_stack(None):
         if frame.f_globals is vars(dcp.state_dict_saver):
             for each in frame.f_locals.values():
-                if isinstance(each, _DistWrapper):
+                if isinstance(each, kind):
                     return each
-    return _DistWrapper(None, dist.is_initialized(), 0)  # The program takes DCP's steps by itself.
+    return None
+
+
+def _set_cache_key(planner: Any, ending: str) -> None:
+    if isinstance(planner, dcp.DefaultSavePlanner) and isinstance(key := vars(planner).get("_cached_plans_key"), str):
+        planner._cached_plans_key = key.removesuffix(_OWN_CACHE) + ending
 
 
 def _arrays_to_load() -> set[str]:
