@@ -9,5 +9,7 @@ that keeps opening connections can still keep others waiting, as docs/security.m
 simulator have gained `bytes_moved`, and no check has changed.
 
 **Test.** `tests/integration/security/test_floods.py::test_a_transfer_that_crawls_loses_its_buffer_only_if_there_is_no_other`.
+The review's script now passes with "0 puts have a buffer", because a node refuses its puts for their lack of a write key. So it proves nothing any more.
+This test does hold a buffer, which it takes from the node's `AdmissionControl` over a real socket. Its case with one buffer fails if the watch is taken out, and its case with two fails if the watch cuts without need.
 
 **Cost.** One more system call for each transfer.

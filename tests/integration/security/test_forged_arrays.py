@@ -87,7 +87,7 @@ def test_honest_arrays_come_back_as_they_were(through: Any) -> None:
     kinds: list[Any] = ["?", "u1", "<i8", ">f4", "c16", "S3", "U5", ">U2", "V3", "O", "M8[10ms]", "m8", ">m8[D]"]
     kinds += [[("a", "u1"), ("b", ">f8", (2, 3))], np.dtype([("a", "u1"), ("b", "O")], align=True)]
     arrays = [np.ones((2, 3), kind) for kind in [*kinds, ml_dtypes.bfloat16] for _ in range(2)]
-    values = [*arrays, np.float32(2), np.str_(""), np.array([""]), np.zeros(0)]
+    values: list[Any] = [*arrays, np.float32(2), np.str_(""), np.array([""]), np.zeros(0)]
     for found, saved in zip(through(values), values, strict=True):
         assert repr(found) == repr(saved) and found.dtype == saved.dtype
 

@@ -2,6 +2,7 @@
 
 import copy
 import gc
+import inspect
 import pickle
 import secrets
 from collections import OrderedDict
@@ -295,6 +296,11 @@ def tell_fsdp_s_tensors_from_others(_: str) -> None:
     moment: Any = torch.zeros_like(weight, dtype=torch.bfloat16)
     assert _is_of_fsdp(weight) and _is_of_fsdp(moment)
     assert not _is_of_fsdp(spread(torch.ones(11, 4), mesh, weight.placements))
+    gc.freeze()
+    try:
+        assert _is_of_fsdp(weight)
+    finally:
+        gc.unfreeze()
 
 
 FREEING: dict[str, Callable[[Any], object]] = {
@@ -479,7 +485,6 @@ def test_a_group_s_numpy_array_stays_an_array(
     assert repr((group["rates"], group["scale"])) == repr((np.arange(3.0), ONES))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The search of the process misses frozen objects.")
 def test_an_overlapped_save_clones_a_large_buffer_of_a_frozen_module(ckpt: Checkpointer) -> None:
     (model := nn.Module()).register_buffer("mean", mean := torch.zeros(5 << 20))
     gc.freeze()
@@ -501,3 +506,13 @@ def test_weights_that_were_tied_each_keep_their_own_moments_in_new_rows(ckpt: Ch
     ckpt.commit(1, stepped([nn.Parameter(torch.zeros(1))] * 2))
     ckpt.restore(new := stepped([torch.zeros(2), torch.zeros(2)]), resize=["*"])
     assert [each["momentum_buffer"].tolist() for each in new["optimizer"].state.values()] == [[1, 2], [1, 3]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing lists what was frozen before the import.")
+def test_a_module_that_was_frozen_before_the_import_is_found(ckpt: Checkpointer) -> None:
+    (model := nn.Module()).register_buffer("mean", mean := torch.zeros(5 << 20))
+    inspect.unwrap(gc.freeze)()
+    try:
+        assert save_around(ckpt, {"model": model.state_dict()}, lambda: mean.add_(1)).status == "committed"
+    finally:
+        gc.unfreeze()
