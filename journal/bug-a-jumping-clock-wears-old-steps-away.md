@@ -10,4 +10,4 @@
 
 **Cost.** A checkpoint's entry has an optional field, and leaves out its other fields that have their defaults. After a jump, a run keeps up to twice as many hourly and daily steps.
 
-**What no fix can reach.** A jump between two terms still costs one hourly and one daily step. A new leader whose calendar is a day ahead of the last commit sees exactly what it sees after a day's outage, and there the oldest daily step must go. So wearing all of them away now takes a change of leader and a jump for each.
+**What is open.** A jump between two terms still costs one hourly and one daily step. So wearing all of them away now takes a change of leader and a jump for each. If every process has restarted, a calendar that is a day ahead looks just like a day's outage, after which the oldest daily step must go. But a standby or a node that has kept running has a monotonic clock, which shows the jump. A fix is left to try: the nodes could report how long ago they took a run's last commit. The same file has the expected failure.

@@ -8,4 +8,6 @@
 
 **Test.** `test_it_does_not_choose_another_store_because_more_of_its_disks_answer` in `tests/simulation/cases/test_forced_recovery.py`.
 
+**The same names.** The tester of that fix still got the other store, by giving its nodes the names of the real ones (`force_chooses_another_store_with_the_same_names`). The check looked at the leader's list of nodes, which has one of each name. It now also looks at the nodes that the plan leaves out. The next test in the file shows that.
+
 **Cost.** The operator must first stop the nodes of the wrong store. If only those answer, [nothing can tell](bug-no-trace-left.md#only-another-stores-disks-answer).

@@ -33,4 +33,10 @@ A's disks lose nothing by it. They are refused when they return, and `status` na
 
 A client has a list of addresses and a token. In the first history, the list has two coordinators of one store, of which one is dead, and the client must use the other. In the second, the silent address belongs to the store that the user means, and the other to a second store with that token. The client gets the same replies in both. It does notice as soon as both answer.
 
-Two empty etcds at a store's first start, and `--nodes` set too low on a blank catalog, are alike. Each coordinator sees just what the only coordinator of a new and smaller store sees, which must begin. Only a name for the store in every command could tell these apart, and a token of its own is that name. There is no test, for the same reason as above.
+`--nodes` set too low on a blank catalog is alike. The coordinator sees just what that of a new and smaller store sees, which must begin. Only a name for the store in every command could tell these apart, and a token of its own is that name. There is no test, for the same reason as above.
+
+## Two empty etcds at a store's first start
+
+This was listed here as inherent, and is not. Each node reports its `--store`, so a coordinator knows of the other, and could probe whether they share a catalog before it begins a new store. Today both may begin. That fix is left to try. It must still let a store begin whose second coordinator has not been started.
+
+**Test.** `test_only_one_of_two_coordinators_on_two_empty_etcds_begins_a_store` in `tests/simulation/cases/test_no_trace_left.py` is expected to fail.

@@ -8,8 +8,8 @@
 
 **Test.** `tests/simulation/cases/test_one_answer.py`, with a rank's host that reaches the new leader at once or late.
 
-**If the ranks that had the answer are gone,** nothing in reach knows of it, and the late rank still got the newer step. But the leader can tell when a lost answer could differ from its own. A launch's record now has its last *muster*: the term in which a leader had heard all of its ranks, and the highest serial that was committed then. A rollback ends the term, and one that undoes a commit is noticed. So a lost answer can differ only if a later term has committed, and for a named step only if that is newer than the muster. The launch's own commits do not count, since all of its ranks made them after the same restores. A rewind can differ after any change of leader, since it may have been refused. In those cases the leader waits a minute for the unheard ranks, and then lets the restore expire (`rules.may_have_had_another_answer`).
+**If the ranks that had the answer are gone,** nothing in reach knows of it, and the late rank still got the newer step. But the leader can tell when a lost answer could differ from its own. A launch's record now has its last *muster*: the term in which a leader had heard all of its ranks, and the highest serial that was committed then. A rollback ends the term, and one that undoes a commit is noticed. So a lost answer can differ if a later term has committed, or [has settled a stuck commit](bug-stuck-commit-gives-ranks-different-steps.md), which the first version of this argument overlooked, and for a named step only if that is newer than the muster. The launch's own commits do not count, since all of its ranks made them after the same restores. A rewind can differ after any change of leader, since it may have been refused. In those cases the leader waits a minute for the unheard ranks, and then lets the restore expire (`rules.may_have_had_another_answer`).
 
 Having the nodes or the other hosts remember the pin in memory would have served the test, but a restart of those would have brought the bug back.
 
-**Cost.** `LaunchMember` has a new field of about 20 bytes, and a launch's record one of about 12. After a change of leader, a launch that has lost a host waits up to 10 s for a restore. If another job has committed since, or the restore is a rewind, it waits for a minute and raises `PinExpiredError`, even if no rollback has happened. That includes a rank which restores alone after the others have exited.
+**Cost.** `LaunchMember` has a new field of about 20 bytes, and a launch's record one of about 12. After a change of leader, a launch that has lost a host waits up to 10 s for a restore. If another job has committed since, or the restore is a rewind, it waits for a minute and raises `PinExpiredError`, even if no rollback has happened. [Ranks that have closed](bug-readers-fail-after-a-failover.md) are not waited for.

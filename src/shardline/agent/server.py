@@ -287,6 +287,8 @@ class Conversation:
             case api.Closing():
                 worker.member.is_closing = True
                 launch.report_status(urgently=True)
+            case api.Closed():
+                worker.member.has_closed = True
             case api.Copied(number) if self._reader and self._reader.call.number == number:
                 self._reader.copied()
             case api.RestoreDone(count, rolled_back):

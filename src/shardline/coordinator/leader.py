@@ -192,6 +192,7 @@ class Leader:
                     if await records.witness_inherited_commits(_LOOK_SECONDS, clock.now() > overdue_at):
                         await self._begin()
         while not self._is_behind():
+            records.renew_tenures()
             newcomers = [node for node in registry.up() if records.store.nodes.get(node.name) != node.address]
             if newcomers or records.is_store_outdated():
                 await records.add_nodes(newcomers)

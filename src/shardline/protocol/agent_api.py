@@ -79,6 +79,10 @@ class Closing(Message):
     """The worker wants the newest snapshot committed before it leaves."""
 
 
+class Closed(Message):
+    """The worker will ask for nothing more. One that only hangs up may call again."""
+
+
 class Alive(Message):
     pass
 
@@ -251,7 +255,18 @@ class AgentTraffic(Message):
 
 Question = Join | Resolve | Read | MayReturn | AskSteps | AskContents | EvictWarmCache
 FromWorker = (
-    GetTraffic | Hello | Adopt | Staged | RestoredSince | Refused | Closing | Alive | Question | Copied | RestoreDone
+    GetTraffic
+    | Hello
+    | Adopt
+    | Staged
+    | RestoredSince
+    | Refused
+    | Closing
+    | Closed
+    | Alive
+    | Question
+    | Copied
+    | RestoreDone
 )
 News = RollCall | Decided | Whole | LaunchNews | Fenced
 FromAgent = Proof | Greeting | Answer | News

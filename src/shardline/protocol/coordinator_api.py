@@ -70,6 +70,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     last_pin: GivenPin | None = None
     is_returning: bool = False
     """Its restore has filled the state, and waits for `Launch.returning`. This is set by the agent."""
+    has_closed: bool = False
+    """Unlike `left`, this is final."""
 
 
 class UploadGrant(msgspec.Struct, frozen=True):

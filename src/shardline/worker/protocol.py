@@ -235,6 +235,7 @@ class WorkerProtocol:
     def close(self) -> NotSavedError | None:
         """Return the error to raise if the program would otherwise take its last save or snapshot for done."""
         self.continuity.note_closed()
+        self._send(api.Closed(), None)
         undecided = self.flights.undecided()
         for flight in self.flights.all():
             self.flights.move(flight, StateOnWorker.ENDED)

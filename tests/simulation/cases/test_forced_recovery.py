@@ -154,6 +154,37 @@ def test_it_does_not_choose_another_store_because_more_of_its_disks_answer() -> 
     cluster.loop.run(script())
 
 
+def test_nor_if_the_real_node_that_answers_has_the_name_of_one_of_those() -> None:
+    other = Cluster(Loop(1), Shape(domains=6))
+
+    async def use_the_other_store() -> None:
+        other.start_servers()
+        assert await finish(start(other, History(), Action("save"))) == ["committed"] * 2
+
+    async def script() -> None:
+        cluster.start_servers()
+        assert await finish(start(cluster, History(), Action("save"))) == ["committed"] * 2
+        for name in ("coordinator0", *cluster.nodes):
+            cluster.kill(name)
+        cluster.etcd.keys = {}
+        cluster.start("coordinator0")
+        for number in (0, 1):
+            drive = cluster.drives[f"node{number + 4}"]
+            drive.root = other.drives[f"node{number}"].root.after_power_cut()
+            cluster.start_node(
+                f"stray{number}", f"node{number}", cluster.address_of(f"node{number + 4}"), drive, cluster.store
+            )
+        await asyncio.sleep(5)
+        cluster.start("node0")
+        await asyncio.sleep(5)
+        with pytest.raises(UnavailableError, match=r"The disks of node0 at \S+ are of a different store"):
+            await call(cluster, Recover(force=True), Recovered)
+
+    other.loop.run(use_the_other_store())
+    cluster = Cluster(Loop(0), Shape(domains=6))
+    cluster.loop.run(script())
+
+
 def test_it_changes_nothing_in_the_record_of_the_store_but_the_quorums_and_the_maintenance() -> None:
     """A new field of the record must be given a value here, or else be named as one that a forced recovery resets."""
     reset = {"quorum", "former_quorum", "maintenance"}

@@ -40,3 +40,24 @@ def test_a_clock_that_jumps_at_every_commit_wears_no_hourly_step_away(
         assert (await call(cluster, ListSteps(MODEL.run), Steps)).steps == steps
 
     cluster.loop.run(script())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LookupError, reason="A new leader does not ask the nodes how much time has passed."
+)
+def test_nor_does_one_that_jumps_at_every_change_of_leader_while_the_nodes_run(monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster, history, off = Cluster(Loop(0), Shape(domains=3)), History(), 0
+    monkeypatch.setattr(Process, "calendar_time", lambda _: (500_000 + off) * HOUR + cluster.loop.now)
+
+    async def script() -> None:
+        nonlocal off
+        cluster.start_servers()
+        for each in (-5, 0, 24, 48):
+            off = each
+            program = Program([Action("restore"), Action("save")], 1, keep_last=1, keep_hourly=3)
+            assert await outcomes(Job(cluster, history, MODEL, program), 1) == ["committed"]
+            change_leader(cluster)
+        if 1 not in (await call(cluster, ListSteps(MODEL.run), Steps)).steps:
+            raise LookupError("The step from five hours ago is gone.")
+
+    cluster.loop.run(script())

@@ -11,6 +11,7 @@ from simulation.cases.test_catalog_copies import commit, latest_step_at
 from simulation.cases.test_kept import call
 from simulation.cases.test_snapshots import MODEL
 from simulation.cluster import Cluster, Shape
+from simulation.etcd import Etcd
 from simulation.history import History
 from simulation.loop import Loop
 
@@ -62,4 +63,17 @@ def test_a_rollback_is_noticed_though_a_node_is_silent_and_others_have_old_disks
             raise LookupError("The store gives step 1 as the latest after step 2 was committed.")
 
     cluster, history = Cluster(Loop(0), Shape(domains=3)), History()
+    cluster.loop.run(script())
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="A new store's coordinator does not ask the others first.")
+def test_only_one_of_two_coordinators_on_two_empty_etcds_begins_a_store() -> None:
+    async def script() -> None:
+        cluster.start_coordinator("coordinator1", other := Etcd(cluster.network), "coordinator1:7000")
+        cluster.start_servers()
+        await asyncio.sleep(20)
+        if all(b"shardline/records/store" in each.keys for each in (cluster.etcd, other)):
+            raise LookupError("Both have begun a store, and the nodes are split between the two.")
+
+    cluster = Cluster(Loop(0), Shape(domains=4, coordinators=2))
     cluster.loop.run(script())

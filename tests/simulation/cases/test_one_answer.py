@@ -7,7 +7,7 @@ import pytest
 from simulation.cases.test_catalog_copies import latest_step_at
 from simulation.cases.test_first_save import MODEL, finish
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
-from simulation.cases.test_stuck_commits import set_full
+from simulation.cases.test_stuck_commits import fill_disks_in_the_next_commit, set_full
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
 from simulation.loop import Loop
@@ -157,6 +157,76 @@ def test_they_also_get_their_minute_if_the_commit_is_being_written_as_the_restor
         cluster.network.retransmit()
         assert await reader.changed.until(lambda: reader.action == 1 or reader.errors, 100)
         assert not reader.errors and [each.version and each.version.step for each in history.restores] == [2]
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
+    cluster.loop.run(script())
+
+
+def test_their_minute_counts_from_the_request_however_long_ago_the_leader_changed() -> None:
+    async def script() -> None:
+        reader = await lose_a_host_and_the_leader(cluster, history, Action("restore", 80, only_by=1), commits=True)
+        await asyncio.sleep(65)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        assert await reader.changed.until(lambda: reader.action == 1 or reader.errors, 100)
+        assert not reader.errors and [each.version and each.version.step for each in history.restores] == [2]
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
+    cluster.loop.run(script())
+
+
+def test_no_leader_waits_for_a_rank_that_has_closed() -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        cluster.hosts = ["host1"]
+        await outcomes(Job(cluster, history, MODEL, Program([Action("save"), Action("save", 17)], 1)), 1)
+        cluster.hosts = ["host0", "host1"]
+        actions = [Action("restore"), Action("restore", ends=0, only_by=0), Action("restore", 25)]
+        program = Program(actions, 2, read_only=True, uses_all_hosts=True, is_in_lockstep=False)
+        reader = Job(cluster, history, MODEL, program)
+        await asyncio.sleep(10)
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        assert await reader.changed.until(lambda: reader.is_over, 20) and not reader.errors
+        assert [each.version and each.version.step for each in history.restores] == [1, 1, 2]
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
+    cluster.loop.run(script())
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="The silent rank may have had a pin that a rollback undid.")
+def test_a_rank_gets_the_latest_step_after_a_plain_change_of_leader_though_its_fellow_is_silent_for_good() -> None:
+    async def script() -> None:
+        reader = await lose_a_host_and_the_leader(cluster, history, Action("restore", 25, only_by=1), commits=True)
+        assert await reader.changed.until(lambda: reader.action == 1 or reader.errors, 100)
+        if any("PinExpiredError" in each for each in reader.errors):
+            raise LookupError("The restore has expired, though nothing was rolled back.")
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
+    cluster.loop.run(script())
+
+
+def test_a_late_rank_gets_no_other_step_if_the_undone_pin_was_made_beside_a_stuck_commit() -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        cluster.hosts = ["host1"]
+        await outcomes(Job(cluster, history, MODEL, Program([Action("save"), Action("save", 5)], 1)), 1)
+        cluster.hosts = ["host0", "host1"]
+        actions = [Action("restore", 45, only_by=0), Action("restore", 25, only_by=1, ends=0)]
+        program = Program(actions, 2, read_only=True, uses_all_hosts=True)
+        reader = Job(cluster, history, MODEL, program)
+        await fill_disks_in_the_next_commit(cluster)
+        await asyncio.sleep(35)
+        keys = dict(cluster.etcd.keys)
+        await asyncio.sleep(10)
+        cluster.power_off("host0")
+        cluster.kill("coordinator0")
+        cluster.etcd.keys = keys
+        set_full(cluster, False)
+        cluster.start("coordinator0")
+        assert await reader.changed.until(lambda: reader.is_over, 150)
+        assert await latest_step_at(cluster, "coordinator0") == 2
+        assert [each.version and each.version.step for each in history.restores] in ([1, 1], [1, None])
 
     cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
     cluster.loop.run(script())

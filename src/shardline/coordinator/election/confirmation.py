@@ -2,7 +2,7 @@
 
 The catalog alone cannot show that, since another leader may be on a copy of it. But no leader commits until half of the
 witnesses know its term. So the nodes are asked too, and most of the witnesses are enough. Fewer will do if no other
-leader has polled them in this term, and none could have begun without them (`quorum.excludes_a_rival`).
+leader has polled them lately, and none could have begun without them (`quorum.excludes_a_rival`).
 """
 
 import asyncio
@@ -84,7 +84,7 @@ class RollCall:
         }
         if not ours or any(admission.unknown_terms(each.origin) for each in ours.values()):
             raise UnavailableError("the storage nodes have not confirmed that this coordinator still leads")
-        undisturbed = [node for node, each in ours.items() if node.up and each.tenure == node.tenure_at_start]
+        undisturbed = [node for node, each in ours.items() if node.up and each.tenure == node.safe_tenure]
         if not self._records.excludes_a_rival(self._agreeing(), undisturbed):
             raise UnavailableError(
                 "too few storage nodes answer to confirm that this coordinator still leads. Start the others. If they "

@@ -43,6 +43,7 @@ class Membership:
         self.digest: int | None = None
         """A digest of the members' nonces, set once every rank has joined. No member is removed after that."""
         self.closing: set[int] = set()
+        self.closed: set[int] = set()
         self.restores_done = self.rolled_back = 0
         """The highest that any member has reported."""
         self.returning: dict[int, int] = {}
@@ -83,6 +84,8 @@ class Membership:
             self.returning.pop(member.rank, None)
         if member.is_closing:
             self.closing.add(member.rank)
+        if member.has_closed and member.epoch:
+            self.closed.add(member.rank)
         if member.left:
             self.departed.add(member.rank)
         else:  # a worker that hangs up on a stuck agent looks gone until it has called again

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Mapping
 from functools import partial
 from typing import NamedTuple
@@ -43,12 +44,16 @@ IDLE_SECONDS = 60.0
 """A launch whose hosts have all been silent for this long has vanished."""
 _HOLD_SECONDS_MAX = 30.0
 _RANKS_LISTED_PER_SECOND = 10_000
+_CLOSING_SECONDS = 1.0
+"""Ranks that close within this time of each other cost one write, and none if they are the last."""
 
 
 class _AskedRestore(NamedTuple):
     step: int | None
     """None asks for the latest."""
     rewinds: bool
+    at: float
+    """When this leader first heard of it, by `LaunchState._time_awake`."""
 
 
 class _TooSoonError(Exception):
@@ -83,6 +88,7 @@ class LaunchState:
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._rescue: Rescue | None = None
         self._awaits_rescue = False
+        self._closed_count, self._note_closed_at = 0, math.inf
         self._began = self._agents_heard = self._workers_heard = clock.now()
         self._is_known_to_hosts = self._has_had_workers = self._is_watched = False
         self._absent_ranks, self._absent_until = "", 0.0
@@ -149,7 +155,8 @@ class LaunchState:
             status_reply.unknown_layouts = self.saves.hear(host_status)
         if host_status.restores:
             for number, step in host_status.restores.items():
-                self._asked_restores.setdefault(number, _AskedRestore(step, number in host_status.rewinds))
+                asked = _AskedRestore(step, number in host_status.rewinds, self._time_awake())
+                self._asked_restores.setdefault(number, asked)
             self._workers_heard = clock.now()
         return status_reply
 
@@ -203,6 +210,7 @@ class LaunchState:
             self._membership.stalled_seconds(clock.now())
             await self._finish_joining()
             await self._settle_pins()
+            await self._note_closed_ranks()
             await self._let_restores_return()
             if self._has_workers():
                 await self._set_ended(False)
@@ -270,7 +278,7 @@ class LaunchState:
             refusal = ""
             if not await self._is_latest_known() and not (refusal := await self._why_no_rewind(number)):
                 break
-            is_whole = self._membership.digest is not None
+            is_whole = self._is_whole()
             if given := self._membership.given_pins():
                 await self._records.update(self._id.run, partial(rules.put_back_pins, token=token, given=given))
             asked, rescue, self._rescue = self._asked_restores.pop(number), self._rescue, None
@@ -295,6 +303,28 @@ class LaunchState:
                 rolled_back = self._membership.rolled_back if has_ended else None
                 await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent, rolled_back))
 
+    async def _note_closed_ranks(self) -> None:
+        launch, closed = self._launch, self._membership.closed
+        if len(closed) != self._closed_count:
+            self._closed_count, self._note_closed_at = len(closed), clock.now() + _CLOSING_SECONDS
+        if launch is None or launch.roster is None or clock.now() < self._note_closed_at:
+            return
+        self._note_closed_at = math.inf
+        # The writer's own commits put no restore in doubt.
+        if launch.epoch != self._records.run(self._id.run).writer_epoch and self._has_workers():
+            note = partial(
+                rules.note_closed, token=launch.token, ranks=set(closed), given=self._membership.given_pins()
+            )
+            with contextlib.suppress(RefusedError):  # the record is full
+                await self._records.update(self._id.run, note)
+
+    def _is_whole(self) -> bool:
+        """Whether this leader has heard every rank that may know of a pin which the record lacks."""
+        launch, membership = self._launch, self._membership
+        if launch and launch.closed and membership.digest is None:
+            return len(membership.members.keys() | rules.closed_ranks(launch)) == launch.world_size
+        return membership.digest is not None
+
     async def _let_restores_return(self) -> None:
         launch, wanted = self._launch, max(self._membership.returning.values(), default=0)
         if launch and wanted > max(launch.returning, launch.overtaken):
@@ -306,7 +336,7 @@ class LaunchState:
         if is_whole:
             rules.note_muster(run, token, self._records.term)
         elif self._is_in_doubt(run, number, asked):
-            if self._is_within(IDLE_SECONDS):
+            if self._time_awake() < asked.at + IDLE_SECONDS:
                 raise _TooSoonError
             rules.expire_restore(run, token, number)
         rules.pin_restore(run, token, number, asked.step, asked.rewinds, self._membership.may_overwrite(), refusal)
@@ -319,13 +349,15 @@ class LaunchState:
 
     def _awaits_members(self, number: int) -> bool:
         """Whether a host that has yet to find this leader may know of a pin that the catalog has lost."""
-        is_in_doubt = self._is_in_doubt(self._records.run(self._id.run), number, self._asked_restores[number])
-        return self._is_within(IDLE_SECONDS if is_in_doubt else LOST_HOST_SECONDS) and self._membership.digest is None
+        asked = self._asked_restores[number]
+        is_in_doubt = self._is_in_doubt(self._records.run(self._id.run), number, asked)
+        until = asked.at + IDLE_SECONDS if is_in_doubt else self._began + LOST_HOST_SECONDS
+        return self._time_awake() < until and not self._is_whole()
 
-    def _is_within(self, seconds: float) -> bool:
-        """Whether this leader has known of the launch for less than that."""
+    def _time_awake(self) -> float:
+        """The clock, less the time for which this leader was stalled since it took the launch up."""
         now = clock.now()
-        return now < self._began + seconds + self._membership.stalled_seconds(now)
+        return now - self._membership.stalled_seconds(now)
 
     async def _is_latest_known(self) -> bool:
         """A pin's write shows only that nobody else leads on this catalog. Somebody may lead on a copy of it."""

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from shardline.format.records import STORE_KEY, TERM_SHIFT, RecordCopy, SaveId, Term
 from shardline.format.segments import RECORDS_BYTES_MAX
-from shardline.limits import LATE_NODE_SECONDS, NODE_POLL_SECONDS, RESERVED_BYTES, SEGMENT_SECTIONS_MAX
+from shardline.limits import CONTROL_SECONDS, LATE_NODE_SECONDS, NODE_POLL_SECONDS, RESERVED_BYTES, SEGMENT_SECTIONS_MAX
 from shardline.protocol.coordinator_api import Use
 from shardline.protocol.node_api import Cursor, DiskFault, NodeReport, Tenure
 from shardline.rpc.config import named
@@ -180,10 +180,14 @@ class NodeState:
     disk_fault: DiskFault | None = None
     troubled_at: float = -math.inf
     """When it was last found down, with a sick disk, or restarted."""
-    tenure_at_start: Tenure | None = None
-    """What it had reported when this term began."""
+    safe_tenure: Tenure | None = None
+    """What it had reported when this term began, or when a successor was last ruled out."""
+    tenure_since: float = math.inf
+    """When the first report came that had its present tenure."""
+    asked_at: float = -math.inf
+    """When its last report was asked for."""
     is_undisturbed: bool = True
-    """Whether its last report had that tenure, and so no other leader had polled it in this term."""
+    """Whether its last report had that tenure, and so no other leader had polled it since."""
     calls_only_us: bool = False
     """Whether its `--store` had no other coordinator. A leader uses no node that does not call it."""
 
@@ -198,6 +202,11 @@ class NodeState:
     def is_hesitant(self) -> bool:
         """Whether it has missed several polls. It may still count as up, but is not worth waiting for."""
         return clock.now() - self.last_seen > _HESITANT_POLLS * self.poll_seconds
+
+    @property
+    def has_fresh_report(self) -> bool:
+        """After a pause of the leader, a node still counts as up, and its answer may have waited in the socket."""
+        return self.up and not self.is_hesitant and self.last_seen - self.asked_at <= CONTROL_SECONDS
 
     @property
     def is_lagging(self) -> bool:

@@ -74,6 +74,8 @@ class NodeRegistry:
         self.admission = Admission()
         self.claim = b""
         """Tells this leader's polls from another's."""
+        self.term = 0
+        """The number that this leader's term has, or will have."""
         self.is_store_busy = False
         self.is_repairing = False
         """Whether some fragment is lacking that has a node to go to."""
@@ -149,11 +151,12 @@ class NodeRegistry:
         for task in self.nodes.pop(name).tasks if name in self.nodes else ():
             task.cancel()
 
-    def note_start_of_term(self) -> None:
-        """Until now, the last leader may still have been polling."""
-        for node in self.nodes.values():
+    def trust_tenures(self, nodes: Iterable[NodeState]) -> None:
+        """Whoever else has polled these nodes so far was not our successor."""
+        for node in nodes:
             if node.node_report:
-                node.tenure_at_start, node.is_undisturbed = node.node_report.tenure, True
+                node.safe_tenure, node.is_undisturbed = node.node_report.tenure, True
+        self.changed.fire()
 
     def set_open_saves(self, run: str, serials: Iterable[int]) -> None:
         others = {save: each for save, each in self._is_uploading.items() if save.run != run}
@@ -334,8 +337,9 @@ class NodeRegistry:
             process_id = node.process_id
             uploading = [save for save, is_so in self._is_uploading.items() if is_so and save not in wanted]
             confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
+            saves = [*wanted, *confirming]
             request = PollNode(
-                node.cursor, uploading, [*wanted, *confirming], self.is_store_busy, self.claim, node.versions_mark
+                node.cursor, uploading, saves, self.is_store_busy, self.claim, node.versions_mark, self.term
             )
             try:
                 asked = clock.now()
@@ -355,6 +359,7 @@ class NodeRegistry:
                     log.warning("%s is down: %s", node.name, reason)
                 node.up, node.why_down = False, reason
             else:
+                node.asked_at = asked
                 self._take_in(node, node_report)
                 self._take_page(node, node_report.page, request.wanted)
             if not node.up or node.disk_fault or process_id not in (None, node.process_id):
@@ -405,11 +410,13 @@ class NodeRegistry:
             node.tasks.append(self._background.keep_running(partial(self._keep_informed, node)))
         if (fault := node_report.disk_fault) != node.disk_fault:
             log.warning("%s", fault.describe(node.name) if fault else f"The disk of {node.name} is well again")
+        if not node.node_report or node.node_report.tenure != node_report.tenure:
+            node.tenure_since = clock.now()
         node.up, node.last_seen, node.node_report, node.disk_fault = True, clock.now(), node_report, fault
         node.takes_record_copies &= not node.has_hung  # don't wait for a call to the hung disk to time out
         node.domain = node_report.domain
         node.take_versions(node_report)
-        node.is_undisturbed = node_report.tenure == node.tenure_at_start
+        node.is_undisturbed = node_report.tenure == node.safe_tenure
         node.calls_only_us = len(node_report.coordinators) == 1
         node.has_news.set()
 

@@ -10,6 +10,7 @@ replaces it. Whichever quorum an old catalog names, enough of its nodes then hol
 has the whole argument.
 """
 
+from bisect import bisect_left
 from collections.abc import Collection, Iterable, Mapping
 
 from shardline.coordinator.nodes.health import NodeState, count_domains
@@ -90,11 +91,11 @@ def next_quorums(store: Store, record_copies: Mapping[str, RecordCopy], nodes: N
         former and not _can_replace(former, _holders(record_copies[STORE_KEY], nodes))
     ):
         return current, former
+    if may_have_a_rival(store, nodes):  # two leaders must not each make a quorum of one half, nor finish making one
+        return current, former
     ready = _ready(record_copies[STORE_KEY], nodes)
     wanted = quorum_of(_choose(members, current, ready))
     if wanted == current or not (wanted.witnesses and _can_replace(current, ready) and _can_replace(wanted, ready)):
-        return current, None
-    if may_have_a_rival(store, nodes):  # two leaders must not each make a quorum of one half
         return current, None
     has_all_record_copies = all(
         _count(wanted, _holders(record_copy, nodes)) >= wanted.needed for record_copy in record_copies.values()
@@ -105,7 +106,8 @@ def next_quorums(store: Store, record_copies: Mapping[str, RecordCopy], nodes: N
 def forced_quorum(store: Store, store_copy: RecordCopy, nodes: Nodes) -> Quorum | None:
     """The quorum for `recover --force` in a serving store. None if it would not help, or the leader needs no help."""
     ready = [node for node in _ready(store_copy, nodes) if node.name in store.nodes]
-    return quorum_of(ready) if _is_stuck(store, nodes) and count_domains(ready) >= WITNESSES_MIN else None
+    fewest = 1 if may_have_a_rival(store, nodes) else WITNESSES_MIN  # one domain commits nothing, but can be read
+    return quorum_of(ready) if _is_stuck(store, nodes) and count_domains(ready) >= fewest else None
 
 
 def can_witness(store: Store, nodes: Nodes) -> bool:
@@ -142,6 +144,28 @@ def may_have_a_rival(store: Store, nodes: Nodes) -> bool:
     """Whether, by the last polls, the witnesses that are down may be serving another leader."""
     up = [node for node in nodes if node.up]
     return not excludes_a_rival(store, up, [node for node in up if node.is_undisturbed], nodes)
+
+
+def with_harmless_tenures(store: Store, term: Term, nodes: Nodes) -> list[NodeState]:
+    """The nodes whose new tenure hides no successor, since most witnesses have not heard of one after it began.
+
+    A successor's polls name a higher term than ours, and an earlier leader commits no more once most know ours.
+    """
+    if not (disturbed := [node for node in nodes if node.up and not node.is_undisturbed]):
+        return []
+    if any(node.node_report and node.node_report.tenure.highest_term > term.number for node in nodes):
+        return []
+    latest_first = sorted((node for node in nodes if node.up and node.knows(term)), key=lambda node: -node.asked_at)
+
+    def are_enough(count: int) -> bool:
+        asked = latest_first[:count]
+        return all(
+            2 * len(_missing(quorum, asked)) < len(quorum.witnesses) and _count(quorum, asked) > quorum.silent_max
+            for quorum in store.quorums
+        )
+
+    last = bisect_left(range(1, len(latest_first) + 1), True, key=are_enough)
+    return [node for node in disturbed if last < len(latest_first) and node.tenure_since < latest_first[last].asked_at]
 
 
 def is_known_to_most(store: Store, term: Term, nodes: Nodes) -> bool:

@@ -426,13 +426,25 @@ def note_muster(run: Run, token: str, term: int) -> None:
         launch.muster = Muster(term, max((each.serial for each in run.checkpoints), default=0))
 
 
+def closed_ranks(launch: Launch) -> set[int]:
+    return {8 * index + bit for index, byte in enumerate(launch.closed) for bit in range(8) if byte >> bit & 1}
+
+
+def note_closed(run: Run, token: str, ranks: Iterable[int], given: Iterable[GivenPin]) -> None:
+    """These ranks restore no more, so once the record has their last pins, no later leader needs to hear them."""
+    put_back_pins(run, token, given)
+    if launch := find_launch(run, token):
+        bits = sum(1 << rank for rank in closed_ranks(launch).union(ranks))
+        launch.closed = bits.to_bytes((bits.bit_length() + 7) // 8, "little")
+
+
 def may_have_had_another_answer(
     run: Run, token: str, number: int, step: int | None, rewinds: bool, term: int, commit_term: int
 ) -> bool:
     """Whether a rank that this leader has not heard may have had another answer to this restore than it would get now.
 
     That takes a pin which a rollback has undone, and a rollback ends the term. One that undoes a commit is noticed, so
-    the answer can differ only if a later term has committed. But a rewind may also have been refused, for full disks.
+    the answer can differ only if a later term has made or settled one. But a rewind may also have been refused.
     """
     launch = find_launch(run, token)
     if launch is None or launch.world_size == 1 or (number < launch.restores and number not in launch.unasked):

@@ -98,15 +98,19 @@ class Records:
         for record_copy in await self.stored.load():
             self._apply(record_copy)
         self._admission.inherited = self._record_copies
+        self._registry.term = self._next_term_number()
+
+    def _next_term_number(self) -> int:
+        return max((record_copy.term.number for record_copy in self._record_copies.values()), default=0) + 1
 
     @property
     def term(self) -> int:
         return self._term.number
 
     def commit_term(self, name: str) -> int:
-        """The term that last changed the run's latest checkpoint."""
+        """The term that last changed which checkpoint restores get as the run's latest."""
         record_copy = self._record_copies.get(RUN_KEY_PREFIX + name)
-        return record_copy.commit_term.number if record_copy else 0
+        return max(record_copy.commit_term.number, record_copy.settling_term) if record_copy else 0
 
     def commit_bytes(self, name: str) -> int:
         """About how large the write of the run's next commit is. It holds the run twice, unlike other writes."""
@@ -195,6 +199,11 @@ class Records:
             undisturbed = ()
         return quorum.excludes_a_rival(self._newest_store, agreeing, undisturbed, self._nodes)
 
+    def renew_tenures(self) -> None:
+        """Let nodes count as undisturbed again that have restarted or joined, or that a deposed leader has polled."""
+        if nodes := quorum.with_harmless_tenures(self._newest_store, self._term, self._nodes):
+            self._registry.trust_tenures(nodes)
+
     def would_hear_enough(self, names: Collection[str], nodes_expected: int) -> bool:
         """`has_heard_enough` for a leader that reaches only these nodes.
 
@@ -207,9 +216,8 @@ class Records:
         return quorum.meets_every_witness(self.store, heard)
 
     async def begin_term(self) -> None:
-        number = max((record_copy.term.number for record_copy in self._record_copies.values()), default=0) + 1
-        self._term = Term(number, clock.new_id() | 1)
-        self._registry.note_start_of_term()
+        self._term = Term(self._next_term_number(), clock.new_id() | 1)
+        self._registry.trust_tenures(self._nodes)  # until now, the last leader may still have been polling
         self._admission.inherited = None
         self._admission.lineage = lineage.extend(self._admission.lineage, self._term)
         self._admission.store_id = self._admission.store_id or clock.new_name(8)
@@ -283,7 +291,7 @@ class Records:
         key = RUN_KEY_PREFIX + name
 
         def is_witnessed() -> bool:
-            is_held = quorum.is_commit_witnessed(self._record_copies[key], self._newest_store, self._nodes)
+            is_held = self._may_confirm(self._record_copies[key], self._newest_store, self._nodes)
             return is_held and not quorum.could_outvote(self._newest_store, self._term, self._nodes)
 
         while name in self.stuck:
@@ -307,8 +315,8 @@ class Records:
             holders = [
                 node for node in nodes if node.holds(record_copy) or (frees_space and node.has_refused(record_copy))
             ]
-            is_safe_from_a_vote = frees_space or not quorum.could_outvote(store, self._term, nodes)
-            return is_safe_from_a_vote and quorum.is_enough(store, holders, nodes)
+            may_be_lost = quorum.could_outvote(store, self._term, nodes) or quorum.may_have_a_rival(store, nodes)
+            return (frees_space or not may_be_lost) and quorum.is_enough(store, holders, nodes)
 
         if (key := RUN_KEY_PREFIX + name) in self._record_copies:
             record_copy = self._record_copies[key]
@@ -385,6 +393,11 @@ class Records:
         ours = {record_copy.store_id for node in plan.believed for record_copy in node.record_copies.values()}
         others = sorted(name for name, store_id in store_ids.items() if store_id and store_id not in ours)
         others = [name for name in others if not force or self._registry.nodes[name].up]
+        others += [  # the registry has only one node of each name
+            f"{each.name} at {each.address}"
+            for each in plan.left_out
+            if each.name not in others and any(copy.store_id not in ours for copy in each.record_copies.values())
+        ]
         backers = {node.name for node in plan.heard if node.record_copies}
         emptied = {node.name for node in plan.heard} - backers
         count = max(nodes_expected, len(store_ids.keys() | backers | emptied))
@@ -430,6 +443,7 @@ class Records:
             live_serials=live,
             committed_serials=committed,
             commit_term=self._term if is_commit else old.commit_term,
+            settling_term=old.settling_term,
             is_term_known=quorum.is_known_to_most(self._newest_store, self._term, self._nodes),
             is_settled=not is_commit,
         )
@@ -488,10 +502,17 @@ class Records:
         if not is_commit:  # restores must work with fewer nodes than commits
             await self._until(quorum.is_witnessed_as_far_as_possible, record_copy, CONTROL_SECONDS)
             self._apply(record_copy)
-        elif await self._until(quorum.is_commit_witnessed, record_copy, patience):
+        elif await self._until(self._may_confirm, record_copy, patience):
             await self._settle(record_copy)
         else:
             self._note_stuck(record_copy)
+
+    def _may_confirm(self, commit: RecordCopy, store: Store, nodes: Collection[NodeState]) -> bool:
+        """A successor may have begun while the commit waited for its witnesses, or while we were paused."""
+        if not quorum.is_commit_witnessed(commit, store, nodes):
+            return False
+        agreeing = [node for node in nodes if node.has_fresh_report and not self.is_behind(node)]
+        return quorum.excludes_a_rival(store, agreeing, [node for node in agreeing if node.is_undisturbed], nodes)
 
     def _note_stuck(self, commit: RecordCopy) -> None:
         run = _run_in(commit.body)
@@ -506,6 +527,8 @@ class Records:
     async def _allow_deletions(self, commit: RecordCopy) -> RecordCopy:
         """Record that a quorum holds the commit. Nodes may then delete what it retired, and no leader waits for it."""
         record_copy = self._next_record_copy(commit.key, commit.body, _run_in(commit.body))
+        if commit.commit_term != self._term:
+            record_copy = msgspec.structs.replace(record_copy, settling_term=self._term.number)
         await self._write(record_copy)
         self._registry.replicate(record_copy)
         return record_copy
