@@ -22,9 +22,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from shardline.limits import MIB
-
-FREE_BYTES, BYTES_PER_BYTE = 256 * MIB, 256
+FREE_BYTES, BYTES_PER_BYTE = 256 << 20, 256
 """What any pickle may ask for, and how much more for each byte that it has. One byte can make an empty set of 216."""
 OBJECT_BYTES, _SLOT_BYTES = 128, 8
 
