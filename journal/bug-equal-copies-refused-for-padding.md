@@ -1,13 +1,16 @@
-# Equal copies are refused for the padding of their items
+# Equal copies were refused for the padding of their items
 
-This covers `equal_copies_refused_for_padding`, which the review of 9c4015d found. **It is open.**
+This covers `equal_copies_refused_for_padding`, which the review of 9c4015d found. **A part of it is open.**
 
-**How it shows.** Ranks hold equal arrays of an aligned structured dtype or of `np.longdouble`, made with `np.empty`. Every save fails, and says that the copies differ. No wrong value is saved.
+**How it showed.** Ranks held equal arrays of an aligned structured dtype or of `np.longdouble`, made with `np.empty`. Every save failed, and said that the copies differ. No wrong value was saved.
 
-**Cause.** Fingerprints are taken of whole items, padding included.
+**Cause.** Fingerprints were taken of whole items, padding included.
 
-**Why it is open.** Agents hash undeclared copies from the arena, and know nothing of dtypes. To clear the padding in the local copy would be simple, but a restore would no longer be byte for byte.
-It would also wipe the other fields of an array that is restored through a view of some fields, since those count as padding.
-To avoid the failure, make such arrays with `np.zeros`, or name them in `may_differ`.
+**Fix.** If such an array has bytes in its padding, the worker hashes a copy of what it has staged, in which those are zero (`worker/padding.py`), and the agent keeps that fingerprint. What is stored is still one rank's bytes, padding and all.
+The gaps in a view of some fields are no padding, since a restore writes them.
 
-**Test.** `test_copies_that_differ_only_in_their_padding_are_saved` in `tests/integration/restore/test_nothing_in_silence.py` is expected to fail.
+**Still open.** Declared replicas are hashed in parts by workers and agents, and agents know nothing of dtypes. Arrays of over 64 MiB are left alone, since training would wait for them. Make those with `np.zeros`, or name them in `may_differ`.
+
+**Tests.** The last four in `tests/integration/restore/test_nothing_in_silence.py`. `test_copies_that_differ_only_in_their_padding_are_saved` was the expected failure, and `test_declared_replicas_that_differ_only_in_their_padding_are_saved` is one now.
+
+**Cost.** In a job of several ranks, a save copies and reads each such array once more before it returns. No message has changed.

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from shardline.worker.devices import DeviceArray
+from shardline.worker.padding import padded_dtypes
 from shardline.worker.scalars import PackedScalars
 from shardline.worker.state import Array, Box
 
@@ -29,6 +30,8 @@ class Sources:
     """By their positions in `boxes`."""
     keep_alive: list[object] = field(default_factory=list)
     """What owns the memory. The copy holds this until it ends, since it knows only addresses."""
+    padded: dict[int, np.dtype[Any]] = field(default_factory=dict)
+    """The dtypes of the arrays whose items have padding, by their positions in `boxes`."""
 
     def add(self, boxes: list[Box], arrays: list[Array | DeviceArray]) -> None:
         # A new tuple for each array would set off garbage collections, so equal strides share one.
@@ -41,6 +44,7 @@ class Sources:
                 self.on_devices[position] = array
                 self.pointers.append(0)
                 self.strides.append(())
+        self.padded |= padded_dtypes(boxes, arrays, len(self.boxes))
         self.boxes += boxes
         self.keep_alive += arrays
 

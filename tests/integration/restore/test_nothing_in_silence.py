@@ -14,7 +14,7 @@ import torch
 from harness import PATIENCE, Cluster, Job, on_every_rank
 
 import shardline.torch
-from shardline import Checkpointer, InvalidInputError, Keyed, NotSavedError, PerRank
+from shardline import Checkpointer, InvalidInputError, Keyed, NotSavedError, PerRank, Shard
 from shardline.format.values import pack_value, unpack_value
 
 
@@ -126,7 +126,6 @@ def test_siblings_whose_names_begin_alike_are_restored(pair: Job, saved: Any) ->
     assert states == [saved] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Copies are compared with the padding of their items.")
 def test_copies_that_differ_only_in_their_padding_are_saved(pair: Job) -> None:
     def table(rank: int) -> Any:
         array = np.full(8 * 16, rank, np.uint8).view(np.dtype([("flag", "u1"), ("score", "f8")], align=True))
@@ -134,3 +133,46 @@ def test_copies_that_differ_only_in_their_padding_are_saved(pair: Job) -> None:
         return array
 
     pair.each(lambda ckpt: ckpt.commit(1, {"table": table(ckpt.rank)}))
+
+
+PADDED = np.dtype([("flag", "u1"), ("score", "f8"), ("sums", "G", (2,))], align=True)
+
+
+def padded(rank: int, count: int = 8) -> Any:
+    """Ones, with the rank's number in the padding."""
+    array = np.full(count * PADDED.itemsize, rank, np.uint8).view(PADDED)
+    array["flag"], array["score"] = 1, 1
+    np.add(np.zeros((count, 2), "G"), 1, out=array["sums"])
+    return array
+
+
+@pytest.mark.parametrize("count", [1, 5000])
+@pytest.mark.parametrize("verb", ["save", "snapshot"])
+def test_padding_hides_no_difference_and_is_saved_as_it_is(pair: Job, count: int, verb: str) -> None:
+    def save(step: int, arrays: list[Any]) -> set[str]:
+        saves = pair.each(lambda ckpt: getattr(ckpt, verb)(step, {"a": np.ones(2), "table": arrays[ckpt.rank]}))
+        return {each.wait(PATIENCE).status for each in saves}
+
+    pair.each(lambda ckpt: ckpt.commit(1, {"table": padded(7, count)}))
+    restored = [padded(0, count) for _ in range(2)]
+    pair.each(lambda ckpt: ckpt.restore({"table": restored[ckpt.rank]}))
+    assert restored[1].view(np.uint8)[1] == 7
+    for step, first in enumerate((0, 2), 1):
+        arrays = [padded(first, count), padded(1, count)]
+        assert save(2 * step, arrays) <= {"committed", "held", "staged"}
+        arrays[1]["sums"][-1, 1] = 1 + 1j
+        assert save(2 * step + 1, arrays) == {"failed"}
+
+
+def test_the_other_fields_of_a_view_are_no_padding(pair: Job) -> None:
+    def save(ckpt: Any) -> str:
+        table = np.zeros(4, np.dtype([("flag", "u1"), ("own", "u1"), ("score", "f8")], align=True))
+        table["own"] = ckpt.rank
+        return str(ckpt.save(1, {"table": table[["flag", "score"]]}).wait(PATIENCE).status)
+
+    assert pair.each(save) == ["failed"] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Declared replicas are compared with their padding.")
+def test_declared_replicas_that_differ_only_in_their_padding_are_saved(pair: Job) -> None:
+    pair.each(lambda ckpt: ckpt.commit(1, {"table": Shard(padded(ckpt.rank), (8,), (0,), ckpt.rank, 2)}))

@@ -113,6 +113,8 @@ class HostLayout:
         taken = boxes.fingerprints(hashed_by_agent(size), step, deadline=math.inf)
         assert taken is not None
         is_whole = self._boxes.replicas[rows] == 1
+        # A worker has hashed an array itself if its items have bytes in their padding.
+        taken = np.where(is_whole & (found[rows] != 0), found[rows], taken)
         found[rows[is_whole]], cut = taken[is_whole], np.searchsorted(self._cut, rows[~is_whole])
         found[len(self) + cut] += weighted(taken[~is_whole], self._part_numbers[cut])
 
