@@ -13,4 +13,4 @@ A save that fails for restores that were made apart no longer counts among the t
 **Tests.** `test_a_thread_that_reads_alone_costs_no_save_if_it_keeps_its_reader` in `tests/integration/save/test_rollbacks.py` has both sides, and `test_saves_that_evaluators_have_cost_do_not_stop_the_job` has the count.
 
 **Cost.** A rollback through such a thread's own reader is not seen, as on cc5024c. A thread that opens a reader for each evaluation can still cost saves, until one save has met its reader open.
-`SaveOutcome` has a new field, which older code ignores.
+`SaveOutcome` gains `may_be_sound`, which may be absent. It is part of record format 4, which has not been released, so `test_record_format.py` counts one more field.
