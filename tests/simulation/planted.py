@@ -34,7 +34,7 @@ BUGS = {
     "no-witnesses-awaited": Bug(
         "unwitnessed commit",
         "coordinator/records/store.py",
-        {"await self._until(quorum.is_commit_witnessed, record_copy, patience)": "True"},
+        {"await self._until(self._may_confirm, record_copy, patience)": "True"},
     ),
     "two-witnesses-always-enough": Bug(
         "unwitnessed commit",
