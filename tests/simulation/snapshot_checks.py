@@ -91,6 +91,8 @@ class SnapshotChecks:
         self._cluster, self._history = cluster, history
         self._fenced: dict[Launch, float] = {}
         self._discarding = Counter[Launch]()
+        self._overtaken: list[tuple[Launch, int, Attempt]] = []
+        """Restores that had their answer when an earlier snapshot committed. None of them may return."""
         self._returning = Counter[Launch]()
         """The last restore of each launch that the catalog has allowed to return, counted from 1."""
         self._unreachable = defaultdict[str, list[_Sample]](list)
@@ -130,19 +132,28 @@ class SnapshotChecks:
                 self._history.commits.append(Commit(launch, outcome.attempt, now, latest[0].is_rescue))
                 if outcome.attempt.is_snapshot and outcome.attempt.restores < discarding:
                     self._violate("rollback", f"{outcome.attempt} of {launch} commits after its restore was answered")
+                if outcome.attempt.is_snapshot:
+                    later = (pin.number for pin in answered if pin.number >= outcome.attempt.restores)
+                    self._overtaken += [(launch, number, outcome.attempt) for number in later]
                 rescued = [each for each in run.checkpoints if each.is_rescue and each.step not in run.kept_steps]
                 if len(rescued) > run.retention.keep_last + 1:  # a rewind may rank the latest below the others
                     self._violate("retention", f"{run.name} keeps {len(rescued)} rescued commits")
 
     def _has_abandoned(self, launch: Launch, number: int) -> bool:
-        """Whether that restore has raised on some rank, and the job has lost a rank or is being replaced."""
+        """Whether that restore has raised on some rank, and the job has lost a rank or a restart has given it up."""
         calls = [each for each in self._history.restores if each.launch.run == launch.run]
         raised = [each.began for each in calls if each.launch is launch and each.number == number and each.has_raised]
-        is_replaced = any(each.launch is not launch and each.began > min(raised, default=math.inf) for each in calls)
+        now, first = self._cluster.loop.now, min(raised, default=math.inf)
+        others = (each for each in calls if each.launch is not launch and each.stopped > first)
+        is_replaced = any(min(each.stopped, now) - each.began >= _SILENCE_SECONDS for each in others)
         return bool(raised) and (launch.failed < math.inf or is_replaced)
 
     def check_record(self) -> None:
         """Call this at the end."""
+        returned = {(each.launch, each.number) for each in self._history.restores if each.ended < math.inf}
+        for launch, number, attempt in self._overtaken:
+            if (launch, number) in returned:
+                self._violate("rollback", f"restore {number} of {launch} returns, though {attempt} has committed")
         calls = defaultdict[Launch, list[tuple[Version, SaveCall]]](list)
         for version in self._history.versions.values():
             calls[version.launch] += [(version, call) for call in version.calls]
@@ -211,6 +222,7 @@ class SnapshotChecks:
         rewinds = {each.number for each in self._history.rewinds if each.launch is old}
         tries = {each.number for each in own if not each.has_found_nothing}
         rollbacks = [each for each in tries if raised[each] < old.world_size or each in rewinds]
+        last_asked = max((each.number for each in own if each.has_asked_to_return), default=-1)
         heard = [
             each for each in calls if each[1].heard < restore.began and each[0].restores > max(rollbacks, default=-1)
         ]
@@ -221,13 +233,13 @@ class SnapshotChecks:
             got = restore.version.calls if restore.version and restore.version.launch is old else []
             if any(each.rank == call.rank and each.began >= call.began for each in got):
                 self.checked[f"resumed from the newest {status}"] += 1
-            elif not self._is_excused(restore, version, call, version.restores <= max(tries, default=-1)):
+            elif not self._is_excused(restore, version, call, version.restores <= last_asked):
                 detail = (
                     f"{version} was {status}, and restore {restore.number} of {restore.launch} got {restore.version}"
                 )
                 self._violate("fifth promise", detail)
 
-    def _is_excused(self, restore: Restore, version: Version, call: SaveCall, has_tried_to_restore: bool) -> bool:
+    def _is_excused(self, restore: Restore, version: Version, call: SaveCall, has_asked_to_return: bool) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
         lost = {host for time, host in cluster.memory_losses if began <= time <= restore.ended}
         lost |= {host for host in old.hosts if self._was_out_of_reach(host, old, restore)}
@@ -238,7 +250,7 @@ class SnapshotChecks:
         is_kept = self._kept_until.get((old.run, version.step), -math.inf) >= began
         is_kept = is_kept and any(f"An operator has kept step {version.step} " in text for text in said)
         unable_seconds = _SAMPLE_SECONDS * len(_between(self._cannot_commit, began, restore.ended))
-        may_have_returned = has_tried_to_restore and version.restores < self._returning[old]
+        may_have_returned = has_asked_to_return and version.restores < self._returning[old]
         return (
             cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
             or cluster.excuses("host lost after its job's restore had raised", may_have_returned and bool(lost))

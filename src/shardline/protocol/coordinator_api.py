@@ -70,6 +70,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     last_pin: GivenPin | None = None
     is_returning: bool = False
     """Its restore has filled the state, and waits for `Launch.returning`. This is set by the agent."""
+    has_closed: bool = False
+    """Unlike `left`, this is final."""
 
 
 class UploadGrant(msgspec.Struct, frozen=True):
@@ -317,7 +319,8 @@ class LaunchView(msgspec.Struct):
     summons: int = 0
     """A change ends the hosts' held calls, so that their next ones tell somebody who waits that they have no news."""
     returning: int = 0
-    """As in the launch's record."""
+    overtaken: int = 0
+    """These two are as in the launch's record."""
     hindrance: str = ""
     """What the restore in `awaits_upload` waits for, unless that is making progress."""
 

@@ -17,6 +17,7 @@ from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.patience import Flushing, Patience, Streak
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
+from shardline.coordinator.launch.tries import RestoredApartError, Tries
 from shardline.coordinator.records import quorum, rules
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveId, SaveOutcome, Unsaved
@@ -87,7 +88,7 @@ class Saves:
         self._figures = context.figures[launch.run]
         self.wake = wake
         self._planner = Planner()
-        self._restores_apart: dict[int, float] = {}
+        self._tries = Tries()
         self._is_accepted = False
         self._forgotten_until = -1, 0
         self._endings: dict[Attempt, SaveOutcome] = {}
@@ -365,7 +366,8 @@ class Saves:
 
     async def advance(self, fenced: str) -> None:
         if not fenced and any(map(self._is_due_back, self.snapshots())) and self._is_restore_over():
-            await self._update(lambda run: rules.give_back(run, self._launch.token, self.membership.rolled_back))
+            token, rolled_back, has_ended = self._launch.token, self.membership.rolled_back, self._has_restore_ended()
+            await self._update(lambda run: rules.give_back(run, token, rolled_back, has_ended))
         for save in list(self.live.values()):
             await self._step(save, fenced)
         if not fenced:
@@ -426,7 +428,7 @@ class Saves:
         elif save.state is StateOnLeader.UPLOADING:
             return await self._follow_upload(save)
         elif save.state is StateOnLeader.STAGED and save.barrier.is_complete and not save.outcome:
-            save.barrier.require_one_try(self._restores_apart)  # once it is held, the hosts drop the one before it
+            save.barrier.require_one_try(self._tries)  # once it is held, the hosts drop the one before it
         return None
 
     async def _collect(self, save: LeaderSave) -> SaveOutcome | None:
@@ -440,7 +442,7 @@ class Saves:
                 # The ranks that are missing may have skipped it in an outage, which is no fault of the program's.
                 return msgspec.structs.replace(outcome, is_invalid=False)
             return outcome
-        barrier.require_one_try(self._restores_apart)
+        barrier.require_one_try(self._tries)
         if save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
             if plan.digest != barrier.plan_digest() or barrier.failure:  # a host has spoken during the planning
                 return None
@@ -489,7 +491,7 @@ class Saves:
             return await self._open(save)
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
             # A host's word of a restore may have been slower than the last rank's save, but not than its report.
-            save.barrier.require_one_try(self._restores_apart)
+            save.barrier.require_one_try(self._tries)
             self._begin_commit(save, reports)
             return None
         return self._why_upload_fails(save)
@@ -628,7 +630,7 @@ class Saves:
         if self._is_due_back(save):
             return True
         if not any(pin.number >= attempt.restores and not pin.is_fruitless for pin in record.pins):
-            return record.returning <= attempt.restores and not self._is_restore_over()  # the pin may have expired
+            return not self._is_restore_over()  # the pin may have expired
         if self._is_in_doubt(save) and not save.has_held_up_a_stop(clock.now()):
             return True  # only somebody who waits may give a silent host up
         return not self._has_lost_a_host()
@@ -638,13 +640,15 @@ class Saves:
         if save.is_given_up or not self._is_in_doubt(save):
             return False
         record = self.record
-        return self.membership.restores_done >= record.restores and record.returning <= save.attempt.restores
+        is_known = record.returning <= save.attempt.restores or self._has_restore_ended()
+        return self.membership.restores_done >= record.restores and is_known
+
+    def _has_restore_ended(self) -> bool:
+        return self.membership.have_finished_restore(self.record.restores - 1, self.record)
 
     def _is_restore_over(self) -> bool:
         """Whether to wait no longer for any rank to say how the launch's last restore has ended."""
-        record = self.record
-        has_ended = self.membership.have_finished_restore(record.restores - 1, record)
-        return has_ended or self._hastened == record.restores or self._has_lost_a_host()
+        return self._has_restore_ended() or self._hastened == self.record.restores or self._has_lost_a_host()
 
     def _has_lost_a_host(self) -> bool:
         """A new leader knows nothing of the ranks whose host was lost before it came."""
@@ -688,4 +692,7 @@ def _outcome_of(attempt: Attempt, error: Exception) -> SaveOutcome:
     is_refused = isinstance(error, rules.NotContinuingError)
     is_invalid = isinstance(error, InvalidInputError) and not is_refused
     reason = str(as_shardline_error(error, "coordinator"))
-    return SaveOutcome(attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused)
+    may_be_sound = isinstance(error, RestoredApartError)
+    return SaveOutcome(
+        attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused, may_be_sound=may_be_sound
+    )

@@ -229,6 +229,8 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
     outcome = SaveOutcome(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
     if outcome.attempt.is_snapshot:
         launch.last_snapshot_commit = outcome
+        if outcome.attempt.restores < launch.restores:
+            launch.overtaken = launch.restores
     else:
         launch.last_commit, launch.last_snapshot_commit = outcome, None
     launch.committed_sequence, launch.open = launch.open.sequence, None
@@ -291,7 +293,7 @@ def remove_checkpoints(
 ) -> None:
     """With `gives_up`, an operator has agreed that kept steps and the latest may go too.
 
-    `vanished` has the tokens of the launches whose hosts have long been silent. Their open saves do not prevent that.
+    `vanished` has the tokens of the launches whose jobs have long been gone. Their open saves do not prevent that.
     """
     readers = {pin.checkpoint.serial: launch.token for launch in run.launches for pin in launch.pins if pin.checkpoint}
     doomed = [each for each in run.checkpoints if each.serial in serials]
@@ -424,13 +426,25 @@ def note_muster(run: Run, token: str, term: int) -> None:
         launch.muster = Muster(term, max((each.serial for each in run.checkpoints), default=0))
 
 
+def closed_ranks(launch: Launch) -> set[int]:
+    return {8 * index + bit for index, byte in enumerate(launch.closed) for bit in range(8) if byte >> bit & 1}
+
+
+def note_closed(run: Run, token: str, ranks: Iterable[int], given: Iterable[GivenPin]) -> None:
+    """These ranks restore no more, so once the record has their last pins, no later leader needs to hear them."""
+    put_back_pins(run, token, given)
+    if launch := find_launch(run, token):
+        bits = sum(1 << rank for rank in closed_ranks(launch).union(ranks))
+        launch.closed = bits.to_bytes((bits.bit_length() + 7) // 8, "little")
+
+
 def may_have_had_another_answer(
     run: Run, token: str, number: int, step: int | None, rewinds: bool, term: int, commit_term: int
 ) -> bool:
     """Whether a rank that this leader has not heard may have had another answer to this restore than it would get now.
 
     That takes a pin which a rollback has undone, and a rollback ends the term. One that undoes a commit is noticed, so
-    the answer can differ only if a later term has committed. But a rewind may also have been refused, for full disks.
+    the answer can differ only if a later term has made or settled one. But a rewind may also have been refused.
     """
     launch = find_launch(run, token)
     if launch is None or launch.world_size == 1 or (number < launch.restores and number not in launch.unasked):
@@ -461,21 +475,26 @@ def release_pins(run: Run, token: str, numbers: Collection[int], rolled_back: in
         if rolled_back is not None:
             launch.marks = b""
         if rolled_back is not None and all(pin.is_fruitless for pin in launch.pins):
-            launch.fruitless = max(launch.fruitless, launch.restores - max(rolled_back, launch.rewound))
+            give_back(run, token, rolled_back, has_ended=True)
 
 
 def let_return(run: Run, token: str, restores: int) -> None:
     """Let that restore of the launch return, counted from 1. It bars again any snapshot that was given back."""
-    if launch := find_launch(run, token):
+    if (launch := find_launch(run, token)) and restores > launch.overtaken:
         launch.returning = max(launch.returning, restores)
         launch.fruitless = min(launch.fruitless, max(launch.restores - restores, 0))
         if launch.open and launch.open.attempt.is_snapshot and why_undone(launch, launch.open.attempt):
             launch.open = None
 
 
-def give_back(run: Run, token: str, rolled_back: int) -> None:
-    """Let the snapshots commit again that no restore has discarded by returning, whatever silent ranks have done."""
+def give_back(run: Run, token: str, rolled_back: int, has_ended: bool) -> None:
+    """Let the snapshots commit again that no restore has discarded by returning, whatever silent ranks have done.
+
+    `has_ended` says that no rank is silent or still restores, so a leave to return that none has used is void.
+    """
     if launch := find_launch(run, token):
+        if has_ended:
+            launch.returning = min(launch.returning, rolled_back)
         launch.fruitless = max(launch.fruitless, launch.restores - max(rolled_back, launch.rewound, launch.returning))
 
 
@@ -506,6 +525,8 @@ def _add_pin(run: Run, launch: Launch, pin: Pin) -> None:
     doomed = [serial for serial in pinned if serial not in listed][:-_SPARE_PINS_MAX]
     pins = [each for each in pins if not (each.checkpoint and each.checkpoint.serial in doomed)]
     launch.pins = [*pins, pin][-_PINS_MAX:]
+    if pin.is_rewind and not pin.is_fruitless:  # in a run with no checkpoint, it goes back to the start
+        launch.rewound = max(launch.rewound, pin.number + 1)
 
 
 def _find_described(run: Run, launch: Launch, step: int | None) -> Checkpoint | None:
@@ -527,7 +548,6 @@ def _rewind_launch(run: Run, launch: Launch, number: int, checkpoint: Checkpoint
         except RefusedError as error:
             return str(error)
         _take_over(run, launch.job, launch.epoch)
-        launch.rewound = number + 1
     return ""
 
 

@@ -21,6 +21,7 @@ from shardline.admin.transfer.importing import READ_BYTES, Choose, Incoming, fil
 from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.torch.dcp import unpickling
+from shardline.torch.dcp.allowance import allowance, charge, charge_for_copying, charge_for_walking
 from shardline.torch.tensors import bytes_of, dtype_named, name_of
 from shardline.torch.values import from_plain, to_plain
 from shardline.worker.state import Box
@@ -28,6 +29,7 @@ from shardline.worker.state import Box
 _MEGATRON_COMMON = "common_state/shard_0_1"
 _PER_RANK_NAMES = "shardline-per-rank.json"
 """An export lists here the lists that stand for PerRank values, so that an import can turn them back."""
+_LEAVE_OUT = "Leave it out with --match."
 
 
 def _register_types_for(names: Container[str]) -> None:
@@ -38,10 +40,16 @@ def _register_types_for(names: Container[str]) -> None:
 
 
 def read_folder(folder: Path, choose: Choose = set) -> list[Incoming]:
-    """List the contents of a DCP folder."""
+    """List the contents of a DCP folder. Its values share one allowance, since many may name the same bytes."""
+    with allowance(sum(each.stat().st_size for each in folder.rglob("*") if each.is_file())):
+        return _read_folder(folder, choose)
+
+
+def _read_folder(folder: Path, choose: Choose) -> list[Incoming]:
     path_of = cache(partial(file_in, folder))
     with _naming_damage(str(folder / ".metadata")), path_of(".metadata").open("rb") as file:
         metadata = unpickling.load(file)
+        charge_for_walking(metadata.state_dict_metadata)
     with _naming_damage(str(folder / _PER_RANK_NAMES)):
         per_rank = set(json.loads(listing.read_bytes()) if (listing := path_of(_PER_RANK_NAMES)).exists() else ())
     # Megatron Core 0.16 keeps what is not sharded in a file of its own. It gets the name that later versions give it.
@@ -110,8 +118,11 @@ def _open(path: Path, place: Any, name: str) -> Iterator[Any]:
 
 
 def _load_value(data: bytes) -> Any:
-    _check_members(_archive_in(io.BytesIO(data)))
-    return unpickling.load_archive(data)
+    archive = _archive_in(io.BytesIO(data))
+    charge(sum(member.file_size for member in archive.infolist()))
+    _check_members(archive)
+    charge_for_copying(value := unpickling.load_archive(data))
+    return value
 
 
 def _read_chunk(path: Path, place: Any, box: Box) -> Iterator[bytes]:
@@ -149,9 +160,9 @@ def _check_members(archive: zipfile.ZipFile) -> None:
 def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) -> list[str]:
     """Write a file for each batch, as if each were a rank's. Return the names that were left out."""
     arrays = [tensor for tensor in tensors if tensor.is_array]
-    batches = exporter.plan({tensor: dtype_named(tensor.dtype, tensor.name).itemsize for tensor in arrays})
+    batches = exporter.plan({tensor: _writable_dtype(tensor).itemsize for tensor in arrays})
     _register_types_for({each.name for each in exporter.tensors})
-    values = {name: from_plain(name, value) for name, value in _values(exporter, tensors).items()}
+    values = {name: _pickled(name, from_plain(name, value)) for name, value in _values(exporter, tensors).items()}
     value_items = [dcp.WriteItem(dcp.metadata.MetadataIndex(name), WriteItemType.BYTE_IO) for name in values]
     plans = [dcp.SavePlan(value_items), *(dcp.SavePlan([_item_of(slab) for slab in batch]) for batch in batches)]
     plans, metadata = dcp.default_planner.create_default_global_save_plan(plans)
@@ -160,7 +171,7 @@ def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) ->
     writer = dcp.FileSystemWriter(folder)
     writer.set_up_storage_writer(is_coordinator=True)
     value_plan, *plans = writer.prepare_global_plan(plans)
-    results = [_write(writer, value_plan, list(map(_pickled, values.values())))]
+    results = [_write(writer, value_plan, list(values.values()))]
     for plan, batch in zip(plans, batches, strict=True):
         contents = [_tensor_of(slab, data) for slab, data in zip(batch, exporter.read(batch), strict=True)]
         results.append(_write(writer, plan, contents))
@@ -197,8 +208,29 @@ def _tensor_of(slab: Slab, data: Any) -> torch.Tensor:
     return torch.from_numpy(data).view(dtype).view(slab.shape) if slab.size else torch.empty(slab.shape, dtype=dtype)
 
 
-def _pickled(value: object) -> io.BytesIO:
-    torch.save(value, buffer := io.BytesIO())
+def _writable_dtype(tensor: Tensor) -> torch.dtype:
+    """PyTorch has names for dtypes, such as int4, that it cannot write to a file."""
+    dtype = dtype_named(tensor.dtype, tensor.name)
+    if not _can_write(dtype):
+        raise InvalidInputError(f"DCP cannot hold {tensor.name!r}, which is {tensor.describe()}. {_LEAVE_OUT}")
+    return dtype
+
+
+@cache
+def _can_write(dtype: torch.dtype) -> bool:
+    with contextlib.suppress(Exception):
+        torch._utils._element_size(dtype)  # DCP asks for this, which the types of raw bits lack.
+        torch.save(torch.zeros(dtype.itemsize, dtype=torch.uint8).view(dtype), file := io.BytesIO())
+        unpickling.load_tensor(file, "meta")  # A quantized dtype is written, but has no scale to be read with.
+        return True
+    return False
+
+
+def _pickled(name: str, value: object) -> io.BytesIO:
+    try:
+        torch.save(value, buffer := io.BytesIO())
+    except (KeyError, RuntimeError, TypeError) as error:
+        raise InvalidInputError(f"DCP cannot hold {name!r}, since PyTorch raises {error!r}. {_LEAVE_OUT}") from error
     return buffer
 
 

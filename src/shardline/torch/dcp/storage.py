@@ -1,17 +1,15 @@
 """A backend for `dcp.save`, `dcp.async_save` and `dcp.load`. DCP still plans; Shardline stores and commits."""
 
 import contextlib
-import inspect
 import io
 import os
 import secrets
 import time
 import traceback
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from dataclasses import replace
 from functools import cached_property, partial
-from types import FrameType
 from typing import Any, TypeVar, cast
 
 import numpy as np
@@ -40,7 +38,7 @@ from shardline.adapter import (
     require_saved_keys,
 )
 from shardline.torch.by_name import optimizer_of_group
-from shardline.torch.dcp.endings import Load
+from shardline.torch.dcp.endings import Load, frame_of
 from shardline.torch.dcp.launches import RankInfo, job_of
 from shardline.torch.extra_state import is_no_pickle, require_safe_extra_state
 from shardline.torch.group import identity
@@ -55,6 +53,8 @@ Plan = TypeVar("Plan", dcp.SavePlan, dcp.LoadPlan)
 _LISTING_SECONDS = 30.0
 _AS_CACHED = ""
 """Stands for the launch in the plans that DCP has cached. A rank whose plan is unchanged can be told of no other."""
+_OWN_CACHE = " for Shardline"
+"""Ends the key of a planner's cache while it plans for us. A plan that another writer has cached names no launch."""
 _cached_launches: dict[tuple[str, int], str] = {}
 """By the planner's class and the rank. DCP keeps one cache for each class, whatever the run."""
 
@@ -85,6 +85,7 @@ class StorageWriter(dcp.StorageWriter):
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         self._rank_info = job_of(self._store, self._run).rank_info_of(kwargs.get("rank", 0))
         self._is_coordinator, ranks = is_coordinator, _ranks_of_this_save()
+        _set_cache_key(_local_of_this_save(dcp.SavePlanner), _OWN_CACHE)
         is_alone = not (dist.is_initialized() and ranks.use_dist)
         self._has_coordinator = kwargs.get("use_collectives", True) or is_alone
         if not self._has_coordinator and (not self._rank_info or self._rank_info.world_size != ranks.get_world_size()):
@@ -111,6 +112,7 @@ class StorageWriter(dcp.StorageWriter):
         return _seated(plans, launch)
 
     def write_data(self, plan: dcp.SavePlan, planner: Any) -> Future[list[WriteResult]]:
+        _set_cache_key(planner, "")  # The program may give the same planner to another writer next.
         launch = job_of(self._store, self._run).join(_seat_in(plan, planner), self._options)
         with launch.turns:
             save = launch.checkpointer.save(self.step, cast(Any, partial(_state_to_save, plan, planner)))
@@ -205,7 +207,7 @@ class StorageReader(dcp.StorageReader):
                     self._refuse_unplanned({*pinned.tensors, *pinned.values}, pinned.step, planner, branches)
                 targets = [data_of(item.storage_index.fqn, target) for item, target, _ in tensors]
                 with pinned.filling(targets):
-                    if load := _frame_of(dcp.load):  # It calls the objects' `load_state_dict` after this has returned.
+                    if load := frame_of("load"):  # It calls the objects' `load_state_dict` after this has returned.
                         keep_from_saves(load, targets)
                     pinned.fill(state)
                     for name, branch in branches:
@@ -297,23 +299,27 @@ def _ranks_of_this_save() -> _DistWrapper:
 
     A collective on any other group could cross the trainer's own, or wait for ranks that take no part in the save.
     """
+    ranks: _DistWrapper | None = _local_of_this_save(_DistWrapper)
+    return ranks or _DistWrapper(None, dist.is_initialized(), 0)  # The program may take DCP's steps by itself.
+
+
+def _local_of_this_save(kind: Any) -> Any:
     for frame, _ in traceback.walk_stack(None):
         if frame.f_globals is vars(dcp.state_dict_saver):
             for each in frame.f_locals.values():
-                if isinstance(each, _DistWrapper):
+                if isinstance(each, kind):
                     return each
-    return _DistWrapper(None, dist.is_initialized(), 0)  # The program takes DCP's steps by itself.
+    return None
 
 
-def _frame_of(function: Callable[..., Any]) -> FrameType | None:
-    """Find the call that led here, since DCP tells a reader nothing of it."""
-    code = inspect.unwrap(function).__code__
-    return next((frame for frame, _ in traceback.walk_stack(None) if frame.f_code is code), None)
+def _set_cache_key(planner: Any, ending: str) -> None:
+    if isinstance(planner, dcp.DefaultSavePlanner) and isinstance(key := vars(planner).get("_cached_plans_key"), str):
+        planner._cached_plans_key = key.removesuffix(_OWN_CACHE) + ending
 
 
 def _arrays_to_load() -> set[str]:
     """DCP asks for these NumPy arrays as values, though a Checkpointer stores them as tensors."""
-    frame = _frame_of(dcp.state_dict_loader._load_state_dict)
+    frame = frame_of("_load_state_dict")
     state = frame.f_locals.get("state_dict", {}) if frame else {}
     return {
         f"{prefix}{key}"
