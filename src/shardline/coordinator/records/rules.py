@@ -387,7 +387,7 @@ def pin_restore(
     if launch is None or (number < launch.restores and number not in launch.unasked):
         return
     checkpoint = find_step(run, step) or (None if rewinds else _find_described(run, launch, step))
-    refusal = store_refusal or (_rewind_launch(run, launch, number, checkpoint, overwrite) if rewinds else "")
+    refusal = store_refusal or (_rewind_launch(run, launch, number, step, overwrite) if rewinds else "")
     found, serial = (checkpoint.step, checkpoint.serial) if checkpoint else (0, 0)
     point = ResumePoint(found, serial, _job_of(launch), _is_stale(run, launch, serial))
     pin = Pin(number, step, None if refusal else checkpoint, rewinds, refusal, point, bool(store_refusal))
@@ -535,18 +535,19 @@ def _find_described(run: Run, launch: Launch, step: int | None) -> Checkpoint | 
     return next((pin.checkpoint for pin in pins if pin.checkpoint and pin.checkpoint.step == step), None)
 
 
-def _rewind_launch(run: Run, launch: Launch, number: int, checkpoint: Checkpoint | None, overwrite: bool) -> str:
+def _rewind_launch(run: Run, launch: Launch, number: int, step: int | None, overwrite: bool) -> str:
     """Return the reason if the launch may not rewind."""
     if reason := "A read-only launch cannot rewind." if launch.read_only else why_fenced(run, launch):
         return reason
     saves = [each.attempt for each in (launch.open, launch.last_commit, launch.last_snapshot_commit) if each]
     if number < launch.restores or any(attempt.restores > number for attempt in saves):
         return "The launch has gone on since it asked for this rewind."
-    if checkpoint:
+    if checkpoint := find_step(run, step):
         try:
             _make_latest(run, checkpoint, _job_of(launch), overwrite)
         except RefusedError as error:
             return str(error)
+    if checkpoint or step is None:  # in a run with no checkpoint, it goes back to the start
         _take_over(run, launch.job, launch.epoch)
     return ""
 
