@@ -10,6 +10,7 @@ replaces it. Whichever quorum an old catalog names, enough of its nodes then hol
 has the whole argument.
 """
 
+import math
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Mapping
 
@@ -81,8 +82,13 @@ def unheard(store: Store, heard: Nodes) -> list[str]:
     return sorted(store.quorum.witnesses.keys() - {node.name for node in heard if STORE_KEY in node.record_versions})
 
 
-def next_quorums(store: Store, record_copies: Mapping[str, RecordCopy], nodes: Nodes) -> tuple[Quorum, Quorum | None]:
-    """Return what the record should have as its quorum, and as its former quorum. Usually neither changes."""
+def next_quorums(
+    store: Store, record_copies: Mapping[str, RecordCopy], nodes: Nodes, written_at: float = -math.inf
+) -> tuple[Quorum, Quorum | None]:
+    """Return what the record should have as its quorum, and as its former quorum. Usually neither changes.
+
+    A silent node counts as up for a while, so a change is finished only on reports asked for since `written_at`.
+    """
     current, former = store.quorum, store.former_quorum
     members = [node for node in nodes if node.name in store.nodes and not node.is_leaving]
     if not current.witnesses:
@@ -92,6 +98,9 @@ def next_quorums(store: Store, record_copies: Mapping[str, RecordCopy], nodes: N
     ):
         return current, former
     if may_have_a_rival(store, nodes):  # two leaders must not each make a quorum of one half, nor finish making one
+        return current, former
+    asked = [node for node in nodes if node.up and node.asked_at >= written_at]
+    if former and not excludes_a_rival(store, asked, [node for node in asked if node.is_undisturbed], nodes):
         return current, former
     ready = _ready(record_copies[STORE_KEY], nodes)
     wanted = quorum_of(_choose(members, current, ready))

@@ -13,6 +13,7 @@ the first version also carries the run as it was. Other launches join and restor
 import asyncio
 import contextlib
 import logging
+import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import TypeVar
@@ -73,6 +74,7 @@ class Records:
         self.stored = StoredRecords(leadership)
         self._leadership = leadership
         self._registry = registry
+        self._store_written_at = -math.inf
         self._record_copies: dict[str, RecordCopy] = {}
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._admission = registry.admission
@@ -155,6 +157,8 @@ class Records:
         heard = [node for node in self._registry.nodes.values() if node.node_report]
         if self.is_blank:
             return len(heard) >= nodes_expected
+        # A node that we have lost since will not learn our term, and may be serving the last leader again.
+        heard = [node for node in heard if node.has_fresh_report]
         return quorum.meets_every_witness(self.store, heard) and not self.could_vouch_for_catalog()
 
     def unsettled_commits(self) -> list[RecordCopy]:
@@ -415,7 +419,9 @@ class Records:
 
     def _follow_nodes(self, store: Store) -> None:
         store.domains = {node.name: node.domain for node in self._nodes if node.name in store.nodes}
-        store.quorum, store.former_quorum = quorum.next_quorums(store, self._record_copies, self._nodes)
+        store.quorum, store.former_quorum = quorum.next_quorums(
+            store, self._record_copies, self._nodes, self._store_written_at
+        )
 
     async def require_witnesses_at_hand(self, seconds: float = _COMMIT_PATIENCE_SECONDS) -> None:
         """Fail a commit before it is written if no quorum is in reach.
@@ -544,6 +550,8 @@ class Records:
 
     async def _write(self, record_copy: RecordCopy) -> None:
         await self.stored.write(record_copy)
+        if record_copy.key == STORE_KEY:
+            self._store_written_at = clock.now()
         self._record_copies[record_copy.key] = record_copy
 
     def _apply(self, record_copy: RecordCopy) -> None:
