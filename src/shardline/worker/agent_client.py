@@ -3,6 +3,7 @@
 One thread listens on the socket. It receives outcomes and replaces an agent that has died, and moves no tensor data.
 """
 
+import atexit
 import contextlib
 import os
 import queue
@@ -42,6 +43,17 @@ _LOSSES_MIN = 3
 
 _open: set["AgentClient"] = set()
 os.register_at_fork(after_in_child=_open.clear)
+
+
+@atexit.register
+def _say_that_readers_have_closed() -> None:
+    """Or a later leader would wait for their ranks. An exiting interpreter starts no thread, so avoid `locked`."""
+    for link in _open.copy():
+        if link.protocol.member.read_only and link.lock.acquire(timeout=CONTROL_SECONDS):
+            try:
+                link.send(api.Closed())
+            finally:
+                link.lock.release()
 
 
 class _Received(NamedTuple):
