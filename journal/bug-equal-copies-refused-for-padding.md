@@ -14,3 +14,5 @@ The gaps in a view of some fields are no padding, since a restore writes them.
 **Tests.** The last four in `tests/integration/restore/test_nothing_in_silence.py`. `test_copies_that_differ_only_in_their_padding_are_saved` was the expected failure, and `test_declared_replicas_that_differ_only_in_their_padding_are_saved` is one now.
 
 **Cost.** In a job of several ranks, a save copies and reads each such array once more before it returns. No message has changed.
+
+A tester of this fix found that it refused equal copies if one rank's was a single field of a structured array, because that rank kept the padding in its hash. Now only a view of several fields does. `test_a_copy_that_is_one_field_of_a_table_equals_one_of_its_own` in `tests/integration/restore/test_nothing_in_silence.py` shows it.

@@ -1,15 +1,14 @@
-# `gc.freeze()` hid modules from the searches of the process
+# `gc.freeze()` hides modules from the searches of the process
 
-A tester of the clients suspected this, and a test confirmed it. **A part of it is open.**
+A tester of the clients suspected this, and a test confirmed it. **It is open.**
 
-**How it showed.** An overlapped save of a `state_dict()` did not find its module, watched a large buffer that it should clone, and failed when the next pass changed that. [The few layouts that fit two readings](bug-fsdp-over-uneven-tensor-parallel.md) were refused too.
+**How it shows.** Python does not list frozen objects. So an overlapped save of a `state_dict()` does not find its module, watches a large buffer that it should clone, and fails when the next pass changes that.
+By reading, [the few layouts that fit two readings](bug-fsdp-over-uneven-tensor-parallel.md) are refused too, and so are the buffers of a DDP wrapper that was frozen before `shardline.torch` was imported. All three are loud.
 
-**Cause.** Python does not list frozen objects.
+**Why it is open.** To unfreeze and freeze again would freeze all that the program has made since. A walk from the running frames would keep their old locals alive, with any tensors among them. Neither was built.
 
-**Fix.** Importing `shardline.torch` wraps `gc.freeze`, which now first notes the modules, optimizers and parameters of FSDP by weak references (`torch/searching.py`).
+Wrapping `gc.freeze`, so that it notes the modules first, was built and undone. It made every program that imports `shardline.torch` search the process, which [crashed other threads](bug-search-crashes-another-thread.md), and it still missed what was frozen before the import.
 
-**Still open.** What was frozen before that import, or through a name for the function that was bound before it, stays hidden. So does such a DDP wrapper. The failures are loud. To unfreeze and freeze again would freeze all that the program has made since, and a walk from the running frames would keep their old locals alive, with any tensors among them.
+**Way round.** Give the save the module itself, and call `gc.freeze()` only after the first save.
 
-**Tests.** `test_an_overlapped_save_clones_a_large_buffer_of_a_frozen_module` in `tests/integration/torch/test_torch_resuming.py` was the expected failure, and the test of `_is_of_fsdp` there now freezes too. `test_a_module_that_was_frozen_before_the_import_is_found` is expected to fail.
-
-**Cost.** Shardline replaces a function of Python's, and each call of it goes once over the objects that are not yet frozen.
+**Test.** `test_an_overlapped_save_clones_a_large_buffer_of_a_frozen_module` in `tests/integration/torch/test_torch_resuming.py` is expected to fail.

@@ -8,7 +8,7 @@ A tester of the fixes found this, as `lone_evaluators_kill_the_job`. Commit cc50
 
 **Fix.** A thread that has a reader of its own open while the rank saves is an evaluator, unless it is the main thread or one that saves. Its restores through its own readers of another size do not count.
 A pool's thread that opens a reader for one rollback still counts, and so does one that uses a reader which the loop has opened.
-A save that fails for restores that were made apart no longer counts among the two failures that stop a job. It is logged, and `commit` and `close` still raise for it.
+A save that fails for restores that were made apart counts among the two failures that stop a job only [after six in a row](bug-one-extra-read-fails-every-later-save.md). It is logged, and `commit` and `close` still raise for it.
 
 **Tests.** `test_a_thread_that_reads_alone_costs_no_save_if_it_keeps_its_reader` in `tests/integration/save/test_rollbacks.py` has both sides, and `test_saves_that_evaluators_have_cost_do_not_stop_the_job` has the count.
 

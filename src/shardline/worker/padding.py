@@ -54,8 +54,8 @@ def _may_have_padding(dtype: str) -> bool:
 
 def _is_view_of_some_fields(array: Array) -> bool:
     """Its gaps are other fields, which a restore would give one rank's values."""
-    base = array.base
-    return isinstance(base, np.ndarray) and base.dtype.names is not None and base.dtype != array.dtype
+    base, names = array.base, array.dtype.names
+    return bool(names) and isinstance(base, np.ndarray) and set(names or ()) < set(base.dtype.names or ())
 
 
 @cache

@@ -31,6 +31,8 @@ It returns False if no agent can have received the message.
 _REFUSALS_REPEATED = 256
 _FAULTS_MAX = 2
 """One failure may have a passing cause, such as an overflow in one step, so only the second in a row stops a job."""
+_DOUBTFUL_FAULTS_MAX = 6
+"""This many failures in a row that evaluators may have caused by chance are not held against the job."""
 _COMMITS_REMEMBERED = 10_000
 
 
@@ -61,6 +63,7 @@ class WorkerProtocol:
         self._news = api.LaunchNews()
         self._faults: deque[Flight] = deque(maxlen=_FAULTS_MAX)
         """The last saves that failed through the program's fault, since the last commit or restore."""
+        self._doubtful_faults = 0
         self._unequal_restores = ""
         """Names the ranks, if the last save failed because they had made different numbers of restores."""
         self._committed_steps: deque[int] = deque(maxlen=_COMMITS_REMEMBERED)
@@ -171,6 +174,7 @@ class WorkerProtocol:
     def forget_failures(self) -> None:
         """The next `save` will not raise for any save before it."""
         self._faults.clear()
+        self._doubtful_faults = 0
         self._unequal_restores = ""
 
     def begin_restore(self) -> int:
@@ -355,10 +359,12 @@ class WorkerProtocol:
             self._last_whole = flight if flight.is_after(self._last_whole) else self._last_whole
             # This clears the faults of earlier snapshots, but not those of saves and background commits.
             others = (each for each in self._faults if not (each.attempt.is_snapshot and each.sequence))
-            self._faults = deque(others, _FAULTS_MAX)
+            self._faults, self._doubtful_faults = deque(others, _FAULTS_MAX), 0
         elif outcome.has_unequal_restores and not flight.is_late:  # a late rank may only be a rollback behind
             self._unequal_restores = outcome.reason
-        elif outcome.is_invalid and not outcome.may_be_sound:
+        elif outcome.may_be_sound and self._doubtful_faults < _DOUBTFUL_FAULTS_MAX:
+            self._doubtful_faults += 1
+        elif outcome.is_invalid:
             self._faults.append(flight)
 
     def _settle_closing(self, news: SaveOutcome | None = None) -> None:

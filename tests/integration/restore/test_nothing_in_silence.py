@@ -173,6 +173,16 @@ def test_the_other_fields_of_a_view_are_no_padding(pair: Job) -> None:
     assert pair.each(save) == ["failed"] * 2
 
 
+def test_a_copy_that_is_one_field_of_a_table_equals_one_of_its_own(pair: Job) -> None:
+    def save(ckpt: Any) -> str:
+        table = np.zeros(4, [("sum", np.longdouble), ("other", "V16")])
+        table.view(np.uint8)[:] = 7
+        own = np.full(4 * 16, 7, np.uint8).view(np.longdouble)
+        return str(ckpt.save(1, {"sum": own if ckpt.rank else table["sum"]}).wait(PATIENCE).status)
+
+    assert pair.each(save) == ["committed"] * 2
+
+
 @pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Declared replicas are compared with their padding.")
 def test_declared_replicas_that_differ_only_in_their_padding_are_saved(pair: Job) -> None:
     pair.each(lambda ckpt: ckpt.commit(1, {"table": Shard(padded(ckpt.rank), (8,), (0,), ckpt.rank, 2)}))

@@ -12,7 +12,7 @@ import pytest
 from harness import PATIENCE, Cluster, Job, eventually, in_background, on_every_rank, outcome_of, split, tensor_of
 
 from integration.save.test_snapshots import crash, crashing, snapshot
-from shardline import Admin, Checkpointer, NotFoundError
+from shardline import Admin, Checkpointer, InvalidInputError, NotFoundError
 from shardline.worker.continuity import ProcessMemory
 
 
@@ -241,6 +241,50 @@ def test_a_thread_that_reads_alone_costs_no_save_if_it_keeps_its_reader(healthy:
             with contextlib.nullcontext(kept[rank]) if kept else thread.submit(open_reader, rank).result() as reader:
                 thread.submit(reader.restore, {}).result()
         assert outcome_of([first, both.begin("save", 1, 3, 3)]).status == ("committed" if kept else "failed")
+
+
+@pytest.mark.parametrize("verb", ["save", "snapshot"])
+def test_a_job_does_not_train_on_for_ever_while_evaluators_cost_it_every_save(healthy: Cluster, verb: str) -> None:
+    with two_processes(healthy) as both:
+        for step in range(2, 10):
+            first = both.begin(verb, 0, step, step)
+            for rank in (0, 1):
+                both.read_alone(rank)
+            for save in (first, both.begin(verb, 1, step, step)):
+                save.wait(PATIENCE)  # Its `status` stays unread.
+        for rank in (0, 1):
+            with pytest.raises(InvalidInputError, match="both failed"):
+                both.begin(verb, rank, 10, 10)
+        both.job.commit(11)
+
+
+def test_an_evaluation_from_before_a_mixed_save_does_not_hide_the_next_rollback(healthy: Cluster) -> None:
+    with two_processes(healthy) as both:
+        both.read_alone(0)
+        both.read_alone(1)
+        both.read_alone(0)
+        for step, early in (2, 1), (3, 0):
+            first_try = both.begin("save", early, step, 100)
+            for rank in (0, 1):
+                both.read_alone(rank)
+            assert outcome_of([first_try, both.begin("save", 1 - early, step, 200)]).status == "failed"
+        both.job.commit(4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="These are the calls of two rollbacks in a row.")
+def test_one_extra_read_on_a_slow_rank_costs_only_one_save(healthy: Cluster) -> None:
+    with two_processes(healthy) as both:
+        statuses = []
+        for step in (2, 3, 4):
+            if step == 3:
+                both.read_alone(0)
+            first = both.begin("save", 1, step, step)
+            both.read_alone(1)
+            statuses.append(outcome_of([first, both.begin("save", 0, step, step)]).status)
+            both.read_alone(0)
+    if statuses[:2] != ["committed", "failed"]:
+        pytest.fail(f"The scene is not as it was meant: {statuses}")
+    assert statuses[2] == "committed"
 
 
 @pytest.mark.parametrize("verb", ["save", "snapshot"])

@@ -52,7 +52,11 @@ class CompleteSave:
         self._earlier: Mapping[int, float] = {}
 
     def require_one_try(self, step: int) -> None:
-        if (ranks := self._ranks()) and (sides := _two_tries(ranks, self._earlier_counts())):
+        if not (ranks := self._ranks()):
+            return
+        # If the save before this one was mixed, evaluations from before it must not cancel a rollback since.
+        last = {rank: each.apart for rank, each in self._previous._ranks().items()} if self._previous else {}
+        if sides := _two_tries(ranks, self._earlier_counts()) or (last and _two_tries(ranks, last)):
             raise _mixed(step, *sides)
 
     def stop_doubting(self) -> None:
