@@ -9,8 +9,9 @@ from shardline.format.records import Run
 def join_readers(count: int, do_the_others_close: bool) -> Run:
     run = Run("run")
     for number in range(count):
-        closed = [str(number - 1)] if do_the_others_close and number > 1 else []
-        rules.begin_launch(run, str(number), 1, True, (), closed)
+        if do_the_others_close and number > 1:
+            rules.set_ended(run, str(number - 1), True)
+        rules.begin_launch(run, str(number), 1, True, ())
         rules.complete_launch(run, str(number), 1)
     return run
 

@@ -70,7 +70,8 @@ class Handlers:
     def resume_launches(self) -> None:
         self._context.background.spawn(self._forget_inherited_launches())
         for run in self._records.runs.values():
-            self._context.inherited_launches[run.name] = frozenset(each.token for each in run.launches)
+            unended = (each.token for each in run.launches if not each.has_ended)
+            self._context.inherited_launches[run.name] = frozenset(unended)
             for launch in run.launches:
                 if self._records.stuck.get(run.name) == launch.token:
                     self._context.background.keep_running(partial(self._settle, run.name))

@@ -1,11 +1,14 @@
 """What the store must know of a launch outlasts a change of leader."""
 
 import asyncio
+from typing import Any
 
 import pytest
 
 from shardline.coordinator.launch import membership
+from shardline.coordinator.records import rules
 from shardline.errors import LaunchError
+from shardline.format.records import Run
 from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.messages import Message
 from simulation.cases.test_cases import MODEL, finish, start
@@ -43,6 +46,31 @@ def test_a_new_leader_does_not_forget_an_evaluator_that_has_yet_to_find_it(silen
             raise LaunchError(evaluator.errors[0])
         assert not evaluator.errors
 
+    play(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.parametrize("term_seconds", [10, 70])
+def test_readers_that_have_closed_do_not_pile_up_while_the_leader_keeps_changing(
+    term_seconds: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await finish(start(cluster, history, Action("save")))
+        for _ in range(8):
+            change_leader(cluster)
+            await asyncio.sleep(term_seconds)
+            await finish(Job(cluster, history, MODEL, Program([Action("restore")], 1, read_only=True)))
+            await asyncio.sleep(1)
+        assert len(lengths) > 8 and max(lengths) <= 4  # the writer, the two that are kept, and the one that joins
+        assert not taken_for_silent
+
+    def begin_and_count(run: Run, *arguments: Any) -> None:
+        taken_for_silent.update(each.token for each in run.launches if each.read_only and not each.has_ended)
+        begin_launch(run, *arguments)
+        lengths.append(len(run.launches))
+
+    lengths, taken_for_silent, begin_launch = list[int](), set[str](), rules.begin_launch
+    monkeypatch.setattr(rules, "_LAUNCHES_KEPT", 2)
+    monkeypatch.setattr(rules, "begin_launch", begin_and_count)
     play(script, Shape(domains=3, hosts=2))
 
 

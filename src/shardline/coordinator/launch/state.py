@@ -73,7 +73,6 @@ class LaunchState:
         self._launch_states = launch_states
         self._launches = launches
         self._inherited_launches = context.inherited_launches
-        self._closed_readers = context.closed_readers
         self._records = context.records
         self._registry = context.registry
         self._manifest_store = context.manifest_store
@@ -123,10 +122,9 @@ class LaunchState:
             token, first = self._id.token, host_status.members[0]
             active = {other.token for other in self._launch_states if other.run == self._id.run}
             active.update(self._inherited_launches.get(self._id.run, ()))
-            closed = self._closed_readers.pop(self._id.run, set())
             await self._records.update(
                 self._id.run,
-                lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active, closed),
+                lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active),
             )
         self._is_known_to_hosts = True
         self._has_news.set()
@@ -223,8 +221,6 @@ class LaunchState:
                 await asyncio.sleep(pause)
             if is_end_recorded := self._is_idle():
                 await self._set_ended(True)
-        if (launch := self._launch) and launch.read_only and len(self._membership.departed) == launch.world_size:
-            self._closed_readers.setdefault(self._id.run, set()).add(launch.token)
 
     def count_writers(self) -> int:
         launch = self._launch
@@ -240,13 +236,14 @@ class LaunchState:
         """Without this in the catalog, a new leader would make each restart wait for the hosts of a job long gone.
 
         Hosts that are silent may only be cut off, so the record also says whether they have a snapshot to wait for.
+        A reader has ended only once all its workers have left, and the record may then forget it.
         """
         launch, token = self._launch, self._id.token
         unsaved = self.saves.unsaved() if has_ended else None
         is_writer = launch is not None and not launch.read_only and not self._why_fenced()
         if (
             launch
-            and is_writer
+            and (is_writer or (launch.read_only and len(self._membership.departed) == launch.world_size))
             and (launch.has_ended, launch.unsaved) != (has_ended, unsaved)
             and launch.roster is not None
         ):

@@ -114,16 +114,11 @@ def successors(run: Run, launch: Launch) -> list[Launch]:
     return [each for each in run.launches if _job_of(each) > _job_of(launch) and may_have_staged_work(run, each)]
 
 
-def begin_launch(
-    run: Run, token: str, world_size: int, read_only: bool, active: Collection[str], closed: Collection[str] = ()
-) -> None:
-    """`closed` has the read-only launches that all their workers have left. Their end takes no write of its own."""
+def begin_launch(run: Run, token: str, world_size: int, read_only: bool, active: Collection[str]) -> None:
     if find_launch(run, token):
         return
     # A launch is remembered while anyone may yet ask what became of its saves or restores.
     needed = {run.writer_epoch, *(checkpoint.epoch for checkpoint in run.checkpoints)}
-    for old in run.launches:
-        old.has_ended |= old.read_only and old.token in closed
     # A reader that was never seen to end may only be cut off.
     readers = (old for old in run.launches if old.read_only and old.roster is not None and not old.has_ended)
     needed.update([old.epoch for old in readers if old.token not in active][-_LAUNCHES_KEPT:])
