@@ -5,6 +5,13 @@
 # A trainer's pod needs the four settings marked "same" too, or it starts an agent of its own, which dies with it.
 # Give the trainers SHARDLINE_REQUIRE_SERVICE=1, so that they fail with the reason instead.
 # For TLS, mount the certificates where SHARDLINE_TLS says, in both.
+apiVersion: scheduling.k8s.io/v1
+kind: PriorityClass
+metadata:
+  name: shardline-agent
+value: 1000000000 # the most that a user may give. Keep the trainers' below it.
+description: An agent holds snapshots in memory, so it must be preempted or evicted only after the trainers.
+---
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:
@@ -18,6 +25,7 @@ spec:
     metadata:
       labels: {app: shardline-agent}
     spec:
+      priorityClassName: shardline-agent
       hostNetwork: true # same: it gives both the network namespace and the host name
       dnsPolicy: ClusterFirstWithHostNet # same
       terminationGracePeriodSeconds: 630 # on SIGTERM the agent waits up to 600 s for the newest snapshot to commit

@@ -84,7 +84,8 @@ class Loop:
         sys.set_asyncgen_hooks(finalizer=lambda _: None)  # what a killed process has left behind must not run
         try:
             task = self.outside.spawn(main)
-            with patch.multiple(memory, _sum_of=lambda *_: _AVAILABLE_KIB, _free_in_cgroups=lambda _: math.inf):
+            no_limits: dict[str, Any] = dict.fromkeys(["_free_in_cgroups", "_free_to_commit"], lambda _: math.inf)
+            with patch.multiple(memory, _sum_of=lambda *_: _AVAILABLE_KIB, **no_limits):
                 while not task.done():
                     self._turn()
             return task.result()

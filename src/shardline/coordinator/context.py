@@ -33,7 +33,7 @@ class LeaderContext:
     def __init__(self, leadership: Leadership, client: Client, background: TaskScope, nodes_planned: int) -> None:
         self.leadership = leadership
         self.inherited_launches: dict[str, frozenset[str]] = {}
-        """By run, the tokens of the launches that had not ended as the term began, while their hosts may yet find it."""
+        """By run, the tokens of the launches that had not ended as the term began, while their hosts may find it."""
         self.background = background
         self.registry = NodeRegistry(client, background)
         self.registry.claim = leadership.claim.value

@@ -28,10 +28,21 @@ _V1 = _Controller(
 _V2 = _Controller("sys/fs/cgroup", "memory.max", "memory.current", ("inactive_file", "active_file"))
 _NO_LIMIT = 1 << 62
 """For no limit, version 1 gives a number above this, and version 2 gives the word "max"."""
+_NEVER_OVERCOMMIT = 2
 
 
 def available_bytes(root: Path = Path("/")) -> float:
-    return min(_sum_of(root / "proc/meminfo", "MemAvailable:") * KIB, _free_in_cgroups(root))
+    return min(_sum_of(root / "proc/meminfo", "MemAvailable:") * KIB, _free_in_cgroups(root), _free_to_commit(root))
+
+
+def _free_to_commit(root: Path) -> float:
+    """A kernel that does not overcommit charges shared memory as it is touched, and past its limit sends SIGBUS."""
+    settings, info = root / "proc/sys/vm", root / "proc/meminfo"
+    with contextlib.suppress(OSError, ValueError):
+        if int((settings / "overcommit_memory").read_text()) == _NEVER_OVERCOMMIT:
+            reserves = sum(int((settings / f"{whose}_reserve_kbytes").read_text()) for whose in ("admin", "user"))
+            return (_sum_of(info, "CommitLimit:") - _sum_of(info, "Committed_AS:") - reserves) * KIB
+    return math.inf
 
 
 def _free_in_cgroups(root: Path) -> float:

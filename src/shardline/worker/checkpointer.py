@@ -25,7 +25,7 @@ from shardline.errors import (
 )
 from shardline.format.records import SaveOutcome, check_run_name, describer_of
 from shardline.format.values import check_time
-from shardline.limits import ARENAS, CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
+from shardline.limits import ARENAS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, Steps
@@ -53,6 +53,8 @@ log = logging.getLogger("shardline")
 _OUTCOME_SECONDS = 2.0
 """How long `commit` and `close` wait for a save's outcome after its deadline has passed."""
 _STEPS_SECONDS_MAX = 30.0
+_EVICTION_SECONDS_MAX = 60.0
+"""The kernel frees about 2.5 GB a second, and an agent may have 60 GB to spare."""
 _LOOK_SECONDS = 0.01
 _INT64 = range(-(1 << 63), 1 << 63)
 _PERIODS = range(1001)
@@ -432,7 +434,7 @@ class Checkpointer:
                 self._stager.prepare(state)
             except StagingError:
                 with contextlib.suppress(UnavailableError):
-                    self._link.ask_for(api.EvictWarmCache, Done, CONTROL_SECONDS)
+                    self._link.ask_for(api.EvictWarmCache, Done, min(self._timeout, _EVICTION_SECONDS_MAX))
                 self._stager.prepare(state)
 
     def _may_touch_arena(self) -> bool:

@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 import mmap
+import os
 import random
+import signal
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 from unittest import mock
@@ -156,6 +159,21 @@ def test_a_worker_that_is_short_of_memory_gets_what_the_agent_has_kept(cluster: 
         assert arenas_of(agent)
         with mock.patch.object(arenas, "available_bytes", lambda: 0 if arenas_of(agent) else 1 << 40):
             job.ranks[0].prepare({"w": WHOLE})
+
+
+def test_it_waits_for_an_agent_that_needs_some_seconds_to_free_that(cluster: Cluster) -> None:
+    with cluster.launch("run", 1) as job:
+        job.commit(1)
+    agent = cluster.agent("host-0")
+    with cluster.launch("run", 1) as job:
+        assert arenas_of(agent)
+        os.kill(agent, signal.SIGSTOP)
+        (waking := threading.Timer(4, os.kill, (agent, signal.SIGCONT))).start()
+        try:
+            with mock.patch.object(arenas, "available_bytes", lambda: 0 if arenas_of(agent) else 1 << 40):
+                job.ranks[0].prepare({"w": WHOLE})
+        finally:
+            waking.join()
 
 
 def kept_save() -> tuple[WarmCache, Arena, Segment]:
