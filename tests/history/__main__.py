@@ -18,7 +18,7 @@ import typer
 from history import check_snapshots, isolation
 from history.check import Violation, check, check_and_count_excuses, figures, idleness, unmet_cases
 from history.conductor import Conductor
-from history.faults import KINDS, NEED_NAMESPACES, Faults
+from history.faults import HARDSHIPS, KINDS, NEED_NAMESPACES, Faults
 from history.planted import BUGS, LOW_LIMITS, copy_with, plant
 from history.record import Entry, Stuck
 from history.roles import HOSTS, NODES, Roles, Supervisor, names
@@ -42,6 +42,7 @@ def run(
     catalogs: Annotated[str, typer.Option(help=_CATALOGS)] = "sqlite,etcd," * 2 + "sqlite,etcd",
     seed: int = 1,
     kinds: Annotated[str, typer.Option(help="The kinds of fault, with commas.")] = ",".join(KINDS),
+    hardships: Annotated[bool, typer.Option(help=f"Add these kinds: {', '.join(HARDSHIPS)}.")] = False,
     bug: Plant = "",
     namespaces: Annotated[bool, typer.Option(help="Where possible. Partitions and full disks need them.")] = True,
     low_limits: Annotated[bool, typer.Option(help="Restore in rounds, and use the leader's threads.")] = False,
@@ -52,6 +53,7 @@ def run(
     out.mkdir(parents=True)
     _prepare_environment(bug, out, low_limits)
     os.environ["SHARDLINE_TOKEN"] = secrets.token_hex(16)
+    kinds = ",".join([kinds, *HARDSHIPS]) if hardships else kinds
     isolated = namespaces and isolation.is_possible()
     if not isolated:
         print(f"No namespaces, so none of: {', '.join(sorted(NEED_NAMESPACES))}.")
@@ -98,6 +100,8 @@ def store(
     conductor, supervisor = Conductor(roles, seed, folder / _RECORD), Supervisor(commands, folder / "logs")
     faults = Faults(roles, conductor, supervisor, walls, disks)
     with supervisor.running():
+        for name in roles.named("coordinator"):
+            conductor.follow(name, folder / "logs" / f"{name}.log")
         is_working, bursts, outages_done = conductor.start(), itertools.count(), 0
         while is_working and (faults.count < count or _goes_on(conductor, faults.count, count, stores, folder.name)):
             is_working = faults.burst(f"{seed} {next(bursts)}", kinds.split(","))

@@ -206,7 +206,7 @@ class _Judge(Model):
         promise, launch = "errors", self.launches[event.launch]
         began = launch.at if event.restore is None else self.restores[event.launch, event.restore].began
         match event.error:
-            case "UnavailableError" if self.excuses.outage(began, event.at, launch, is_patient=True):
+            case "UnavailableError" if self.excuses.outage(began, event.at, launch, is_patient=True, text=event.text):
                 return
             case "UnavailableError" if event.restore is not None and self._may_lack_a_muster(event):
                 return

@@ -64,6 +64,15 @@ class _Snapshots:
         ]
         """Those of the restores that asked for the latest step."""
         self._outages = _find_outages(model)
+        raised = {
+            (each.launch, each.rank, each.restore): each.at for each in self.events if type(each) is record.Raised
+        }
+        self._restore_ends: defaultdict[int, list[tuple[int, float]]] = defaultdict(list)
+        """By launch, the number of each rank's restore, and when it raised."""
+        for call in (each for each in self.events if isinstance(each, record.Restoring)):
+            self._restore_ends[call.launch].append(
+                (call.number, raised.get((call.launch, call.rank, call.number), inf))
+            )
 
     def violations(self) -> Iterator[Violation]:
         for save in self.saves:
@@ -77,7 +86,8 @@ class _Snapshots:
     def claims(self) -> Iterator[_Claim]:
         for number, at in self.gone.items():
             if snapshot := self._newest(number, inf):
-                yield _Claim("rescue", snapshot, max(at, snapshot.promised), "its workers were gone", inf)
+                since = max(at, snapshot.promised, self._spared_since(snapshot))
+                yield _Claim("rescue", snapshot, since, "its workers were gone", inf)
         asked: dict[int, float] = {}
         for event in self.events:
             match event:
@@ -92,8 +102,16 @@ class _Snapshots:
     def _newest(self, launch: int, before: float) -> Save | None:
         """Return the newest snapshot that was held, or staged with no mirror asked for, and not rolled back."""
         kept = (each for each in self.of_launch[launch] if each.promised < before)
-        kept = (each for each in kept if (launch, each.rollbacks + 1) not in self.model.restores)
+        kept = (each for each in kept if self._spared_since(each) < inf)
         return max(kept, key=lambda each: each.order, default=None)
+
+    def _spared_since(self, snapshot: Save) -> float:
+        """When its launch's later restores had raised on all ranks that called them. A dead one may have returned.
+
+        It is 0 if there were none, and never if one may have rolled the snapshot back.
+        """
+        ends = [at for number, at in self._restore_ends[snapshot.launch.number] if number > snapshot.rollbacks]
+        return max(ends, default=0)
 
     def _newest_heard_by(self, close: record.Finished) -> Save | None:
         own = [each for each in self.events if (each.launch, each.rank) == (close.launch, close.rank)]
@@ -123,6 +141,10 @@ class _Snapshots:
         lost = hosts & self._victims(snapshot.began, at, "kill", "kill all")
         if len(lost) > bearable:
             return allow("snapshot of which every copy may have been lost", True)
+        if self._spared_since(snapshot):  # Only a rank's own host knows that its restore raised. See the known issues.
+            if lost:
+                return allow("snapshot behind a restore that raised, of which a host was lost", True)
+            bearable = 0
         # Other faults end, so they explain only what a restore gave up on while they lasted.
         waits = [
             (each.began, min(end, at)) for each, _, end in self.answers if each.began < at and snapshot.began < end

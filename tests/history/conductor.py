@@ -192,6 +192,19 @@ class Conductor:
                 result = self._roles.attempt("rewind", REWOUND, str(step), *["--overwrite"] * overwrite)
                 self.note(record.Rewound(result.returncode, result.stderr))
 
+    def follow(self, coordinator: str, log: Path) -> None:
+        """Put on record who leads. A question to the coordinators would be a call that no user makes."""
+
+        def read() -> None:
+            with log.open("rb") as lines:
+                while True:
+                    if not (line := lines.readline()):
+                        time.sleep(0.05)
+                    elif (leads := b"Leading, with " in line) or b"Standing by at " in line:
+                        self.note(record.Leading(coordinator, leads))
+
+        threading.Thread(target=read, daemon=True).start()
+
     def _watch_load(self) -> None:
         """An overloaded machine makes calls time out too. That is a fault like any other, so it must be on record."""
         data = bytes(_PROBE_BYTES)

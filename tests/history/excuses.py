@@ -8,13 +8,17 @@ after that has committed.
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 from math import inf
+
+from msgspec.structs import replace
 
 from history import record
 from history.record import Entry, Launch
 
 CATALOG_FAULTS = ("empty catalog", "old catalog")
 NO_WITNESSES = "needs a record copy on witnesses"
+WAITS_FOR_A_LAUNCH = "The restore waits for"
 _ROT = ("flipped bits", "swapped fragments", "truncated fragments")
 _DAMAGE = ("empty disk", "old disk", *_ROT)
 """These last until repair has mended them, which the record does not show."""
@@ -26,11 +30,19 @@ _HEALING_SECONDS = 20.0
 """The store gets over a fault in 5 to 15 s, and a command that was waiting may give up 5 s after it began."""
 _HEALING_SECONDS_AFTER_A_CUT = 35.0
 """A transfer that a cut has silenced is given up after 30 s."""
+_NOTICING_SECONDS, _RESTARTING_SECONDS = 5.0, 12.0
+"""The least that a fault holds a call up beyond its own time, and the least if a process must start or a term begin."""
+_CLEAR_SECONDS = 7.0
+"""A join or a restore that nothing holds up for so long must get on, which begins its timeout anew."""
+_TICK_SECONDS = 0.25
 _LAUNCHING_SECONDS = 5.0
 """The conductor may give ranks to a host that has just been killed."""
+_LOGGING_SECONDS = 1.0
+"""A coordinator may take this long to learn that it no longer leads, and the conductor to read of it."""
 _MUSTER_SECONDS = 60.0
 _STARVED_SECONDS_MIN = 3
 _TIMEOUT_SECONDS = 15.0
+_LONG_WAIT = "outage in a wait for another launch"
 
 
 @dataclass
@@ -55,9 +67,26 @@ class _Spell:
     def spares_all_but_nodes(self) -> bool:
         return self.domains == set(self.fault.victims or [""])
 
-    def is_felt_at(self, moment: float) -> bool:
+    @property
+    def healed(self) -> float:
         is_cut = "partition" in self.fault.kind or self.fault.target == "network"
-        return self.fault.at < moment < self.ended + (_HEALING_SECONDS_AFTER_A_CUT if is_cut else _HEALING_SECONDS)
+        return self.ended + (_HEALING_SECONDS_AFTER_A_CUT if is_cut else _HEALING_SECONDS)
+
+    def is_felt_at(self, moment: float) -> bool:
+        return self.fault.at < moment < self.healed
+
+    def holds_up_at(self, moment: float) -> bool:
+        """Retries back off while a fault lasts, so a short one is soon over."""
+        leaves_all_running = self.fault.kind in ("pause", "partition", "one-way partition", "hung files")
+        least = _NOTICING_SECONDS if leaves_all_running else _RESTARTING_SECONDS
+        return self.is_felt_at(moment) and moment < self.ended + least + 2 * (self.ended - self.fault.at)
+
+
+@dataclass
+class _Term:
+    leader: str
+    began: float
+    ended: float = inf
 
 
 class Excuses:
@@ -65,6 +94,7 @@ class Excuses:
         self.used = Counter[str]()
         self._troubles = _find_troubles(history)
         self._spells = _find_spells(history)
+        self._terms = _find_terms(history)
         self._starved = [each.at for each in history if isinstance(each, record.Starved)]
         self._first_exits = _find_exits(history)
         self._first: float = history[0].at if history else 0
@@ -75,15 +105,26 @@ class Excuses:
         self.used[name] += holds
         return holds
 
-    def outage(self, began: float, ended: float, launch: Launch | None = None, is_patient: bool = False) -> bool:
+    def outage(
+        self, began: float, ended: float, launch: Launch | None = None, is_patient: bool = False, text: str = ""
+    ) -> bool:
         """Whether a call that lasted from `began` to `ended` may have got no answer.
 
-        A patient call, such as a join or a restore, waits for long enough to go around any one failure domain.
+        A patient call, such as a join or a restore, waits for long enough to go around any one failure domain or
+        standby. Faults must account for its whole timeout, unless it says that it waits for another launch. That wait
+        begins anew after each fault.
         """
         if not self._is_in_trouble(began, ended):
             return False
+        if not is_patient:
+            name = "outage of a command or a commit"
+            holds = any(each.is_felt_at(ended) and each.fault.kind not in _ROT for each in self._spells)
+        elif WAITS_FOR_A_LAUNCH in text:
+            name, holds = _LONG_WAIT, self._was_disturbed(began, ended)
+        else:
+            name, holds = "outage", self._was_held_up(began, ended)
         return (
-            self.allow("outage", self._is_disturbed(began, ended, is_patient))
+            self.allow(name, holds)
             or self.allow("launch that has lost a rank", launch is not None and self._lacks_a_rank(launch, ended))
             or self.allow("overloaded machine", self._is_overloaded(ended))
         )
@@ -112,8 +153,9 @@ class Excuses:
             return spell.ended if is_of_nodes else min(spell.ended, spell.fault.at + _NODES_PAUSED_SECONDS)
 
         spells = [each for each in self._spells if each.fault.at < ended and began < end_of(each)]
-        away = [(each, domain) for each in spells for domain in _domains_away(each.fault)]
-        are_away = any(each.fault.kind == "outage" or _pauses_a_coordinator(each.fault) for each in spells) or any(
+        faults = {each: self._without_standbys(each.fault, ended) for each in spells}
+        away = [(each, domain) for each, fault in faults.items() for domain in _domains_away(fault)]
+        are_away = any(each.kind == "outage" or _deafens_a_coordinator(each) for each in faults.values()) or any(
             one != other and a.fault.at <= b.fault.at < end_of(a) for a, one in away for b, other in away
         )
         return self.allow("rewind with too few witnesses", NO_WITNESSES in text and are_away)
@@ -127,9 +169,10 @@ class Excuses:
         seconds = Counter[str]()
         for at in range(round(self._first), round(self._last)):
             is_in_trouble = self._is_in_trouble(began := at - _TIMEOUT_SECONDS, at)
-            is_disturbed = is_in_trouble and self._is_disturbed(began, at, is_patient=True)
+            is_disturbed = is_in_trouble and self._was_held_up(began, at)
             seconds["run"] += 1
             seconds["outage"] += is_disturbed
+            seconds[_LONG_WAIT] += is_in_trouble and self._was_disturbed(began, at)
             seconds["overloaded machine"] += is_in_trouble and not is_disturbed and self._is_overloaded(at)
             seconds["lost catalog"] += self._is_catalog_lost(at, at)
         return seconds
@@ -137,14 +180,43 @@ class Excuses:
     def _is_in_trouble(self, began: float, ended: float) -> bool:
         return any(each.began < ended and began < each.ended for each in self._troubles)
 
-    def _is_disturbed(self, began: float, ended: float, is_patient: bool) -> bool:
-        felt = [each for each in self._spells if each.is_felt_at(ended)]
-        if any(not each.spares_all_but_nodes or not (is_patient or each.fault.kind in _ROT) for each in felt):
-            return True
+    def _was_disturbed(self, began: float, ended: float) -> bool:
+        suspects, damage = self._suspects(began, ended)
+        return _stop_a_patient_call([each for each in suspects if each.is_felt_at(ended)], damage, ended)
+
+    def _was_held_up(self, began: float, ended: float) -> bool:
+        """Whether faults held the call up at some moment of its last timeout, and never left it alone for long."""
+        suspects, damage = self._suspects(began, ended)
+        first = max(began, ended - _TIMEOUT_SECONDS)
+        moments = (ended - n * _TICK_SECONDS for n in range(int((ended - first) / _TICK_SECONDS), -1, -1))
+        held_up = [
+            at
+            for at in moments
+            if _stop_a_patient_call([each for each in suspects if each.holds_up_at(at)], damage, at)
+        ]
+        return bool(held_up) and all(b - a <= _CLEAR_SECONDS for a, b in pairwise([first, *held_up, ended]))
+
+    def _suspects(self, began: float, ended: float) -> tuple[list[_Spell], list[_Spell]]:
+        """The faults that a patient call may have felt, and the damage that may not have been mended."""
         since = min(each.began for each in self._troubles if began < each.ended)
-        damage = [each for each in self._spells if each.fault.kind in _DAMAGE and since <= each.fault.at < ended]
-        are_some_away = any(each.fault.kind not in _ROT for each in felt)
-        return are_some_away and len({domain for each in felt + damage for domain in each.domains}) > 1
+        spells = [each for each in self._spells if each.fault.at < ended]
+        felt = (each for each in spells if ended - _TIMEOUT_SECONDS < each.healed)
+        felt = (each for each in felt if not self._strikes_only_a_standby(each.fault, ended))
+        return list(felt), [each for each in spells if each.fault.kind in _DAMAGE and since <= each.fault.at]
+
+    def _strikes_only_a_standby(self, fault: record.Fault, until: float) -> bool:
+        return bool(fault.victims) and not self._without_standbys(fault, until).victims
+
+    def _without_standbys(self, fault: record.Fault, until: float) -> record.Fault:
+        """A coordinator is known to stand by only if another led from before the fault until after the call."""
+        terms = [each for each in self._terms if each.began < until + _LOGGING_SECONDS and fault.at < each.ended]
+        if len(terms) != 1 or fault.at < terms[0].began or terms[0].ended < until + _LOGGING_SECONDS:
+            return fault
+        victims, others = (
+            tuple(each for each in side if each == terms[0].leader or not each.startswith("coordinator"))
+            for side in (fault.victims, fault.others)
+        )
+        return replace(fault, victims=victims, others=others)
 
     def _lacks_a_rank(self, launch: Launch, at: float) -> bool:
         """A rank that was killed, or has exited with an error of its own, stays away however well the store is."""
@@ -162,6 +234,13 @@ class Excuses:
         return any(each.fault.at < ended and began < each.ended + _RETURN_SECONDS for each in losses) and any(
             each.lost_catalog < ended and began < each.ended for each in self._troubles
         )
+
+
+def _stop_a_patient_call(spells: Sequence[_Spell], damage: Sequence[_Spell], at: float) -> bool:
+    if not all(each.spares_all_but_nodes for each in spells):
+        return True
+    domains = {domain for each in (*spells, *damage) if each.fault.at < at for domain in each.domains}
+    return len(domains) > 1 and any(each.fault.kind not in _ROT for each in spells)
 
 
 def _domains_among(names: Sequence[str]) -> set[str]:
@@ -182,9 +261,28 @@ def _may_change_the_leader(fault: record.Fault) -> bool:
     return fault.kind == "outage" or any(each.startswith(("coordinator", "etcd", "catalog")) for each in names)
 
 
-def _pauses_a_coordinator(fault: record.Fault) -> bool:
-    """It takes all nodes for silent when it wakes."""
-    return fault.kind == "pause" and fault.target.startswith("coordinator")
+def _deafens_a_coordinator(fault: record.Fault) -> bool:
+    """It takes all nodes for silent when it wakes, or while it cannot call them."""
+    is_struck = any(each.startswith("coordinator") for each in fault.victims)
+    return is_struck and fault.kind in ("pause", "no descriptors", "no memory")
+
+
+def _find_terms(history: Sequence[Entry]) -> list[_Term]:
+    terms = list[_Term]()
+    for event in history:
+        match event:
+            case record.Leading(leads=True):
+                terms.append(_Term(event.name, event.at))
+                continue
+            case record.Leading():
+                deposed: Sequence[str] = [event.name]
+            case record.Fault() if event.kind.startswith("kill") or event.kind in CATALOG_FAULTS:
+                deposed = event.victims
+            case _:
+                continue
+        for term in (each for each in terms if each.leader in deposed):
+            term.ended = min(term.ended, event.at)
+    return terms
 
 
 def _find_exits(history: Sequence[Entry]) -> dict[int, float]:
@@ -203,7 +301,7 @@ def _find_spells(history: Sequence[Entry]) -> list[_Spell]:
     spells, in_force = list[_Spell](), list[_Spell]()
     for event in history:
         match event:
-            case record.Fault():
+            case record.Fault() if event.kind != "signals":  # those excuse nothing
                 spells.append(_Spell(event))
                 in_force.append(spells[-1])
                 continue

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import random
+import resource
 import shutil
 import signal
 import subprocess
@@ -13,7 +14,7 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from history import record
+from history import hardships, record
 from history.check import CATALOG_FAULTS
 from history.conductor import Conductor, happens
 from history.isolation import Isolation
@@ -31,6 +32,9 @@ KINDS = [
     "truncated fragments",
     *CATALOG_FAULTS,
 ]
+HARDSHIPS = {"no descriptors": 15, "no memory": 15, "hung files": 10, "signals": 10}
+"""These pass too. They come only on request, so that a seed's other faults stay as they were."""
+_WEIGHTS = _PASSING | HARDSHIPS
 NEED_NAMESPACES = {"partition", "one-way partition", "full disk"}
 _AT_ONCE = 3
 _RESTART_SECONDS = 10.0
@@ -66,13 +70,13 @@ class Faults:
             draw = random.Random(f"{seed} {lane}")
             for _ in range(3):
                 time.sleep(draw.uniform(0, 0.7))
-                choices = draw.choices(passing, [_PASSING[kind] for kind in passing], k=4) if passing else []
+                choices = draw.choices(passing, [_WEIGHTS[kind] for kind in passing], k=4) if passing else []
                 if not (lane == 0 and self._try_damage(draw)):
                     any(self._try(kind, draw.random()) for kind in choices)
 
-        passing = [kind for kind in kinds if kind in _PASSING]
+        passing = [kind for kind in kinds if kind in _WEIGHTS]
         if len(self._damage) < 3:
-            damaging = [kind for kind in kinds if kind not in _PASSING]
+            damaging = [kind for kind in kinds if kind not in _WEIGHTS]
             self._damage += random.Random(seed).sample(damaging, len(damaging))
         if "domains that lost all their disks" in self._conductor.unmet and self._damage[:1] != ["empty disk"]:
             self._damage[:0] = {"empty disk"}.intersection(kinds)
@@ -137,6 +141,16 @@ class Faults:
                 name = self._pick(draw, self._servers)
                 with self._fault(kind, name, [name], self._roles.domain(name)[:1]), self._isolation.full(name):
                     time.sleep(seconds)
+            case "no descriptors" | "no memory":
+                self._deprive(kind, draw, seconds)
+            case "hung files":
+                domain, members = self._roles.domain(draw.choice(nodes))
+                with self._fault(kind, domain, members):
+                    hardships.hang(lambda: [path for each in members for path in _files(self._disks / each)], seconds)
+            case "signals":
+                name = draw.choice(HOSTS)
+                with self._fault(kind, f"worker-of-{name}", [], [name]):
+                    hardships.interrupt(lambda: self._offspring(name, lambda argv: not _is_agent(argv)), seconds)
             case "empty disk" | "old disk":
                 together = [each for each in nodes if len(self._roles.domain(each)[1]) > 1]
                 name = self._pick(draw, together or [*nodes, *self._roles.named("etcd")])
@@ -179,6 +193,13 @@ class Faults:
             else:
                 with self._supervisor.down(members):
                     time.sleep(seconds)
+
+    def _deprive(self, kind: str, draw: random.Random, seconds: float) -> None:
+        name = self._pick(draw, self._roles.named("node", "coordinator"))
+        domain, members = self._roles.domain(name)
+        limit = resource.RLIMIT_NOFILE if kind == "no descriptors" else resource.RLIMIT_AS
+        with self._fault(kind, domain, members), hardships.limited(self._supervisor.pids(members), limit):
+            time.sleep(seconds)
 
     def _partition(self, kind: str, draw: random.Random, seconds: float) -> None:
         assert self._isolation

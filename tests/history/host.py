@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import signal
 import sys
 import threading
 import time
@@ -10,6 +11,7 @@ import time
 import msgspec
 
 from history import record
+from history.hardships import INTERRUPTION
 from history.programs import SlippingRank
 from history.ranks import TICK_SECONDS, Rank, WarmRank
 from history.record import SLIPS, SNAP, WARM, Launch, Line, sort_of
@@ -23,6 +25,7 @@ _RANKS = {"": Rank, WARM: WarmRank, SLIPS: SlippingRank, SNAP: SnapshotRank}
 
 def serve(host: str, store: str, conductor: tuple[str, int]) -> None:
     ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)  # so the detached agent is our child, and can be found
+    signal.signal(INTERRUPTION, lambda *_: time.sleep(0.001))  # the workers inherit it
     for agent in (host, host + WARM):
         threading.Thread(target=_report_serving, args=(agent, store, Line(conductor)), daemon=True).start()
     line, newest = Line(conductor), None

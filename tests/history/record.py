@@ -324,6 +324,13 @@ class Recovered(Event):
     """`shardline recover` has succeeded."""
 
 
+class Leading(Event):
+    """A coordinator has just logged that it leads, or that it stands by."""
+
+    name: str
+    leads: bool = True
+
+
 class Starved(Event):
     """The conductor has had to wait for a processor. It looks once a second."""
 
@@ -344,7 +351,8 @@ class Poll(Event):
 _Saves = Saving | Refused | Returned | Staged | Rotted | Decided | Waited | LastCommit
 _Snapshots = Committed | Ending | Finished | Flushing | Flushed | AgentStopped | HostLost | Gone | Looking | Looked
 _Calls = Joined | _Saves | _Snapshots | Restoring | Described | Restored | Raised | Closed | Left
-Entry = Launch | _Calls | Rewinding | Rewound | Passed | Recalled | Fault | Lifted | Recovered | Starved | Stuck
+_Causes = Fault | Lifted | Recovered | Leading | Starved
+Entry = Launch | _Calls | Rewinding | Rewound | Passed | Recalled | _Causes | Stuck
 
 
 class Line:

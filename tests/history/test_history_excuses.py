@@ -4,7 +4,7 @@ import pytest
 
 from history import record
 from history.check import check, check_and_count_excuses
-from history.excuses import NO_WITNESSES
+from history.excuses import NO_WITNESSES, WAITS_FOR_A_LAUNCH
 from history.test_history import RANKS, Story
 from history.test_history_snapshots import Snapshots
 
@@ -20,6 +20,29 @@ def passed(kind: str, victim: str, target: str = "") -> list[record.Entry]:
 def silent(*events: record.Entry, after: float = 1) -> Story:
     """These happen during a restore, which raises so long after the last of them. Nothing commits meanwhile."""
     return Story().ask().add(*events).fail("UnavailableError", after)
+
+
+def waiting(*events: record.Entry, after: float) -> Story:
+    """Likewise, but the restore says that it waits for another launch."""
+    return Story().ask().add(*events).add(record.Raised(1, 0, 0, "UnavailableError", WAITS_FOR_A_LAUNCH), after=after)
+
+
+def cut(seconds: float, after: float) -> Story:
+    story = Story().ask().add(fault("partition", "a")).add(record.Lifted("partition", "a"), after=seconds)
+    return story.fail("UnavailableError", after)
+
+
+def led(*events: record.Entry) -> Story:
+    """Coordinator 0 leads, and then these happen."""
+    return Story().add(record.Leading("coordinator-0"), *events)
+
+
+def refused(story: Story) -> Story:
+    return story.add(record.Rewinding("run", 1), record.Rewound(6, NO_WITNESSES))
+
+
+def cut_from_the_nodes(coordinator: str) -> record.Fault:
+    return record.Fault("partition", coordinator, (coordinator,), ("node-0", "node-1"))
 
 
 def lost(*events: record.Entry, after: float = 1) -> Story:
@@ -66,14 +89,35 @@ def away(kind: str, *victims: str) -> list[record.Fault]:
 STORIES = {
     "a leader that was just restarted": ("", silent(*passed("kill", "coordinator-0"), after=15)),
     "a leader that was restarted long ago": ("errors", silent(*passed("kill", "coordinator-0"), after=21)),
-    "a transfer that a cut has silenced": ("", silent(*passed("partition", "a"), after=30)),
-    "a cut long ago": ("errors", silent(*passed("partition", "a"), after=36)),
+    "a transfer that a cut has silenced": ("", waiting(*passed("partition", "a"), after=30)),
+    "a cut long ago": ("errors", waiting(*passed("partition", "a"), after=36)),
+    "a long cut": ("", cut(15, after=30)),
+    "a short cut": ("errors", cut(1, after=15)),
+    "a fault in only the last seconds of a wait": (
+        "errors",
+        Story().add(fault("pause", "node-0")).ask().add(fault("pause", "a"), after=12).fail("UnavailableError", 3),
+    ),
+    "a wait for another launch that a short pause began anew": ("", waiting(*passed("pause", "a"), after=19)),
+    "signals": ("errors", silent(fault("signals", "a", "worker-of-a"))),
+    "a paused leader": ("", led(fault("pause", "coordinator-0")).ask().fail("UnavailableError")),
+    "a paused standby": ("errors", led(fault("pause", "coordinator-1")).ask().fail("UnavailableError")),
+    "no witnesses for a standby that wakes": ("rewind", refused(led(*passed("pause", "coordinator-1")))),
+    "no witnesses for a standby that is cut off": ("rewind", refused(led(cut_from_the_nodes("coordinator-1")))),
+    "no witnesses for a leader that is cut off": ("", refused(led(cut_from_the_nodes("coordinator-0")))),
+    "no witnesses for a standby that has taken over": (
+        "",
+        refused(led(cut_from_the_nodes("coordinator-1"), record.Leading("coordinator-1"))),
+    ),
+    "no witnesses for a standby whose leader has died": (
+        "",
+        refused(led(cut_from_the_nodes("coordinator-1"), fault("kill", "coordinator-0"))),
+    ),
     "one domain that is away": ("errors", silent(fault("pause", "domain-0"), fault("full disk", "domain-0"))),
     "two domains that are away": ("", silent(*away("pause", "domain-0", "domain-1"))),
     "rot alone": ("errors", silent(*away("flipped bits", "node-0"))),
     "old rot and another node that is away": (
         "",
-        silent(*passed("flipped bits", "node-0"), *starved(0), fault("kill", "node-1")),
+        silent(*passed("flipped bits", "node-0"), *starved(0), fault("kill", "node-1"), after=15),
     ),
     "a rank that was killed long ago": ("", silent(*passed("kill", "a", "worker-of-a"), after=60)),
     "a rank of another host that was killed": ("errors", silent(*passed("kill", "c", "worker-of-c"), after=60)),
@@ -116,4 +160,5 @@ def test_a_history_with_an_excuse_is_judged_rightly(name: str) -> None:
 
 def test_the_share_of_a_run_that_is_excused_counts_the_time_after_a_fault() -> None:
     story = Story().add(*passed("kill", "coordinator-0")).add(record.Passed("a", 0), after=100)
-    assert check_and_count_excuses(story.history)[1].seconds()["outage"] == 20
+    seconds = check_and_count_excuses(story.history)[1].seconds()
+    assert (seconds["outage"], seconds["outage in a wait for another launch"]) == (13, 20)

@@ -54,6 +54,14 @@ class Snapshots(Story):
     def roll_back(self) -> Self:
         return self.add(record.Restoring(1, 0, 1), record.Restored(1, 0, 1, 1, [self.launches[1].stamp(1)]))
 
+    def roll_back_in_vain(self, raising: tuple[int, ...] = RANKS) -> Self:
+        self.add(*(record.Restoring(1, rank, 1) for rank in RANKS))
+        return self.add(
+            fault := pause("coordinator-0"),
+            *(record.Raised(1, rank, 1, "UnavailableError") for rank in raising),
+            record.Lifted(fault.kind, fault.target),
+        )
+
 
 def pause(victim: str) -> record.Fault:
     return record.Fault("pause", victim, (victim,))
@@ -95,6 +103,13 @@ STORIES = {
     ),
     "one that is rolled back": ("", Snapshots().roll_back().die().restart(1)),
     "one that outlives a rollback": ("rollback", Snapshots().roll_back().die().restart(2)),
+    "one behind a restore that raised": ("", Snapshots().roll_back_in_vain().die().restart(2)),
+    "one that is lost to a restore that raised": ("rescue", Snapshots().roll_back_in_vain().die().restart(1)),
+    "one whose restore may have returned on a rank": ("", Snapshots().roll_back_in_vain((0,)).die().restart(1)),
+    "one that loses a host after a restore that raised": (
+        "",
+        Snapshots().roll_back_in_vain().suffer("kill", "host-0").die().restart(1),
+    ),
     "a skip with nothing in flight": ("skip", Snapshots().snapshot(1, 3, "skipped")),
     "a save that is skipped for a snapshot": ("skip", Snapshots().save(1, 3, ("skipped",) * 2)),
     "a close that commits nothing": ("told", Snapshots().add(record.Finished(1, 0)).restart(1)),
