@@ -24,7 +24,7 @@ A job's second try needs a collective after the rollback, so every rank has rest
 | Rank 0 saves and restores alone. Rank 1 restores alone, and saves. | Rank 0 evaluates after its save, and rank 1 before. | Both roll back. | To fail. |
 
 Waiting decides none of them: the sound rank 0 of the first row never restores, and the other may do so at any later time. Nor does the memory that a restore fills, since a program may restore into new arrays and copy from them, as JAX always does.
-The counts begin at the job's start under a new leader, so an evaluator's older restores can make the third case of the first save after a failover.
+A new leader [counts from the same save](bug-new-leader-miscounts-tries.md), which the ranks remember.
 A rollback that one rank reads and broadcasts is the first row, and for the other ranks it is [one from memory](bug-changes-that-no-call-shows.md).
 
 **Tests.** `tests/integration/save/test_rollbacks.py`, and `tests/simulation/cases/test_two_tries.py` for a word that comes late. `test_no_tries_mix_if_a_rank_saves_the_second_before_another_has_rolled_back` shows the first row, and is expected to fail.

@@ -279,8 +279,8 @@ class Conversation:
                 except Exception as error:
                     arena, trouble = None, error
                 launch.stage(worker, Staging(worker.channel, message, arena), trouble)
-            case api.RestoredSince(attempt):
-                launch.saves.note_restored_since(worker.member.rank, attempt)
+            case api.RestoredSince(attempt, other_restores):
+                launch.saves.note_restored_since(worker.member.rank, attempt, other_restores)
             case api.Refused(last, earlier):
                 for outcome in (*earlier, last):
                     launch.saves.refuse(outcome)

@@ -62,9 +62,10 @@ class Staged(Message):
 
 
 class RestoredSince(Message):
-    """Sets `has_restored_since` in a save that this rank has staged."""
+    """Replaces `other_restores` in a save that this rank has staged."""
 
     attempt: Attempt
+    other_restores: OtherRestores | None
 
 
 class Refused(Message):

@@ -2,6 +2,7 @@
 
 import os
 import threading
+from collections import deque
 from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary, WeakSet
 
@@ -9,8 +10,9 @@ import msgspec
 import numpy as np
 
 from shardline.errors import InvalidInputError, NotSavedError
-from shardline.format.records import OtherRestores, RestoreMark, ResumePoint, SaveOutcome
+from shardline.format.records import Attempt, OtherRestores, RestoreMark, ResumePoint, SaveOutcome
 from shardline.format.resuming import RESUME_POINTS_MAX, why_not_continuing
+from shardline.limits import ARENAS
 from shardline.rpc.config import parse_store
 
 _CLOSED_MAX = 16
@@ -87,6 +89,7 @@ class Continuity:
         self._launch = _Launch(0)
         self._restores_at_joining: dict[int, int] = {}
         self.restores_apart = 0.0
+        self._sound_saves: deque[tuple[Attempt, float]] = deque(maxlen=ARENAS + 1)
         self._other_threads = WeakKeyDictionary[_Launch, threading.Thread]()
         """For the launches that have restored on another thread than this rank's, the last such thread."""
         self._beside = WeakSet[_Launch]()
@@ -109,7 +112,7 @@ class Continuity:
         return self._refusal[1] if self._refusal and self._refusal[0] == self.points else ""
 
     @property
-    def other_restores(self) -> OtherRestores | None:
+    def other_restores(self) -> OtherRestores:
         """Any of these may be a rollback, so saves from before it must not join those from after it."""
         self._find_evaluators()
         marks = tuple(
@@ -117,7 +120,7 @@ class Continuity:
             for epoch, each in self._memory.launches.copy().items()
             if each.world_size == self._launch.world_size and each is not self._launch
         )
-        return OtherRestores(marks, self.restores_apart) if marks or self.restores_apart else None
+        return OtherRestores(marks, self.restores_apart, sound_saves=tuple(self._sound_saves))
 
     def _find_evaluators(self) -> None:
         """The main thread is never one, since `async_save` saves on another."""
@@ -182,6 +185,11 @@ class Continuity:
 
     def note_save(self) -> None:
         self._may_be_accepted = True
+
+    def note_if_sound(self, outcome: SaveOutcome, then: OtherRestores) -> None:
+        """A snapshot that mixes two tries ends as "staged" if this rank's word of its restore has come late."""
+        if outcome.status in ("committed", "held") or (outcome.status == "staged" and not then.has_restored_since):
+            self._sound_saves.append((outcome.attempt, then.apart))
 
     def note_outcome(self, outcome: SaveOutcome, points: tuple[ResumePoint, ...]) -> None:
         """The points are those that the save was staged with."""

@@ -1,6 +1,6 @@
 """Tracks a rank's flights, which are its saves and snapshots that occupy an arena, and picks the next one's arena."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Protocol
 
@@ -51,7 +51,7 @@ class Flight:
     status: SnapshotStatus | None = None
     stall_seconds: float = 0
     lacks_stopped_ranks: bool = False
-    other_restores: OtherRestores | None = None
+    other_restores: OtherRestores = field(default_factory=OtherRestores)
 
     @property
     def is_copying(self) -> bool:

@@ -11,7 +11,7 @@ from threading import Thread
 import msgspec
 
 from shardline.errors import InvalidInputError, LaunchError, NotSavedError
-from shardline.format.records import OtherRestores, Pin, ResumePoint, SaveOutcome
+from shardline.format.records import Pin, ResumePoint, SaveOutcome
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
 from shardline.protocol.messages import Message
@@ -124,7 +124,7 @@ class WorkerProtocol:
             points = self.continuity.points
             staged = api.Staged(flight.attempt, layout, samples, deadline, flight.is_late, points, copied=copied)
             staged.sequence, staged.generation = flight.sequence, arena.generation
-            staged.stall_seconds, staged.other_restores = flight.stall_seconds, flight.other_restores
+            staged.stall_seconds, staged.other_restores = flight.stall_seconds, flight.other_restores.in_brief()
             staged.arenas, flight.staged = self.flights.count_ready_arenas(), (staged, arena)
             self.flights.move(flight, StateOnWorker.STAGED)
             flight.is_sent = not self.no_agent and self._send(staged, arena)
@@ -207,12 +207,8 @@ class WorkerProtocol:
     def notice_other_restores(self) -> None:
         """Call this after another Checkpointer's restore. Other ranks may join a save in flight with a later try."""
         for flight in self.flights.undecided():
-            then = flight.other_restores or OtherRestores()
-            if self.continuity.restores_apart > then.apart and not then.has_restored_since:
-                flight.other_restores = msgspec.structs.replace(then, has_restored_since=True)
-                if flight.staged:
-                    flight.staged[0].other_restores = flight.other_restores
-                    self._send(api.RestoredSince(flight.attempt), None)
+            if self.continuity.restores_apart > flight.other_restores.apart:
+                self._amend(flight, has_restored_since=True)
 
     def repeat(self) -> None:
         """Tell a new agent all that its predecessor was told."""
@@ -295,6 +291,12 @@ class WorkerProtocol:
             self._last_save = flight
         return flight
 
+    def _amend(self, flight: Flight, **news: bool) -> None:
+        before, flight.other_restores = flight.other_restores, msgspec.structs.replace(flight.other_restores, **news)
+        if flight.staged and flight.other_restores != before:
+            flight.staged[0].other_restores = brief = flight.other_restores.in_brief()
+            self._send(api.RestoredSince(flight.attempt, brief), None)
+
     def _end_unflown(self, flight: Flight, outcome: SaveOutcome) -> SaveOutcome:
         flight.save._settle(self._refuse(outcome))
         return outcome
@@ -343,6 +345,7 @@ class WorkerProtocol:
         """Move the flight on before setting its outcome, or a program that saw the outcome could still be skipped."""
         if flight.staged:
             self.continuity.note_outcome(outcome, flight.staged[0].resumed)
+            self.continuity.note_if_sound(outcome, flight.other_restores)
         if outcome.status != "skipped" and flight.is_after(self._last_not_skipped):
             self._last_not_skipped = flight
         self._count(flight, outcome)

@@ -111,13 +111,11 @@ class HostSaves:
                 self._give_up(other, _TAKEN, "skipped")
         self._report_status(self._has_everyone(part))
 
-    def note_restored_since(self, rank: int, attempt: Attempt) -> None:
+    def note_restored_since(self, rank: int, attempt: Attempt, other_restores: OtherRestores | None) -> None:
         """Once the leader has all ranks of a save, no later try can join it."""
         part = self.own.get(attempt)
         if part and rank in part.stagings and not (part.upload or part.status):
-            staged = part.stagings[rank].staged
-            others = staged.other_restores or OtherRestores()
-            staged.other_restores = msgspec.structs.replace(others, has_restored_since=True)
+            part.stagings[rank].staged.other_restores = other_restores
             self._report_status(True)
 
     def refuse(self, outcome: SaveOutcome) -> None:

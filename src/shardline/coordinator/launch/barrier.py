@@ -14,7 +14,15 @@ from shardline.coordinator.status.traces import TraceBuilder
 from shardline.format.records import Attempt, OtherRestores, ResumePoint, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_absent, name_ranks
-from shardline.protocol.coordinator_api import Fingerprints, HostSave, PartFailure, SlowHost, UploadGrant, UploadResult
+from shardline.protocol.coordinator_api import (
+    Fingerprints,
+    HostSave,
+    PartFailure,
+    SlowHost,
+    SnapshotOutcome,
+    UploadGrant,
+    UploadResult,
+)
 
 _LATE_SECONDS = 10.0
 """A rank that comes after an attempt was aborted cannot tell whether the others will try again. It waits this long."""
@@ -107,9 +115,16 @@ class SaveBarrier:
     def unstaged_ranks(self) -> set[int]:
         return set(range(self._world_size)) - self._staged
 
-    def require_one_try(self, tries: Tries) -> None:
-        """Raise if some ranks have staged this step before a restore through another Checkpointer, and some after."""
-        self._among_tries = self._among_tries or tries.add(self._staged, self._other_restores)
+    def require_one_try(self, tries: Tries, outcome: SnapshotOutcome | None = None) -> None:
+        """Raise if some ranks have staged this step before a rollback that its launch has not made, and some after.
+
+        A snapshot that has an `outcome` when it first comes here is an earlier leader's, and may be older than those in
+        `tries`. If that leader has held it, it has had every rank's word, and knew better from where to count.
+        """
+        if self._among_tries is None:
+            if outcome == "held":
+                return
+            self._among_tries = (Tries() if outcome else tries).add(self._staged, self._other_restores)
         self._among_tries.require_one_try(self.attempt.step)
 
     def layout_digests(self) -> list[bytes]:

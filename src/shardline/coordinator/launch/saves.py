@@ -491,7 +491,7 @@ class Saves:
             return await self._open(save)
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
             # A host's word of a restore may have been slower than the last rank's save, but not than its report.
-            save.barrier.require_one_try(self._tries)
+            save.barrier.require_one_try(self._tries, save.outcome)
             self._begin_commit(save, reports)
             return None
         return self._why_upload_fails(save)

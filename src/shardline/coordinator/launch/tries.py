@@ -34,6 +34,7 @@ class Tries:
 
     A save that mixes two tries is passed over, since its ranks' counts differ by the very rollback that later saves
     must see. Word of that may come after later saves are complete, so the last few are judged anew each time.
+    Until this leader has seen a sound save, it counts from the last that the ranks remember.
     """
 
     def __init__(self) -> None:
@@ -49,7 +50,7 @@ class Tries:
 class CompleteSave:
     def __init__(self, ranks: Set[int], restores: Mapping[int, OtherRestores], previous: "CompleteSave | None") -> None:
         self._all, self._restores, self._previous = ranks, restores, previous
-        self._earlier: Mapping[int, float] = {}
+        self._earlier: Mapping[int, float] | None = None
 
     def require_one_try(self, step: int) -> None:
         if not (ranks := self._ranks()):
@@ -65,7 +66,7 @@ class CompleteSave:
     def _ranks(self) -> dict[int, OtherRestores]:
         return {**dict.fromkeys(self._all, OtherRestores()), **self._restores} if self._restores else {}
 
-    def _earlier_counts(self) -> Mapping[int, float]:
+    def _earlier_counts(self) -> Mapping[int, float] | None:
         if not (previous := self._previous):
             return self._earlier
         ranks, earlier = previous._ranks(), previous._earlier_counts()
@@ -74,7 +75,7 @@ class CompleteSave:
         return {rank: each.apart for rank, each in ranks.items()}
 
 
-def _two_tries(ranks: Mapping[int, OtherRestores], earlier: Mapping[int, float]) -> _Sides | None:
+def _two_tries(ranks: Mapping[int, OtherRestores], earlier: Mapping[int, float] | None) -> _Sides | None:
     """Return the ranks that have saved before a restore, and those after it. Restores apart count from `earlier`."""
     made = {(mark.epoch, mark.restores) for each in ranks.values() for mark in each.together if mark.restores}
     for epoch, restores in sorted(made):
@@ -82,12 +83,22 @@ def _two_tries(ranks: Mapping[int, OtherRestores], earlier: Mapping[int, float])
         if before := {rank for rank, each in ranks.items() if _may_yet_make(each.together, epoch, restores)}:
             return _Sides(before, ranks.keys() - before, InvalidInputError)
     # Nothing says that a rank will follow another's restore apart, until it has.
+    earlier = _remembered_counts(ranks) if earlier is None else earlier
     counts = {rank: each.apart - earlier.get(rank, 0) for rank, each in ranks.items()}
     most = max(counts.values(), default=0)
     behind = {rank for rank, count in counts.items() if most - count > _NEARLY_ONE}
     if before := {rank for rank in behind if ranks[rank].has_restored_since}:
         return _Sides(before, ranks.keys() - behind, RestoredApartError)
     return None
+
+
+def _remembered_counts(ranks: Mapping[int, OtherRestores]) -> dict[int, float]:
+    """The counts at the last save that all of these ranks knew to be sound. Some may have heard of a later one."""
+    known = {rank: dict(each.sound_saves) for rank, each in ranks.items() if each.counts_apart}
+    for attempt in reversed(next(iter(known.values()), {})):
+        if all(attempt in saves for saves in known.values()):
+            return {rank: saves[attempt] for rank, saves in known.items()}
+    return {}
 
 
 def _may_yet_make(marks: tuple[RestoreMark, ...], epoch: int, restores: int) -> bool:
