@@ -5,6 +5,7 @@ Whatever Shardline does to one it does to the other, so it could stop the faulty
 
 **A rollback from memory.** Rank 0 saves step 10, and rank 1 leaves that save out. Both go back to a copy that they keep in memory, and rank 1 then saves step 10. Each rank has called `save(10)` once, with its own shard, which is just what a job with a slow rank 1 does.
 No limit on the delay tells them apart, since a second try may be quicker than a straggler. The harm is bounded: the first save ends at `save_deadline`, and any tensor that both ranks hold is compared, so a replicated weight that differs between the tries fails the save.
+Counting each rank's calls, or comparing their steps, does not help here, since the two ranks have made the very same calls. It does help [if the job saves an earlier step again](bug-rollback-from-memory-mixes-two-tries.md), and that part is fixed.
 The same holds for a late rank that has another state at the same step. To avoid it, have all ranks save or none, or roll back with `restore`.
 
 **A write through NumPy, `.data` or a CUDA graph under `overlap`.** The program writes an item after `save` has returned and before the copy has read it. Such a write runs no code of ours and raises no version. Unless the call has read that item, the memory is then just as if the program had written it before the call.

@@ -10,6 +10,9 @@
 
 **Why the rest is open.** The ranks make the same calls, in the same order, as those of a job in which rank 0 leaves out a save and all roll back, at several steps in a row. To count anew from a refused save is what let that job commit a mix, and a wrong answer is worse than a job that stops. A barrier between `save` and the evaluation avoids it.
 
+One might count the ranks' calls, and count anew from a refused save if the early rank has never saved that step a second time. But a loop that saves only steps beyond its last `save` makes no second call either.
+Nor does it help that the slow rank's restore ends before the other's `save`, since a rank that meets an error first may have rolled back by then. `test_no_tries_mix_if_a_rank_twice_rolls_back_before_the_other_has_saved` in `tests/simulation/cases/test_tries_after_a_failover.py` is that job. It makes the calls of the expected failure in the same order, and needs the opposite outcome.
+
 **Tests.** `test_a_job_does_not_train_on_for_ever_while_evaluators_cost_it_every_save` in `tests/integration/save/test_rollbacks.py`. `test_one_extra_read_on_a_slow_rank_costs_only_one_save` there is expected to fail.
 
 **Cost.** Such a job stops, where it saved on cc5024c.

@@ -11,3 +11,6 @@
 **Cost.** The worker has a new message, `Closed`, and `LaunchMember` a new field. A launch's record has a bit for each rank, written a second after some ranks have closed while others go on. The run's writer does not record it.
 
 **What is open.** A rank that was killed, that stays silent for a minute, or that closed during the change of leader is still unheard, and the others get `PinExpiredError`. It may have had a pin that a rollback has undone, and no trace of that is in reach. Different steps in one restore are worse than an error after which a new launch works, so the rule stays. The same file has the expected failure.
+
+Two ways out were weighed, and neither was built. A pin that has missed the witnesses could wait until every rank's host knows of it, but then a restore on full disks would wait for a silent rank, which it does not now.
+Or the leader could tell the nodes of each pin, and a successor could trust enough nodes that have run ever since and know of none that its catalog lacks. That should work, but it adds a second kind of witness, for an error that is loud and strikes only a launch which has already lost a rank.

@@ -24,6 +24,7 @@ A job's second try needs a collective after the rollback, so every rank has rest
 | Rank 0 saves and restores alone. Rank 1 restores alone, and saves. | Rank 0 evaluates after its save, and rank 1 before. | Both roll back. | To fail. |
 
 Waiting decides none of them: the sound rank 0 of the first row never restores, and the other may do so at any later time. Nor does the memory that a restore fills, since a program may restore into new arrays and copy from them, as JAX always does.
+Counting the ranks' saves decides none of them either, since in each row both ranks have made the same saves. It [helps only if the second try saves an earlier step again](bug-rollback-from-memory-mixes-two-tries.md), and the early rank has done so before the save is complete.
 A new leader [counts from the same save](bug-new-leader-miscounts-tries.md), which the ranks remember.
 A rollback that one rank reads and broadcasts is the first row, and for the other ranks it is [one from memory](bug-changes-that-no-call-shows.md).
 

@@ -1,5 +1,6 @@
 """Numbers the attempts at each step, so that ranks agree on which of their saves belong together. It does no I/O."""
 
+import zlib
 from collections import deque
 
 from shardline.format.records import Attempt
@@ -13,6 +14,10 @@ class Attempts:
 
     def __init__(self, restores: int = 0) -> None:
         self._restores = restores
+        self.turns = 0
+        """A digest of the steps to which this rank's calls have gone back. Ranks that call alike have the same."""
+        self._last_steps: dict[bool, int] = {}
+        """Of the last snapshot and the last save, since a step may well have both."""
         self._next: dict[int, int] = {}
         self._missed: set[int] = set()
         # To bound memory, old steps are forgotten. Steps up to this one then start above any number they have used.
@@ -31,6 +36,9 @@ class Attempts:
         attempt, is_late = Attempt(step, self._number(step), self._restores, is_snapshot), step in self._missed
         self._missed.discard(step)
         self._use(attempt)
+        if step <= self._last_steps.get(is_snapshot, step - 1):
+            self.turns = zlib.crc32(b"%d;" % step, self.turns)
+        self._last_steps[is_snapshot] = step
         return attempt, is_late
 
     def learn(self, aborted: Attempt) -> None:

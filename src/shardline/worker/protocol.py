@@ -284,7 +284,10 @@ class WorkerProtocol:
     def _new_flight(self, save: Save, is_snapshot: bool) -> Flight:
         self._sequence += 1
         flight = Flight(save, *self._attempts.begin(save.step, is_snapshot), self._sequence)
-        flight.other_restores = self.continuity.other_restores
+        flight.other_restores = msgspec.structs.replace(self.continuity.other_restores, turns=self._attempts.turns)
+        for earlier in self.flights.undecided():
+            if save.step < earlier.attempt.step and earlier.attempt.restores == flight.attempt.restores:
+                self._amend(earlier, has_turned_since=True)
         if is_snapshot:
             self._last_snapshot = flight
         else:

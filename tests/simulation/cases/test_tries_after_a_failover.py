@@ -44,10 +44,10 @@ class TwoRanks:
         for rank in ranks:
             await self.processes[rank].spawn(read(rank))
 
-    async def begin(self, rank: int, step: int) -> Save:
+    async def begin(self, rank: int, step: int, pause: float = 0.5) -> Save:
         save, state = Save(step), MODEL.state(0, rank, 2, step)
         await self.processes[rank].spawn(self.workers[rank].save(save, state, 60, False, self._is_snapshot))
-        await asyncio.sleep(0.5)
+        await asyncio.sleep(pause)
         return save
 
     async def save(self, step: int, first: int = 0, reads_between: tuple[int, ...] = ()) -> bool:
@@ -145,5 +145,20 @@ def test_it_commits_no_snapshots_that_ended_as_staged_because_word_of_a_rollback
         end_outage(cluster)
         await job.change_the_leader()
         assert await job.last_commit_after_a_crash() is None
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("changes_the_leader", [False, True])
+def test_no_tries_mix_if_a_rank_twice_rolls_back_before_the_other_has_saved(changes_the_leader: bool) -> None:
+    async def script(cluster: Cluster, _: History) -> None:
+        await (job := TwoRanks(cluster, False)).join()
+        assert await job.save(2, first=1, reads_between=(1,))
+        await job.read_alone(0)  # Both have evaluated step 2. Each later read is a rollback.
+        for step in (3, 4):
+            await job.read_alone(0)
+            assert not await job.save(step, first=1, reads_between=(1,))
+            if changes_the_leader:
+                await job.change_the_leader()
 
     play(script, SHAPE)

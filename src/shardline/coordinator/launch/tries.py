@@ -2,6 +2,7 @@
 
 A save fails if one rank had made a restore before it that another rank makes only after it. Such a restore may be a
 rollback or only an evaluator's. journal/bug-rollback-by-a-reader-mixes-two-tries.md shows what can be told apart.
+A rollback from memory shows only where it makes the ranks' calls go back to an earlier step.
 """
 
 from collections import deque
@@ -20,13 +21,17 @@ _SAVES_IN_DOUBT = ARENAS + 1
 
 
 class RestoredApartError(InvalidInputError):
-    """The restores were made apart, so they may be those of evaluators that met a save by chance."""
+    """The save may be sound. For example, the restores may be those of evaluators that met it by chance."""
 
 
 class _Sides(NamedTuple):
     before: Set[int]
     after: Set[int]
     error: type[InvalidInputError]
+    rollback: str = "a restore through another Checkpointer or a StorageReader"
+    advice: str = (
+        "All ranks must save and restore alike. Give a rank that reads alone a Checkpointer with `world_size=1`."
+    )
 
 
 class Tries:
@@ -58,7 +63,7 @@ class CompleteSave:
         # If the save before this one was mixed, evaluations from before it must not cancel a rollback since.
         last = {rank: each.apart for rank, each in self._previous._ranks().items()} if self._previous else {}
         if sides := _two_tries(ranks, self._earlier_counts()) or (last and _two_tries(ranks, last)):
-            raise _mixed(step, *sides)
+            raise _mixed(step, sides)
 
     def stop_doubting(self) -> None:
         self._earlier, self._previous = self._earlier_counts(), None
@@ -82,6 +87,10 @@ def _two_tries(ranks: Mapping[int, OtherRestores], earlier: Mapping[int, float] 
         # All ranks of a launch make each of its restores, so those that still can will do so.
         if before := {rank for rank, each in ranks.items() if _may_yet_make(each.together, epoch, restores)}:
             return _Sides(before, ranks.keys() - before, InvalidInputError)
+    for turns in sorted({each.turns for each in ranks.values() if each.has_turned_since}):
+        if after := {rank for rank, each in ranks.items() if each.turns != turns}:
+            advice = "All ranks must call `save` and `snapshot` alike."
+            return _Sides(ranks.keys() - after, after, RestoredApartError, "a return to an earlier step", advice)
     # Nothing says that a rank will follow another's restore apart, until it has.
     earlier = _remembered_counts(ranks) if earlier is None else earlier
     counts = {rank: each.apart - earlier.get(rank, 0) for rank, each in ranks.items()}
@@ -108,9 +117,8 @@ def _may_yet_make(marks: tuple[RestoreMark, ...], epoch: int, restores: int) -> 
     return all(mark.epoch < epoch for mark in marks)  # otherwise the rank has closed it, and forgotten it
 
 
-def _mixed(step: int, before: Set[int], after: Set[int], error: type[InvalidInputError]) -> InvalidInputError:
-    return error(
-        f"Step {step} was saved by {name_ranks(before)} before a restore through another Checkpointer or a "
-        f"StorageReader, and by {name_ranks(after)} after it. That could mix two tries at the step. All ranks must "
-        "save and restore alike. Give a rank that reads alone a Checkpointer with `world_size=1`."
+def _mixed(step: int, sides: _Sides) -> InvalidInputError:
+    return sides.error(
+        f"Step {step} was saved by {name_ranks(sides.before)} before {sides.rollback}, and by "
+        f"{name_ranks(sides.after)} after it. That could mix two tries at the step. {sides.advice}"
     )
