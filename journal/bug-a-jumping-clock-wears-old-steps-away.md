@@ -4,10 +4,12 @@
 
 **Cause.** Retention went by the calendar alone.
 
-**Fix.** The leader's monotonic clock shows a jump. A checkpoint notes how far the calendar has jumped in its term, and retention keeps what either count of the hours and days would keep. The count without jumps would not do alone, since the monotonic clock stands still while a machine sleeps.
+**Fix.** The leader's monotonic clock shows a jump. A checkpoint notes the sum of the jumps in its run's life, and retention keeps what either count of the hours and days would keep. The count without jumps would not do alone, since the monotonic clock stands still while a machine sleeps.
 
-**Test.** `tests/simulation/cases/test_jumping_clock.py`.
+At first the sum began anew in each term, so a jump at each change of leader still cost a step each time. If every process has restarted, a calendar that is a day ahead looks just like a day's outage. So a new leader goes on from the sum in the run's last checkpoint, and adds all of the time between that commit and its own start. It asks no node.
 
-**Cost.** A checkpoint's entry has an optional field, and leaves out its other fields that have their defaults. After a jump, a run keeps up to twice as many hourly and daily steps.
+That shifts the second count at every change of leader, and two counts with different boundaries would keep twice as many steps for good. So the second one chooses only among the last checkpoints of the calendar's periods, takes the first of those in each of its own periods, and ends once the calendar's count spans no jump.
 
-**What is open.** A jump between two terms still costs one hourly and one daily step. So wearing all of them away now takes a change of leader and a jump for each. If every process has restarted, a calendar that is a day ahead looks just like a day's outage, after which the oldest daily step must go. But a standby or a node that has kept running has a monotonic clock, which shows the jump. A fix is left to try: the nodes could report how long ago they took a run's last commit. The same file has the expected failure.
+**Test.** `tests/simulation/cases/test_jumping_clock.py`, and `tests/unit/test_steady_periods.py` for weeks of commits.
+
+**Cost.** A checkpoint's entry has an optional field, and leaves out its other fields that have their defaults. After a jump or an outage, a run keeps up to twice as many hourly and daily steps, until as many hours or days have passed. A store that is started anew for each commit stays at that bound. A quick change of leader keeps at most one more of each.

@@ -48,7 +48,17 @@ class LeaderContext:
         self.warm_lookup = WarmLookup(client.as_job(), background)
         self.recent_traces = RecentTraces()
         self.figures = defaultdict[str, RunMeasurements](RunMeasurements)
-        self._calendar_offset = clock.calendar_time() - clock.now()
+        self._began = clock.now()
+        self._steady_offsets: dict[str, float] = {}
 
-    def clock_jump(self) -> int:
-        return round(clock.calendar_time() - clock.now() - self._calendar_offset)
+    def clock_jump(self, run: str) -> int:
+        """Return the `clock_jump` of a commit that is made now.
+
+        No monotonic clock shows how long before this term the run's last commit was, so that time counts as a jump.
+        """
+        calendar, now = clock.calendar_time(), clock.now()
+        if not (last := max(self.records.run(run).checkpoints, key=lambda each: each.serial, default=None)):
+            self._steady_offsets[run] = calendar - now
+        elif run not in self._steady_offsets:
+            self._steady_offsets[run] = last.committed_at - last.clock_jump - self._began
+        return round(calendar - now - self._steady_offsets[run])

@@ -42,10 +42,10 @@ def test_a_clock_that_jumps_at_every_commit_wears_no_hourly_step_away(
     cluster.loop.run(script())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=LookupError, reason="A new leader does not ask the nodes how much time has passed."
-)
-def test_nor_does_one_that_jumps_at_every_change_of_leader_while_the_nodes_run(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("nodes_restart", [False, True])
+def test_nor_does_one_that_jumps_at_every_change_of_leader(
+    nodes_restart: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
     cluster, history, off = Cluster(Loop(0), Shape(domains=3)), History(), 0
     monkeypatch.setattr(Process, "calendar_time", lambda _: (500_000 + off) * HOUR + cluster.loop.now)
 
@@ -57,6 +57,9 @@ def test_nor_does_one_that_jumps_at_every_change_of_leader_while_the_nodes_run(m
             program = Program([Action("restore"), Action("save")], 1, keep_last=1, keep_hourly=3)
             assert await outcomes(Job(cluster, history, MODEL, program), 1) == ["committed"]
             change_leader(cluster)
+            for name in cluster.nodes if nodes_restart else ():
+                cluster.kill(name)
+                cluster.start(name)
         if 1 not in (await call(cluster, ListSteps(MODEL.run), Steps)).steps:
             raise LookupError("The step from five hours ago is gone.")
 

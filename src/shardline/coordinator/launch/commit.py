@@ -54,7 +54,7 @@ async def commit(
         manifest,
         clock.calendar_time(),
         head_size(segments),
-        clock_jump=context.clock_jump(),
+        clock_jump=context.clock_jump(run),
     )
     # The commit point is the write to the catalog in `update`, which returns once a quorum of nodes has a copy too.
     save.move(StateOnLeader.RECORDING)

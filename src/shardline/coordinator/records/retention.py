@@ -3,7 +3,7 @@
 Every rule counts checkpoints in the order of their commits, and none asks how old a checkpoint is. The calendar only
 says where one hour or day ends and the next begins. So a wrong clock can at worst begin a new hour and a new day at a
 commit, which retires one hourly and one daily checkpoint, just as a right clock does in time. A clock that
-keeps jumping would wear them all away, so the hours and days are also counted as if it had not jumped.
+keeps jumping would wear them all away, so the hours and days are also counted in the time that leaders have seen pass.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -59,14 +59,21 @@ def _rules(run: Run) -> Iterator[tuple[str, Sequence[Checkpoint]]]:
 def _last_of_periods(history: Sequence[Checkpoint], seconds: int, count: int) -> list[Checkpoint]:
     """Return the last checkpoint of each of the last `count` periods that have any, with the jumps and without.
 
-    Either may be right: the calendar also jumps when it is corrected, or when the leader's machine has been asleep.
+    Either may be right: the calendar also jumps when it is corrected, or when the store has been down or asleep. The
+    count without them chooses among the ends of the calendar's periods, so an ordinary change of leader adds little.
     """
 
-    def by(time_of: Callable[[Checkpoint], float]) -> set[int]:
-        periods = groupby(history, lambda each: time_of(each) // seconds)
-        return set([list(checkpoints)[-1].serial for _, checkpoints in periods][-count:])
+    def split(checkpoints: Sequence[Checkpoint], key: Callable[[Checkpoint], object]) -> list[list[Checkpoint]]:
+        return [list(period) for _, period in groupby(checkpoints, key)]
 
     if not count:
         return []
-    serials = by(lambda each: each.committed_at) | by(lambda each: each.committed_at - each.clock_jump)
+    periods = split(history, lambda each: each.committed_at // seconds)[-count:]
+    serials = {period[-1].serial for period in periods}
+    # A calendar that is put back again and again stays in one period, which the sum of its jumps then divides.
+    divided = split(history, lambda each: (each.committed_at // seconds, round(each.clock_jump / seconds)))
+    ends = [period[-1] for period in divided]
+    if len({each.clock_jump for each in ends[-count - 1 :]}) > 1:
+        steady = split(ends, lambda each: (each.committed_at - each.clock_jump) // seconds)
+        serials.update(period[0].serial for period in steady[-count:])
     return [each for each in history if each.serial in serials]
