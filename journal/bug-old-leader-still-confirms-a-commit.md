@@ -7,9 +7,9 @@
 - A commit that had been stuck was settled.
 - A leader that resumed from a pause took the nodes for up for 3 s more, and finished its commit. The tester suspected this, and the simulator showed it.
 
-**Fix.** The former quorum stays for as long as there may be a rival. A commit is confirmed only if a rival is ruled out when its witnesses have it, and only by reports that are fresh and not ahead of the leader (`Records._may_confirm`). An operator's change is not reported as safe while there may be a rival.
+**Fix.** The former quorum stays for as long as there may be a rival. A commit is confirmed only if a rival is ruled out when its witnesses have it, and only by reports that are fresh and not ahead of the leader. An operator's change is not reported as safe while there may be a rival.
 
-A report is fresh for three polls, if it took at most 3 s. So this part rests on time: a successor must need longer than that to be elected and begin. Polling the nodes after every commit's write would need no clock, at the cost of a round trip.
+A report was fresh for three polls, so this part rested on time, which [was not enough](bug-a-change-is-confirmed-on-earlier-polls.md). The leader now polls the nodes after the witnesses have the commit.
 
 **Test.** `tests/simulation/cases/test_undisturbed_nodes.py` has a case for each way.
 

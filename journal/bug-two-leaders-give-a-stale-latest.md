@@ -12,13 +12,13 @@
 
 **The partition.** At first, a leader that reached at most half of the witnesses believed those that it reached. It then gave an older step if none of them had stored its successor's term, and with two such domains it also confirmed commits that the successor never saw.
 
-Now it must rule a successor out (`quorum.excludes_a_rival`), in one of two ways. Either the witnesses that it does not reach are too few for a commit, being fewer than half or in too few domains. Or it reaches nodes in more domains than a new leader may do without, and no other leader has polled those since its own term began. No successor can have begun then. A node counts the changes of its poller in memory, so this works on full disks. A node that has restarted [counts again](bug-restarted-nodes-cannot-carry-the-store.md) once most witnesses have been polled. A rival that began earlier has disturbed no node, so for an answer most witnesses must also know the leader's term. Commits and changes of the list of witnesses go by the last polls, and do not ask that most witnesses know the term, but half. At first they were checked only when they began, [which lost commits](bug-old-leader-still-confirms-a-commit.md).
+Now it must rule a successor out (`quorum.excludes_a_rival`), in one of two ways. Either the witnesses that it does not reach are too few for a commit, being fewer than half or in too few domains. Or it reaches nodes in more domains than a new leader may do without, and no other leader has polled those since its own term began. No successor can have begun then. A node counts the changes of its poller in memory, so this works on full disks. A node that has restarted [counts again](bug-restarted-nodes-cannot-carry-the-store.md) once most witnesses have been polled. A rival that began earlier has disturbed no node, so the leader must also [have displaced it](bug-a-new-leader-does-not-displace-the-old-one.md). At first, commits and changes of the list of witnesses were checked only when they began, [which lost commits](bug-old-leader-still-confirms-a-commit.md).
 
 Asking for a majority alone would have been simpler, but would stop every store that loses half of its nodes at once.
 
 The first version of this fix stopped four tests with real processes, which restore from the last domain of a store, or from three restarted nodes of six. Their store has one coordinator. A leader uses only nodes that call it, so a node whose `--store` names nobody else cannot be serving a successor, and now counts as such even while it is silent.
 
-**What that costs.** `PollNode`, `NodeReport` and `OriginReply` each have a new field. If a store has several coordinators, and half of its witnesses or more are lost at once, in two domains or more, the store stops listing, restoring and saving in three cases. [Too few domains are left](bug-last-domain-cannot-be-read.md), as with one of three. The nodes that are left have restarted, and most witnesses have not been up since. Or most witnesses could never store the leader's term, which is on the same page. It goes on when nodes return, or after `recover --force`. The loss of any one domain of a healthy store stops nothing.
+**What that costs.** `PollNode`, `NodeReport` and `OriginReply` each have a new field. If a store has several coordinators, and half of its witnesses or more are lost at once, in two domains or more, the store stops listing, restoring and saving in three cases. [Too few domains are left](bug-last-domain-cannot-be-read.md), as with one of three. The nodes that are left have restarted, and most witnesses have not been up since. Or they have restarted, and could never store the leader's term. It goes on when nodes return, or after `recover --force`. The loss of any one domain of a healthy store stops nothing.
 
 **What is left.** A store's only coordinator is cut off with a few nodes, and an operator restarts the others with the `--store` of a new coordinator on a copy of the catalog. The old one then still gives its older step. It sees exactly what it sees if those nodes have died, and there it must serve: a step that was committed while one of three domains was down must be restored after the loss of a second. The same holds if both coordinators go by one address. The same file has the expected failure.
 

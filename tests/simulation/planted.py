@@ -34,7 +34,7 @@ BUGS = {
     "no-witnesses-awaited": Bug(
         "unwitnessed commit",
         "coordinator/records/store.py",
-        {"await self._until(self._may_confirm, record_copy, patience)": "True"},
+        {"await self._until_safe(is_witnessed, patience)": "True"},
     ),
     "two-witnesses-always-enough": Bug(
         "unwitnessed commit",
@@ -65,7 +65,7 @@ BUGS = {
     "former-quorum-let-go-early": Bug(
         "unsafe quorum",
         "coordinator/records/quorum.py",
-        {" or (\n        former and not _can_replace(former, _holders(record_copies[STORE_KEY], nodes))\n    )": ""},
+        {" or not is_change_held(store, record_copies[STORE_KEY], nodes)": ""},
     ),
     "kept-steps-retired": Bug("retention", "coordinator/records/retention.py", {"set(run.kept_steps)": "set[int]()"}),
     "nodes-told-first": Bug(

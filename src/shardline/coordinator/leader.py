@@ -200,6 +200,7 @@ class Leader:
 
     async def _begin(self) -> None:
         await self._records.begin_term()
+        await self._records.displace_last_leader()
         self._handlers.resume_launches()
         self._spawn_vital(self._repair.run())
         self._spawn_vital(self._collector.run())

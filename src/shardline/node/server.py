@@ -154,8 +154,8 @@ class Node:
                 return api.OriginReply(self._disk.origin(), self._tenure)
             case api.PollNode(leader=leader):
                 if leader and leader != self._last_leader:
-                    self._last_leader, highest = leader, max(self._tenure.highest_term, request.term)
-                    self._tenure = api.Tenure(self._process_id, self._tenure.changes_of_leader + 1, highest)
+                    self._last_leader = leader
+                    self._tenure = api.Tenure(self._process_id, self._tenure.changes_of_leader + 1)
                 self._rebuilder.throttle.set_busy(request.is_store_busy)
                 return await self._poll(request)
         return Done()

@@ -154,8 +154,6 @@ class PollNode(Message):
     """The caller's claim to lead, which is new in each term."""
     versions_mark: int = 0
     """From the last report that the caller has taken in."""
-    term: int = 0
-    """The number that the caller's term has, or will have if it begins."""
 
 
 class SaveListing(msgspec.Struct, array_like=True, gc=False):
@@ -198,8 +196,6 @@ class Tenure(msgspec.Struct, frozen=True, array_like=True):
 
     process_id: int = 0
     changes_of_leader: int = 0
-    highest_term: int = 0
-    """The highest `PollNode.term` that this process has had."""
 
 
 class GetOrigin(Message):

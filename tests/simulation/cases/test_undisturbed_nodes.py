@@ -56,7 +56,7 @@ async def lose_two_of_three_domains(cluster: Cluster, history: History) -> None:
     await asyncio.sleep(10)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="The silent nodes could be serving the standby on a copy.")
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="The silent nodes could be serving a leader on a copy.")
 def test_the_last_of_three_domains_is_read_without_an_operator() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await lose_two_of_three_domains(cluster, history)
@@ -64,6 +64,26 @@ def test_the_last_of_three_domains_is_read_without_an_operator() -> None:
             raise LookupError("The leader names no step, though step 1 is whole.")
 
     play(script, Shape(domains=3, coordinators=2))
+
+
+def test_a_leader_that_sees_just_the_same_and_hears_its_standby_may_have_a_successor() -> None:
+    """This is why the last test fails. The two dead nodes return beyond a partition, with another coordinator."""
+
+    async def script() -> None:
+        cluster.start_servers()
+        cluster.hosts = ["host0"]
+        await lose_two_of_three_domains(cluster, history)
+        leader = cluster.leader()
+        old, new = {*cluster.coordinators, "server0", "host0"}, {"successor", "server1", "server2", "host1"}
+        cluster.network.cuts += [(old, new), (new, old)]
+        cluster.store, cluster.hosts = "shardline://successor:7000", ["host1"]
+        cluster.start_coordinator("successor", copy_etcd(cluster), "successor:7000", url="the store's etcd")
+        cluster.start_servers()
+        await commit(cluster, history, 60)
+        assert [await latest_step_at(cluster, each) for each in (leader, "successor")] == [None, 2]
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, coordinators=2, hosts=2)), History()
+    cluster.loop.run(script())
 
 
 def test_it_is_read_after_a_forced_recovery_and_the_store_saves_again_once_the_others_return() -> None:
@@ -160,7 +180,6 @@ def test_nor_does_one_that_resumes_in_the_middle_of_a_commit_and_has_yet_to_miss
     cluster.loop.run(script())
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="The silent nodes could still be serving the last leader.")
 def test_a_leader_whose_term_no_disk_could_store_is_read_after_the_loss_of_half_of_its_nodes() -> None:
     async def script() -> None:
         cluster.start_servers()
@@ -180,8 +199,10 @@ def test_a_leader_whose_term_no_disk_could_store_is_read_after_the_loss_of_half_
     cluster.loop.run(script())
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="No node remembers that the successor has begun.")
-def test_an_old_leader_gives_no_older_step_if_the_nodes_have_forgotten_a_successor_that_was_paused() -> None:
+@pytest.mark.parametrize("side", ["old", "new"])
+def test_neither_leader_gives_an_older_step_if_the_nodes_have_forgotten_a_successor_that_was_paused(side: str) -> None:
+    """The job is on that leader's side. Only the old leader can still rule the other out."""
+
     async def script() -> None:
         cluster.start_servers()
         leader, standby = await first_commit(cluster, history)
@@ -199,12 +220,25 @@ def test_an_old_leader_gives_no_older_step_if_the_nodes_have_forgotten_a_success
             cluster.start(name)
         cluster.processes[leader].resume()
         await asyncio.sleep(10)
-        old, new = {leader, "server0", "server1"}, {standby, *cluster.hosts, *(f"server{n}" for n in range(2, 6))}
+        old, new = {leader, "server0", "server1"}, {standby, *(f"server{n}" for n in range(2, 6))}
+        (old if side == "old" else new).update(cluster.hosts)
         cluster.network.cuts += [(old, new), (new, old)]
+        job = Job(cluster, history, MODEL, Program([Action("save")], 1, overwrite=True, first_step=1))
+        if side == "new":
+            cluster.processes[standby].resume()
+        await job.changed.until(lambda: job.is_over, 60)
+        assert side == "new" or job.outcomes == ["committed"]
+        asking = asyncio.create_task(latest_step_at(cluster, standby))
+        await asyncio.sleep(0.1)
         cluster.processes[standby].resume()
-        await commit(cluster, history, 60)
-        if await latest_step_at(cluster, leader) == 1:
-            raise LookupError("The old leader gave step 1 as the latest after step 2 was committed.")
+        latest = max(each.step for each in history.committed())
+        assert {await asking, await latest_step_at(cluster, standby)} <= {latest, None}
+        assert await latest_step_at(cluster, leader) in (latest, None)
+        if side == "new":
+            job.kill()
+            cluster.network.cuts.clear()
+            await commit(cluster, history, 60)
+            assert await latest_step_at(cluster, leader) is None
 
     cluster, history = Cluster(Loop(0), Shape(domains=6, coordinators=2)), History()
     cluster.loop.run(script())

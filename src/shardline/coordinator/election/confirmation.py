@@ -103,7 +103,10 @@ class RollCall:
             while node in self._unanswered:
                 number, replies = self._begun, self._replies
                 with contextlib.suppress(ShardlineError):
-                    replies[node] = await self._client.call(node.named_address, GetOrigin(), OriginReply)
+                    reply = await self._client.call(node.named_address, GetOrigin(), OriginReply)
+                    if node.may_serve_last_leader and node.node_report and reply.tenure != node.node_report.tenure:
+                        await self._registry.poll(node)  # that leader may have committed since our last poll
+                    replies[node] = reply
                 if number == self._begun:
                     break
         finally:

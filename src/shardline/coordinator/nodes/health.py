@@ -188,6 +188,12 @@ class NodeState:
     """When its last report was asked for."""
     is_undisturbed: bool = True
     """Whether its last report had that tenure, and so no other leader had polled it since."""
+    has_stored_term: bool = False
+    """Whether its last report had this leader's term."""
+    held_since: float = math.inf
+    """Since when any other leader that has polled it has changed its tenure, or has found our term on its disk."""
+    may_serve_last_leader: bool = False
+    """This is set from the start of the term until no earlier leader can commit any more."""
     calls_only_us: bool = False
     """Whether its `--store` had no other coordinator. A leader uses no node that does not call it."""
 

@@ -35,7 +35,7 @@ from shardline.errors import (
     UnavailableError,
     VersionError,
 )
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, RecordCopy, SaveId
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, RecordCopy, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import NODE_POLL_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import NodeHeartbeat, NodeRow, NodeSet, Placement, Use
@@ -316,6 +316,11 @@ class NodeRegistry:
         if polls := [self._background.spawn(self.poll(node)) for node in idle]:
             await asyncio.wait(polls, timeout=NODE_POLL_SECONDS)
 
+    def poll_soon(self) -> None:
+        for node in self.up():
+            if not node.is_hesitant:
+                self._background.spawn(self.poll(node))
+
     async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> bool:
         """Ask the nodes anew whether every segment would survive the loss of one of their domains.
 
@@ -338,9 +343,7 @@ class NodeRegistry:
             uploading = [save for save, is_so in self._is_uploading.items() if is_so and save not in wanted]
             confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
             saves = [*wanted, *confirming]
-            request = PollNode(
-                node.cursor, uploading, saves, self.is_store_busy, self.claim, node.versions_mark, self.term
-            )
+            request = PollNode(node.cursor, uploading, saves, self.is_store_busy, self.claim, node.versions_mark)
             try:
                 asked = clock.now()
                 node_report = await self._call_for_report(node, request)
@@ -410,8 +413,12 @@ class NodeRegistry:
             node.tasks.append(self._background.keep_running(partial(self._keep_informed, node)))
         if (fault := node_report.disk_fault) != node.disk_fault:
             log.warning("%s", fault.describe(node.name) if fault else f"The disk of {node.name} is well again")
+        has_stored_term = node_report.record_versions.get(STORE_KEY, 0) >> TERM_SHIFT == self.term
         if not node.node_report or node.node_report.tenure != node_report.tenure:
             node.tenure_since = clock.now()
+            if not (node.has_stored_term and has_stored_term):
+                node.held_since = node.tenure_since
+        node.has_stored_term = has_stored_term
         node.up, node.last_seen, node.node_report, node.disk_fault = True, clock.now(), node_report, fault
         node.takes_record_copies &= not node.has_hung  # don't wait for a call to the hung disk to time out
         node.domain = node_report.domain

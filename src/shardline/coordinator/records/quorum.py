@@ -83,23 +83,22 @@ def unheard(store: Store, heard: Nodes) -> list[str]:
 
 
 def next_quorums(
-    store: Store, record_copies: Mapping[str, RecordCopy], nodes: Nodes, written_at: float = -math.inf
+    store: Store, record_copies: Mapping[str, RecordCopy], nodes: Nodes, held_at: float = -math.inf
 ) -> tuple[Quorum, Quorum | None]:
     """Return what the record should have as its quorum, and as its former quorum. Usually neither changes.
 
-    A silent node counts as up for a while, so a change is finished only on reports asked for since `written_at`.
+    A silent node counts as up for a while, so a change is finished only on reports asked for since `held_at`, when
+    `is_change_held` was first true.
     """
     current, former = store.quorum, store.former_quorum
     members = [node for node in nodes if node.name in store.nodes and not node.is_leaving]
     if not current.witnesses:
         return quorum_of(members), None
-    if STORE_KEY not in record_copies or (
-        former and not _can_replace(former, _holders(record_copies[STORE_KEY], nodes))
-    ):
+    if STORE_KEY not in record_copies or not is_change_held(store, record_copies[STORE_KEY], nodes):
         return current, former
     if may_have_a_rival(store, nodes):  # two leaders must not each make a quorum of one half, nor finish making one
         return current, former
-    asked = [node for node in nodes if node.up and node.asked_at >= written_at]
+    asked = [node for node in nodes if node.up and node.asked_at >= held_at]
     if former and not excludes_a_rival(store, asked, [node for node in asked if node.is_undisturbed], nodes):
         return current, former
     ready = _ready(record_copies[STORE_KEY], nodes)
@@ -110,6 +109,10 @@ def next_quorums(
         _count(wanted, _holders(record_copy, nodes)) >= wanted.needed for record_copy in record_copies.values()
     )
     return (wanted, current) if has_all_record_copies else (current, None)
+
+
+def is_change_held(store: Store, store_copy: RecordCopy, nodes: Nodes) -> bool:
+    return not store.former_quorum or _can_replace(store.former_quorum, _holders(store_copy, nodes))
 
 
 def forced_quorum(store: Store, store_copy: RecordCopy, nodes: Nodes) -> Quorum | None:
@@ -136,9 +139,11 @@ def could_outvote(store: Store, term: Term, nodes: Nodes, soon: bool = False) ->
 def excludes_a_rival(store: Store, agreeing: Nodes, undisturbed: Nodes, nodes: Nodes) -> bool:
     """Whether no leader on a copy of the catalog can have committed.
 
-    Such a rival's term is on half of the witnesses, in `needed` domains, and on none that is `agreeing` or calls only
-    us. And before it began, it has polled all but `silent_max` domains, and none of the `undisturbed` nodes.
+    A successor's term is on half of the witnesses, in `needed` domains, and on none that is `agreeing` or calls only
+    us. And it has polled all but `silent_max` domains, and none of the `undisturbed` nodes (`has_displaced`).
     """
+    if not has_displaced(store, agreeing, nodes):
+        return False
     agreeing = [*agreeing, *(node for node in nodes if node.calls_only_us)]
 
     def excludes(quorum: Quorum) -> bool:
@@ -147,6 +152,25 @@ def excludes_a_rival(store: Store, agreeing: Nodes, undisturbed: Nodes, nodes: N
         return are_too_few or _count(quorum, undisturbed) > quorum.silent_max
 
     return all(map(excludes, store.quorums))
+
+
+def has_displaced(store: Store, agreeing: Nodes, nodes: Nodes) -> bool:
+    """Whether no earlier leader can go on with the nodes that are not `agreeing`. If none is, it never can again.
+
+    It needs most witnesses, or undisturbed ones in more than `silent_max` domains, and only most witnesses renew a
+    tenure. So we must hold half of them, and have polled all but `silent_max` domains while we held that half.
+    """
+    if not (silent := {node for node in nodes if node.may_serve_last_leader and not node.calls_only_us}):
+        return True
+    silent.difference_update(agreeing := set(agreeing))
+    held = sorted((node for node in nodes if node.has_stored_term or node in agreeing), key=lambda n: n.held_since)
+
+    def is_displaced(quorum: Quorum) -> bool:
+        last = bisect_left(range(1, len(held) + 1), True, key=lambda count: _can_replace(quorum, held[:count]))
+        since = held[last].held_since if last < len(held) else math.inf
+        return _count(quorum, (node for node in silent if node.asked_at < since)) <= quorum.silent_max
+
+    return all(map(is_displaced, store.quorums))
 
 
 def may_have_a_rival(store: Store, nodes: Nodes) -> bool:
@@ -158,11 +182,9 @@ def may_have_a_rival(store: Store, nodes: Nodes) -> bool:
 def with_harmless_tenures(store: Store, term: Term, nodes: Nodes) -> list[NodeState]:
     """The nodes whose new tenure hides no successor, since most witnesses have not heard of one after it began.
 
-    A successor's polls name a higher term than ours, and an earlier leader commits no more once most know ours.
+    A successor that has begun in their memory alone sees those polls, and must then displace us anew.
     """
     if not (disturbed := [node for node in nodes if node.up and not node.is_undisturbed]):
-        return []
-    if any(node.node_report and node.node_report.tenure.highest_term > term.number for node in nodes):
         return []
     latest_first = sorted((node for node in nodes if node.up and node.knows(term)), key=lambda node: -node.asked_at)
 

@@ -74,7 +74,8 @@ class Records:
         self.stored = StoredRecords(leadership)
         self._leadership = leadership
         self._registry = registry
-        self._store_written_at = -math.inf
+        self._store_held_at = math.inf
+        """When the store's record was first seen to be on enough nodes of its former quorum."""
         self._record_copies: dict[str, RecordCopy] = {}
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._admission = registry.admission
@@ -198,15 +199,26 @@ class Records:
         return problems.term_unknown(unaware) if unaware else None
 
     def excludes_a_rival(self, agreeing: Collection[NodeState], undisturbed: Collection[NodeState]) -> bool:
-        """A rival that began before us has disturbed no node. But it commits no more once most know our term."""
-        if undisturbed and not quorum.is_known_to_most(self._newest_store, self._term, self._nodes):
-            undisturbed = ()
-        return quorum.excludes_a_rival(self._newest_store, agreeing, undisturbed, self._nodes)
+        is_ahead = not any(map(self.is_behind, agreeing))
+        return is_ahead and quorum.excludes_a_rival(self._newest_store, agreeing, undisturbed, self._nodes)
 
     def renew_tenures(self) -> None:
         """Let nodes count as undisturbed again that have restarted or joined, or that a deposed leader has polled."""
+        self._note_displacement()
         if nodes := quorum.with_harmless_tenures(self._newest_store, self._term, self._nodes):
             self._registry.trust_tenures(nodes)
+
+    async def displace_last_leader(self) -> None:
+        """Try to have that done before the term serves, since nodes that fail first could be serving that leader."""
+        if not self._note_displacement():
+            await self._registry.until_all_hold(self._record_copies[STORE_KEY], _LAST_WITNESS_SECONDS)
+            await self._registry.refresh()
+
+    def _note_displacement(self) -> bool:
+        if is_final := quorum.has_displaced(self._newest_store, (), self._nodes):
+            for node in self._nodes:
+                node.may_serve_last_leader = False
+        return is_final
 
     def would_hear_enough(self, names: Collection[str], nodes_expected: int) -> bool:
         """`has_heard_enough` for a leader that reaches only these nodes.
@@ -222,6 +234,8 @@ class Records:
     async def begin_term(self) -> None:
         self._term = Term(self._next_term_number(), clock.new_id() | 1)
         self._registry.trust_tenures(self._nodes)  # until now, the last leader may still have been polling
+        for node in self._nodes:
+            node.may_serve_last_leader = True
         self._admission.inherited = None
         self._admission.lineage = lineage.extend(self._admission.lineage, self._term)
         self._admission.store_id = self._admission.store_id or clock.new_name(8)
@@ -295,11 +309,11 @@ class Records:
         key = RUN_KEY_PREFIX + name
 
         def is_witnessed() -> bool:
-            is_held = self._may_confirm(self._record_copies[key], self._newest_store, self._nodes)
+            is_held = quorum.is_commit_witnessed(self._record_copies[key], self._newest_store, self._nodes)
             return is_held and not quorum.could_outvote(self._newest_store, self._term, self._nodes)
 
         while name in self.stuck:
-            await self._registry.changed.until(is_witnessed, None)
+            await self._until_safe(is_witnessed, None)
             async with self._locks[key]:
                 if is_witnessed():  # a restore may have written a newer version meanwhile
                     with self._ending_on_error():
@@ -324,7 +338,8 @@ class Records:
 
         if (key := RUN_KEY_PREFIX + name) in self._record_copies:
             record_copy = self._record_copies[key]
-            if not await self._registry.changed.until(is_witnessed, _OPERATOR_PATIENCE_SECONDS):
+            until = self._registry.changed.until if frees_space else self._until_safe
+            if not await until(is_witnessed, _OPERATOR_PATIENCE_SECONDS):
                 raise UnavailableError(  # not a refusal, since the change is in force unless the catalog is lost
                     "The catalog has the change, but too few storage nodes have a record copy, so it would be lost "
                     f"with the catalog. {self.why_no_commit() or 'Some are slow. Try again.'}"
@@ -419,8 +434,10 @@ class Records:
 
     def _follow_nodes(self, store: Store) -> None:
         store.domains = {node.name: node.domain for node in self._nodes if node.name in store.nodes}
+        if not self.is_blank and quorum.is_change_held(store, self._record_copies[STORE_KEY], self._nodes):
+            self._store_held_at = min(self._store_held_at, clock.now())
         store.quorum, store.former_quorum = quorum.next_quorums(
-            store, self._record_copies, self._nodes, self._store_written_at
+            store, self._record_copies, self._nodes, self._store_held_at
         )
 
     async def require_witnesses_at_hand(self, seconds: float = _COMMIT_PATIENCE_SECONDS) -> None:
@@ -505,20 +522,37 @@ class Records:
     async def _witness(self, record_copy: RecordCopy, is_commit: bool) -> None:
         self._registry.replicate(record_copy)
         patience = STUCK_SECONDS if record_copy.settled_body else None
+        rule = quorum.is_commit_witnessed if is_commit else quorum.is_witnessed_as_far_as_possible
+
+        def is_witnessed() -> bool:
+            return rule(record_copy, self._newest_store, self._nodes)
+
         if not is_commit:  # restores must work with fewer nodes than commits
-            await self._until(quorum.is_witnessed_as_far_as_possible, record_copy, CONTROL_SECONDS)
+            await self._registry.changed.until(is_witnessed, CONTROL_SECONDS)
             self._apply(record_copy)
-        elif await self._until(self._may_confirm, record_copy, patience):
+        elif await self._until_safe(is_witnessed, patience):
             await self._settle(record_copy)
         else:
             self._note_stuck(record_copy)
 
-    def _may_confirm(self, commit: RecordCopy, store: Store, nodes: Collection[NodeState]) -> bool:
-        """A successor may have begun while the commit waited for its witnesses, or while we were paused."""
-        if not quorum.is_commit_witnessed(commit, store, nodes):
-            return False
-        agreeing = [node for node in nodes if node.has_fresh_report and not self.is_behind(node)]
-        return quorum.excludes_a_rival(store, agreeing, [node for node in agreeing if node.is_undisturbed], nodes)
+    async def _until_safe(self, is_witnessed: Callable[[], bool], seconds: float | None) -> bool:
+        """Wait until a change is witnessed, and polls made after that rule out a rival.
+
+        A successor that those polls do not show has yet to poll the nodes, and will then find the change.
+        """
+
+        def has_no_rival() -> bool:
+            asked = [node for node in self._nodes if node.up and node.asked_at >= witnessed_at]
+            return self.excludes_a_rival(asked, [node for node in asked if node.is_undisturbed])
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await self._registry.changed.until(is_witnessed, None)
+                witnessed_at = clock.now()
+                if not has_no_rival():
+                    self._registry.poll_soon()
+                return await self._registry.changed.until(lambda: has_no_rival() and is_witnessed(), None)
+        return False
 
     def _note_stuck(self, commit: RecordCopy) -> None:
         run = _run_in(commit.body)
@@ -539,19 +573,10 @@ class Records:
         self._registry.replicate(record_copy)
         return record_copy
 
-    async def _until(
-        self,
-        is_witnessed: Callable[[RecordCopy, Store, Collection[NodeState]], bool],
-        record_copy: RecordCopy,
-        seconds: float | None,
-    ) -> bool:
-        changed = self._registry.changed
-        return await changed.until(lambda: is_witnessed(record_copy, self._newest_store, self._nodes), seconds)
-
     async def _write(self, record_copy: RecordCopy) -> None:
         await self.stored.write(record_copy)
         if record_copy.key == STORE_KEY:
-            self._store_written_at = clock.now()
+            self._store_held_at = math.inf
         self._record_copies[record_copy.key] = record_copy
 
     def _apply(self, record_copy: RecordCopy) -> None:
