@@ -10,4 +10,4 @@ Found by a tester of the fixes to rewinds (`rewind_in_an_empty_run_spares_the_ol
 
 **Test.** `test_it_discards_the_snapshot_of_an_older_job_too_unless_it_names_a_step_and_so_raises` in `tests/simulation/cases/test_first_rewind.py`.
 
-**Cost.** A script that passes `rewind=True` at every start now discards its first snapshot, as it does every later one. The latest checkpoint does not change, so this fence is copied to the witnesses like the opening of a save, and not like a commit.
+**Cost.** A script that passes `rewind=True` at every start now discards its first snapshot, as it does every later one. The fence [needs a commit's witnesses](bug-a-rollback-undoes-a-rewinds-fence.md).

@@ -468,6 +468,15 @@ def rewind(run: Run, step: int, overwrite: bool) -> None:
     run.next_epoch += 1
 
 
+def is_fenced_by_a_rewind(before: Run, run: Run) -> bool:
+    """Whether a launch's rewind has just fenced one that could otherwise still commit."""
+    rewound = {each.epoch: each.rewound for each in before.launches}
+    return any(each.rewound > rewound.get(each.epoch, 0) for each in run.launches) and any(
+        why_fenced(run, each) and (may_have_staged_work(before, each) or has_left_unsaved(before, each))
+        for each in before.launches
+    )
+
+
 def release_pins(run: Run, token: str, numbers: Collection[int], rolled_back: int | None = None) -> None:
     """`rolled_back` is given if these restores have ended on every rank. Later snapshots then stay after all."""
     if launch := find_launch(run, token):

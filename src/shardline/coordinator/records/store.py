@@ -484,7 +484,7 @@ class Records:
         )
 
     async def _record_change(self, key: str, before: Run, run: Run, is_for_operator: bool) -> None:
-        is_commit = run.checkpoints[-1:] != before.checkpoints[-1:]
+        is_commit = run.checkpoints[-1:] != before.checkpoints[-1:] or rules.is_fenced_by_a_rewind(before, run)
         is_save = is_commit and bool(run.checkpoints) and run.checkpoints[-1] not in before.checkpoints
         if is_commit and not is_save:
             # A disk is known to be full only once it has refused a record copy. So try one that changes nothing.
