@@ -1,7 +1,7 @@
 # Open: faults that leave no trace in reach
 
 The review of 9c4015d listed these as inherent. Each proof names two histories in which everything that the deciding process can reach is the same, byte for byte. A promise makes it serve in the first, so it serves in the second too.
-Two parts of that list were not inherent, and are fixed: [a clock that keeps jumping](bug-a-jumping-clock-wears-old-steps-away.md), and [`recover --force` while disks of two stores answer](bug-forced-recovery-chooses-another-store.md).
+Three parts of that list were not inherent, and are fixed: [two empty etcds](bug-two-empty-etcds-divide-the-nodes.md), [a clock that keeps jumping](bug-a-jumping-clock-wears-old-steps-away.md), and [`recover --force` while disks of two stores answer](bug-forced-recovery-chooses-another-store.md).
 
 ## A rollback undoes an `rm` that was made while no node could write
 
@@ -34,9 +34,3 @@ A's disks lose nothing by it. They are refused when they return, and `status` na
 A client has a list of addresses and a token. In the first history, the list has two coordinators of one store, of which one is dead, and the client must use the other. In the second, the silent address belongs to the store that the user means, and the other to a second store with that token. The client gets the same replies in both. It does notice as soon as both answer.
 
 `--nodes` set too low on a blank catalog is alike. The coordinator sees just what that of a new and smaller store sees, which must begin. Only a name for the store in every command could tell these apart, and a token of its own is that name. There is no test, for the same reason as above.
-
-## Two empty etcds at a store's first start
-
-This was listed here as inherent, and is not. Each node reports its `--store`, so a coordinator knows of the other, and could probe whether they share a catalog before it begins a new store. Today both may begin. That fix is left to try. It must still let a store begin whose second coordinator has not been started.
-
-**Test.** `test_only_one_of_two_coordinators_on_two_empty_etcds_begins_a_store` in `tests/simulation/cases/test_no_trace_left.py` is expected to fail.

@@ -39,6 +39,7 @@ Request = handlers.Request | api.NodeHeartbeat | api.IsLeading | api.FindProbe |
 _FIRST_POLLS_SECONDS = 1.0
 _ONE_DOMAIN_SECONDS = 3.0
 """How long the leader of a blank catalog waits for a second failure domain. It then begins, but refuses saves."""
+_ALONE_POLLS = 2
 _SILENT_VOTERS_SECONDS = 10.0
 _LOOK_SECONDS = 0.1
 _NODES_CHECKED_PER_SECOND = 1024
@@ -149,6 +150,9 @@ class Leader:
             return [problems.no_failover(quorum.unable(store, nodes))] if is_stuck else []
         if self._records.is_blank and not self._records.has_heard_enough(self._settings.nodes):
             return [problems.waiting_for_first_nodes(len(self._registry.up()), self._settings.nodes, refused)]
+        if self._records.is_blank and self._may_share_its_nodes():
+            doing = "waiting until no other leader polls the storage nodes, as one does that has another --etcd"
+            return [problems.starting(address, doing)]
         if not self._records.has_heard_enough(self._settings.nodes):
             return [problems.waiting_for_nodes(nodes, refused, quorum.unheard(store, nodes))]
         if not self._reaches_a_node():
@@ -297,7 +301,14 @@ class Leader:
         is_early = clock.now() - self._began < _ONE_DOMAIN_SECONDS
         if self._records.is_blank and is_early and count_domains(self._registry.up()) < 2:
             return False
+        if self._records.is_blank and self._may_share_its_nodes():
+            return False
         return self._records.has_heard_enough(self._settings.nodes)
+
+    def _may_share_its_nodes(self) -> bool:
+        """New nodes name no catalog, so only its polls show a coordinator that is about to begin on another."""
+        shared = (node for node in self._registry.up() if not node.calls_only_us)
+        return any(node.asked_at < node.tenure_since + _ALONE_POLLS * node.poll_seconds for node in shared)
 
     def _has_news_for_the_start(self) -> bool:
         is_lost = self._needs_recovery()

@@ -4,9 +4,11 @@ import asyncio
 
 import pytest
 
+from shardline.coordinator.records.store import Records
+from shardline.errors import InvalidInputError
 from shardline.protocol.coordinator_api import ListSteps, Steps
 from shardline.protocol.messages import Done
-from shardline.protocol.operator_api import Remove
+from shardline.protocol.operator_api import Diagnose, Diagnosis, GetStatus, Remove, Status
 from simulation.cases.test_catalog_copies import commit, latest_step_at
 from simulation.cases.test_kept import call
 from simulation.cases.test_snapshots import MODEL
@@ -66,7 +68,6 @@ def test_a_rollback_is_noticed_though_a_node_is_silent_and_others_have_old_disks
     cluster.loop.run(script())
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="A new store's coordinator does not ask the others first.")
 def test_only_one_of_two_coordinators_on_two_empty_etcds_begins_a_store() -> None:
     async def script() -> None:
         cluster.start_coordinator("coordinator1", other := Etcd(cluster.network), "coordinator1:7000")
@@ -74,6 +75,43 @@ def test_only_one_of_two_coordinators_on_two_empty_etcds_begins_a_store() -> Non
         await asyncio.sleep(20)
         if all(b"shardline/records/store" in each.keys for each in (cluster.etcd, other)):
             raise LookupError("Both have begun a store, and the nodes are split between the two.")
+        assert "another --etcd" in str((await call(cluster, Diagnose(), Diagnosis)).problems)
+        cluster.kill("coordinator1")
+        await commit(cluster, History())
 
     cluster = Cluster(Loop(0), Shape(domains=4, coordinators=2))
+    cluster.loop.run(script())
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="A coordinator that is paused polls no node.")
+def test_nor_do_they_divide_the_nodes_if_one_is_paused_as_it_begins(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script() -> None:
+        has_decided, may_go_on = asyncio.Event(), asyncio.Event()
+
+        async def begin_late(records: Records) -> None:
+            has_decided.set()
+            await may_go_on.wait()
+            await begin_term(records)
+
+        monkeypatch.setattr(Records, "begin_term", begin_late)
+        for name in ("coordinator0", *cluster.nodes):
+            cluster.start(name)
+        await has_decided.wait()
+        cluster.processes["coordinator0"].pause()
+        cluster.start_coordinator("coordinator1", Etcd(cluster.network), "coordinator1:7000")
+        await asyncio.sleep(10)
+        for name, far in (("coordinator0", {"server2", "server3"}), ("coordinator1", {"server0", "server1"})):
+            cluster.network.cuts.append(({name}, far))
+        cluster.processes["coordinator0"].resume()
+        may_go_on.set()
+        await asyncio.sleep(10)
+        cluster.network.cuts.clear()
+        await asyncio.sleep(10)
+        try:
+            await call(cluster, GetStatus(), Status)
+        except InvalidInputError as error:
+            assert "names two stores" in str(error)
+            raise LookupError("Both have begun a store, and the nodes are split between the two.") from error
+
+    cluster, begin_term = Cluster(Loop(0), Shape(domains=4, coordinators=2)), Records.begin_term
     cluster.loop.run(script())

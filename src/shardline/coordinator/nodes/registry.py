@@ -88,6 +88,7 @@ class NodeRegistry:
         self._removed: set[str] = set()
         self._is_uploading: dict[SaveId, bool] = {}
         """For each open save, True until the leader begins to `confirm` it."""
+        self._polls_due: set[NodeState] = set()
         self._paging = asyncio.Semaphore(_PAGES_AT_ONCE)
         self._learning: dict[SaveId, asyncio.Task[None]] = {}
         self._versions: dict[SaveId, int] = {}
@@ -317,8 +318,10 @@ class NodeRegistry:
             await asyncio.wait(polls, timeout=NODE_POLL_SECONDS)
 
     def poll_soon(self) -> None:
+        """Have a poll of each node begin after this call. Callers share one that has yet to begin."""
         for node in self.up():
-            if not node.is_hesitant:
+            if not (node.is_hesitant or node in self._polls_due):
+                self._polls_due.add(node)
                 self._background.spawn(self.poll(node))
 
     async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> bool:
@@ -339,6 +342,7 @@ class NodeRegistry:
 
     async def poll(self, node: NodeState, wanted: Sequence[SaveId] = ()) -> None:
         async with node.surveying:
+            self._polls_due.discard(node)
             process_id = node.process_id
             uploading = [save for save, is_so in self._is_uploading.items() if is_so and save not in wanted]
             confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
