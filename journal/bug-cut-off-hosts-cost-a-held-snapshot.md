@@ -8,17 +8,11 @@ Found by a tester of the fixes to snapshots. In both cases no host was lost, and
   Now that time does not count while a snapshot lacks hosts that do not reach the store. A first fix counted it after an hour, or when a job of another run came to the host, which only moved the loss.
   Now it counts only if the host needs the memory: a live job there lacks some, or little is available. The host then frees its parts at once, logs that, and tells the leader. A snapshot that is only staged is kept in the same way.
 
-## What is left, and why no fix is possible
-
-A held snapshot is still lost if some of its hosts are cut off for over ten minutes, and the two hosts that have another part both need that memory meanwhile. The restart warns.
-
-A host that is cut off looks like one that is lost, for any length of time. So a rule that never frees such a part keeps it for ever when the hosts are lost. Each such job then takes more of the host's memory, until no job can save there.
-That gives up the commits of all later jobs for steps that can be trained again. Writing the part to storage first moves the bound and does not remove it: the disks are finite too, the part takes room from commits, and the host may not reach the nodes.
-It would make the loss rarer, and was not built. Some rule must free the part when its room is needed, and this one frees it no sooner.
+A host now [uploads its parts before it frees them](bug-stranded-snapshot-is-freed-unsaved.md). That page says what is left.
 
 ## Tests
 
-`tests/simulation/cases/test_serving.py` and `test_stranded.py`, whose last test is the expected failure. Four checks required the loss itself, and were replaced:
+`tests/simulation/cases/test_serving.py` and `test_stranded.py`. Four checks required the loss itself, and were replaced:
 
 - `test_after_trouble.py` required that a host frees its part an hour after the other part was lost. It now requires that after ten minutes, with the same slack, on a host that lacks memory.
 - `test_a_held_snapshot_whose_other_hosts_never_return_is_freed_for_another_run` required that any other run frees it. `test_it_is_freed_for_another_run_that_may_not_fit_beside_it` has the same times, on a host with little memory.

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_drain_waits_for_a_save_that_has_yet_to_finish_a_fragment_on_its_node` in `tests/simulation/cases/test_drain.py`.
 
-**Cost.** A drain can take as long as one save, also one that does not use the node. If that save's hosts have died, the drain waits until its deadline, which is ten minutes by default. A tester of this fix measured 599 s.
+**Cost.** A drain can take as long as one save, also one that does not use the node. If that save's hosts have died, the drain [waits for a minute](bug-drain-waits-for-a-dead-job.md).

@@ -11,3 +11,5 @@ The wait itself stays. A node that only heard of the drain in memory would forge
 **Test.** `test_a_drain_names_a_read_only_node_that_holds_it_up_and_ends_once_that_is_drained_too` in `tests/simulation/cases/test_drain.py`.
 
 **Cost.** Such a drain needs the operator, where on 9c4015d it ended by itself.
+That is still open, and its expected failure is `test_a_drain_ends_by_itself_beside_a_read_only_node_that_shares_its_fragments` in the same file.
+Not counting the read-only node's copies would only help where the domain has a third node. Any other fix must keep the leaving node from vouching for a duplicate, also after a restart, and was not tried.

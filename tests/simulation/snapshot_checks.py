@@ -39,6 +39,17 @@ def launches_on(cluster: Cluster, host: str) -> list[HostLaunch]:
     return list(agent._launches.values()) if (agent := cluster.living_agents().get(host)) else []
 
 
+def bytes_held_on(cluster: Cluster, host: str, run: str) -> int:
+    """The memory that the host's agent has for that run's saves and snapshots, spare and cached arenas included."""
+    if (agent := cluster.living_agents().get(host)) is None:
+        return 0
+    saves = [each.saves for each in launches_on(cluster, host) if each.id.run == run]
+    own = [arena for each in saves for part in each.own.values() for arena in part.arenas.values()]
+    in_cache = (kept for save, kept in agent._context.warm_cache._kept.items() if save.run == run and saves)
+    cached = [arena for kept in in_cache for arena in kept.generations]
+    return sum(arena.capacity for arena in {*own, *cached}) + sum(each.mirrors.size for each in saves)
+
+
 def check_skip(cluster: Cluster, calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_mirrored: bool) -> None:
     """The rank has skipped the last of its `calls` at once, while the others `in_flight` had no outcome."""
     if not calls[-1].is_snapshot:

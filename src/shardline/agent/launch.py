@@ -38,6 +38,10 @@ _ROLL_CALL_SECONDS = 0.05
 """How long the next `Watch` waits for the workers' answers. One that is late is heard of in the `Watch` after it."""
 _REFUSALS_KEPT = 4096
 _ABANDON_SECONDS = 30.0
+_PARKING_SHARE = 0.5
+"""After this share of the time for which it must keep a stranded snapshot, a host may ask to upload its parts."""
+_PARKING_SECONDS = 2.0
+"""How long a host that lacks memory waits for the leader to begin the upload of a stranded snapshot."""
 _VIEWS_MISSED_MAX = 8
 """A view lists only recent outcomes. A host that has missed more views than this asks for its own again."""
 
@@ -96,6 +100,7 @@ class HostLaunch:
         """How much time has counted against the launch's snapshots since its last worker left this host."""
         self._seconds_stranded = 0.0
         """For how long the store has served this host, but not others that a snapshot needs."""
+        self._asked_to_park_at = 0.0
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -118,16 +123,33 @@ class HostLaunch:
         self._background.keep_running(lambda: self._context.leader.send_heartbeats(self._hold_seconds))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
             self._fail_stranded_saves()
-            if self._may_give_way() and memory.is_short(self._bytes_to_leave_free()):
+            self._ask_to_park()
+            if self._may_give_way() and not self._is_parking() and memory.is_short(self._bytes_to_leave_free()):
                 self.give_way()
 
     def give_way(self) -> None:
         """The host lacks memory. Free a dead job's snapshots now, if they are only kept for hosts that may be lost."""
         if self._may_give_way():
             log.warning("This host lacks memory, and frees a snapshot of run %r that lacks other hosts", self.id.run)
-            self.saves.drop_parts()
+            self.saves.free_parts()
             self._context.warm_cache.mark_launch_ended(self.id)
+            self._context.warm_cache.forget_ended_launches()
             self.changed.fire()
+
+    def _ask_to_park(self) -> None:
+        """Have the nodes take this host's parts of a stranded snapshot, well before it may have to free them."""
+        asks = self._may_give_way(_PARKING_SHARE) and (
+            self.saves.asks_to_park
+            or self._context.another_run_saves(self.id.run)
+            or memory.is_short(self._bytes_to_leave_free())
+        )
+        if asks != self.saves.asks_to_park:
+            self.saves.asks_to_park, self._asked_to_park_at = asks, clock.now()
+            self.report_status(urgently=True)
+
+    def _is_parking(self) -> bool:
+        waited = clock.now() - self._asked_to_park_at
+        return waited < (_PARKING_SHARE * self._seconds_to_keep() if self.saves.is_uploading else _PARKING_SECONDS)
 
     async def close(self) -> None:
         await self._background.close()
@@ -363,11 +385,12 @@ class HostLaunch:
     def _seconds_to_keep(self) -> float:
         return max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
 
-    def _may_give_way(self) -> bool:
+    def _may_give_way(self, share: float = 1.0) -> bool:
         """An outage of other hosts counts only if the memory is needed. They look the same as hosts that are lost."""
-        if not self._seconds_stranded or self.present() or not self._has_snapshots():
+        in_memory = (part.attempt.is_snapshot and not part.is_parked for part in self.saves.parts())
+        if not self._seconds_stranded or self.present() or not any(in_memory):
             return False
-        return self._seconds_counted + self._seconds_stranded >= self._seconds_to_keep()
+        return self._seconds_counted + self._seconds_stranded >= share * self._seconds_to_keep()
 
     def _bytes_to_leave_free(self) -> int:
         """A job that is about to save must find room at once. Any other program needs only time for us to notice."""

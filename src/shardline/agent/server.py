@@ -74,7 +74,8 @@ class Agent:
         self._stop_by: float | None = None
         self._stopping = Notifier()
         self._context.others_hold_memory = lambda own: any(
-            launch.saves.parts() or (launch.saves.mirrors.size and not launch.present())
+            not all(part.is_parked for part in launch.saves.parts())
+            or (launch.saves.mirrors.size and not launch.present())
             for name, launch in self._launches.items()
             if name != own
         )

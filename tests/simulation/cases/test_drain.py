@@ -195,3 +195,38 @@ def test_a_drain_waits_for_a_save_that_has_yet_to_finish_a_fragment_on_its_node(
         assert await drained(cluster) == ["node0"] and await ls(cluster) == [1]
 
     play(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize("has_fragments", [False, True])
+def test_a_drain_waits_only_a_minute_for_the_save_of_a_dead_job(has_fragments: bool) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, Action("save"))
+        assert await next_message(cluster, "PutFragment", 60)
+        while has_fragments and not fragments_on(cluster, "node0"):
+            await asyncio.sleep(0.0001)
+        for host in cluster.hosts:
+            cluster.power_off(host)
+        job.kill()
+        add_spare(cluster, "server0")
+        await asyncio.sleep(5)
+        await call(cluster, Drain("node0", True), Done)
+        await asyncio.sleep(45)
+        assert not await drained(cluster)
+        await asyncio.sleep(20)
+        assert await drained(cluster) == ["node0"]
+
+    play(script, Shape(domains=3))
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="That node cannot store the news of the drain.")
+def test_a_drain_ends_by_itself_beside_a_read_only_node_that_shares_its_fragments() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await duplicate_node0(cluster, history, "server0")
+        cluster.start("node0")
+        await asyncio.sleep(5)
+        cluster.drives["spare"].is_read_only = True
+        await call(cluster, Drain("node0", True), Done)
+        leader = LeaderClient(Client(TOKEN), cluster.store, patience=30)
+        await asyncio.wait_for(cluster.new_process("drain", "desk").spawn(_until_drained(leader, "node0", print)), 60)
+
+    play(script, Shape(domains=3))

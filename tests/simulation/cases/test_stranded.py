@@ -20,13 +20,13 @@ from simulation.history import History
 from simulation.outages import begin_outage
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
-from simulation.snapshot_checks import launches_on
+from simulation.snapshot_checks import bytes_held_on, launches_on
 
 SHAPE = Shape(domains=3, hosts=3)
 
 
 def has_a_snapshot(cluster: Cluster) -> bool:
-    return any(each.id.run == MODEL.run for each in launches_on(cluster, "host0"))
+    return bytes_held_on(cluster, "host0", MODEL.run) > 0
 
 
 async def strand(cluster: Cluster, history: History, seconds: float) -> None:
@@ -80,8 +80,7 @@ def test_it_is_freed_for_another_run_that_may_not_fit_beside_it(monkeypatch: pyt
 def test_the_first_snapshot_of_a_much_larger_job_gets_its_memory(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         def available_bytes() -> int:
-            is_kept = any(each.saves.parts() for each in launches_on(cluster, "host0") if each.id.run == MODEL.run)
-            return memory._RESERVE_BYTES + (3 if is_kept else 64) * MIB
+            return memory._RESERVE_BYTES + (3 if has_a_snapshot(cluster) else 64) * MIB
 
         await strand(cluster, history, 650)
         monkeypatch.setattr(memory, "available_bytes", available_bytes)
@@ -155,13 +154,12 @@ def test_the_run_can_be_removed_a_minute_after_its_job_has_died_and_a_host_is_lo
             await asyncio.sleep(65)
         await call(cluster, remove, Done)
         await asyncio.sleep(3)
-        assert not has_a_snapshot(cluster)
+        assert not launches_on(cluster, "host0")
         assert "step 1 of main is gone" in str(cluster.violations.pop())  # the auditor knows nothing of `rm --all`
 
     play(script, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Hosts that are cut off for long look like lost ones.")
 def test_a_held_snapshot_outlasts_a_long_outage_of_some_hosts_though_the_others_lack_memory(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -177,3 +175,17 @@ def test_a_held_snapshot_outlasts_a_long_outage_of_some_hosts_though_the_others_
             raise NotSavedError(f"The restart has resumed from step {step}.")
 
     play(script, Shape(domains=3, hosts=4))
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="A reader may choose the step for a restart.")
+def test_a_second_reader_does_not_wait_again() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        program = Program([Action("save"), Action("snapshot"), FOR_GOOD], 3, mirror=False, uses_all_hosts=True)
+        await outcomes(job := Job(cluster, history, MODEL, program), 2)
+        cluster.power_off("host1")
+        job.kill()
+        cluster.hosts = ["host0"]
+        assert await step_of(restart(cluster, history, read_only=True), history, 20) == 1
+        await asyncio.wait_for(step_of(restart(cluster, history, read_only=True), history, 20), 5)
+
+    play(script, SHAPE)

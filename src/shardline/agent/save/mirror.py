@@ -5,6 +5,7 @@ source makes them, and the partner checks them when the bytes arrive and again a
 """
 
 from collections import Counter
+from collections.abc import Container
 
 import msgspec
 
@@ -147,8 +148,8 @@ class Mirrors:
         self._recycle_if_idle(part)
         self._dropped.fire()
 
-    def close(self) -> None:
-        for part in list(self.parts):
+    def close(self, spared: Container[HostSaveState] = ()) -> None:
+        for part in [each for each in self.parts if each not in spared]:
             self.drop(part)
         self._spare.clear()
 

@@ -19,6 +19,7 @@ from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.tries import RestoredApartError, Tries
 from shardline.coordinator.records import quorum, rules
+from shardline.coordinator.upkeep.headroom import is_short_of_room
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveId, SaveOutcome, Unsaved
 from shardline.limits import (
@@ -52,6 +53,7 @@ log = logging.getLogger(__name__)
 
 _ENDINGS_REMEMBERED = 4096
 _NEWS_KEPT = 32
+_STALLED_SECONDS = 60.0
 _IN_DOUBT = "Its job's own restore raised on some ranks, but may have returned on others."
 
 
@@ -76,6 +78,7 @@ class Saves:
         self._patience, self._hearing = Patience(), Streak()
         self._looked_at = self._awaited_at = -math.inf
         self._was_readable = True
+        self._stalled: set[SaveId] = set()
         self._unsaved: Unsaved | None = None
         self._hosts_due: float | None = None
         """None unless the launch began under another leader. With snapshots, it is infinite until a host calls."""
@@ -227,8 +230,9 @@ class Saves:
         rescued = newest[0].sequence if newest and self.schedule.is_rescue else 0
         subject = self.record.committed_sequence, self.schedule.is_requested, rescued
         self._patience.look(subject, opened.mark if opened else 0, is_readable and is_due, now)
-        self.time_counts = is_readable and not is_awaited and not (opened and self._patience.is_advancing)
         self.is_stranded = not all(self._can_be_tried(each, now) for each in self._snapshots_kept())
+        is_advancing = opened and self._patience.is_advancing and not (self.is_stranded and opened.parking_agents)
+        self.time_counts = is_readable and not is_awaited and not is_advancing
 
     def is_readable(self, step: int | None = None) -> bool:
         """Whether a restore that gave up waiting would get an answer from the nodes, be it that its step is lost."""
@@ -343,6 +347,16 @@ class Saves:
         """The save or snapshot that is open in the catalog."""
         return self.live.get(opened.attempt) if (opened := self.record.open) else None
 
+    def is_parked(self, save: LeaderSave) -> bool:
+        """Whether the nodes should keep the parts that some hosts can upload now, until the other hosts return.
+
+        Those may never return, so it gives way when the disks are needed for other saves.
+        """
+        if not (save.parking_agents and save.may_be_parked and save.is_sound):
+            return False
+        registry = self._context.registry
+        return not any(is_short_of_room(node, registry.headroom) for node in registry.staying())
+
     def statuses(self) -> list[SnapshotStatus]:
         """An outcome waits for the release of the older snapshots, since a rank that hears it needs a free arena."""
         return [
@@ -372,6 +386,15 @@ class Saves:
             await self._step(save, fenced)
         if not fenced:
             await self._advance_snapshots()
+        self._note_stalled()
+
+    def _note_stalled(self) -> None:
+        stalled, opened, save = set[SaveId](), self.record.open, self.opened()
+        if opened and save and (save.lost_ranks(clock.now(), _STALLED_SECONDS) or self.is_parked(save)):
+            stalled.add(SaveId(self._launch.run, opened.serial))
+        self._context.registry.stalled_saves -= self._stalled
+        self._context.registry.stalled_saves |= stalled
+        self._stalled = stalled
 
     def _add(self, host_save: HostSave, agent: int, now: float) -> None:
         save = self._save(host_save.attempt, now, host_save.seconds_left)
@@ -381,6 +404,7 @@ class Saves:
             self.part_lost_at = now
         if host_save.is_urgent:
             save.stopping_agents.add(agent)
+        (save.parking_agents.add if host_save.asks_to_park else save.parking_agents.discard)(agent)
         if host_save.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
             if save.state is StateOnLeader.COLLECTING:
                 save.sequence = host_save.status.sequence
@@ -498,6 +522,9 @@ class Saves:
 
     def _why_upload_fails(self, save: LeaderSave) -> SaveOutcome | None:
         barrier, now = save.barrier, clock.now()
+        if self.is_parked(save):  # an abort would delete parts that no host has any more
+            save.upload_deadline = now + self.membership.save_deadline + RESCUE_PATIENCE_SECONDS
+            return None
         if outcome := save.refusal or (barrier.why_part_failed(save.upload) if save.is_snapshot else barrier.failure):
             return outcome
         # A save waits for a silent host until its deadline, unless it stands in the way of a restart or a rescue.
@@ -558,6 +585,8 @@ class Saves:
             not each.is_snapshot and each.state is not StateOnLeader.COLLECTING for each in self.live.values()
         )
         chosen = self.schedule.choose(self.uncommitted_snapshots(), None if is_saving else opened, now)
+        if not (chosen or opened) and self.is_stranded:
+            chosen = self.schedule.choose_to_park(list(filter(self.is_parked, self.uncommitted_snapshots())), now)
         # A snapshot whose commit was superseded in this round cannot be opened again before the next one.
         if chosen and chosen.state is StateOnLeader.STAGED and not is_saving:
             await self._step(chosen, opens=True)
@@ -580,6 +609,7 @@ class Saves:
             save.move(StateOnLeader.STAGED)
         self._note_failure(save, outcome)
         self._figures.saves["failed"] += 1
+        save.may_be_parked &= not save.parking_agents
         self.schedule.note_failure(clock.now())
         self.commit_failure, self._patience.is_failing = CommitFailure(clock.new_id(), outcome), True
         if self.barred_sequence():

@@ -434,6 +434,7 @@ class LaunchState:
             successor=self._successor(launch),
             is_forgotten=bool(fenced) and self._launch is None,
             barred_sequence=self.saves.unawaited_sequence(clock.now()),
+            is_upload_parked=opened is not None and self.saves.is_parked(opened),
             summons=self.saves.summons,
             returning=launch.returning,
             overtaken=launch.overtaken,

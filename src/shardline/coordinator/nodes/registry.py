@@ -76,6 +76,8 @@ class NodeRegistry:
         """Tells this leader's polls from another's."""
         self.term = 0
         """The number that this leader's term has, or will have."""
+        self.stalled_saves: set[SaveId] = set()
+        """The open saves that have long been waiting for silent hosts. Upkeep does not wait for those."""
         self.is_store_busy = False
         self.is_repairing = False
         """Whether some fragment is lacking that has a node to go to."""

@@ -123,7 +123,8 @@ class Drainer:
     def _holds_open_save(self, node: NodeState) -> bool:
         """A node lists no fragment that is still streaming in, so any save from before the drain may be using it."""
         self.look()
-        return not self._open_saves().isdisjoint([*node.holdings, *(self._open_at_start[node.name] if node.up else ())])
+        awaited = self._open_saves() - self._registry.stalled_saves
+        return not awaited.isdisjoint([*node.holdings, *(self._open_at_start[node.name] if node.up else ())])
 
     def _open_saves(self) -> set[SaveId]:
         return {SaveId(name, serial) for name, run in self._records.runs.items() for serial in rules.open_serials(run)}

@@ -166,9 +166,11 @@ class Repair:
     async def _watch_traffic(self) -> None:
         """Update `is_store_busy` and `headroom`. It is a task apart, since a round can wait long for a manifest."""
         while True:
-            launches = (launch for run in self._records.runs.values() for launch in run.launches)
+            launches = [(name, launch) for name, run in self._records.runs.items() for launch in run.launches]
+            saves = {SaveId(name, each.open.serial) for name, each in launches if each.open}
             # No training waits for a read-only launch, and an evaluator may hold one pin after another for weeks.
-            self._registry.is_store_busy = any(each.open or (each.pins and not each.read_only) for each in launches)
+            is_restoring = any(each.pins and not each.read_only for _, each in launches)
+            self._registry.is_store_busy = is_restoring or bool(saves - self._registry.stalled_saves)
             self._registry.headroom = headroom_fraction(self._records.runs.values(), self._registry.staying())
             await asyncio.sleep(NODE_POLL_SECONDS)
 

@@ -1,0 +1,194 @@
+"""Hosts that need the memory of a stranded snapshot first upload their parts, so that it can still commit."""
+
+import asyncio
+import gc
+import weakref
+
+import pytest
+
+from shardline.agent.save import memory
+from shardline.errors import NotSavedError
+from shardline.limits import MIB
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Drain
+from simulation.cases.test_drain import add_spare, drained
+from simulation.cases.test_kept import call
+from simulation.cases.test_outages import change_leader, cut_off, flush, restart, step_of, warnings_of
+from simulation.cases.test_serving import heal
+from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
+from simulation.cluster import Cluster, Shape
+from simulation.history import History
+from simulation.outages import begin_outage
+from simulation.programs import Action, Job, Model, Program
+from simulation.scenario import play
+from simulation.snapshot_checks import bytes_held_on, launches_on
+
+SHAPE = Shape(domains=3, hosts=4)
+AWAY, STAYING = ["host1", "host3"], ["host0", "host2"]
+
+
+async def strand(cluster: Cluster, history: History, away: list[str] = AWAY, mirror: bool = True) -> None:
+    program = Program([Action("save"), Action("snapshot"), FOR_GOOD], 4, mirror=mirror, uses_all_hosts=True)
+    await outcomes(job := Job(cluster, history, MODEL, program), 2)
+    cut_off(cluster, away)
+    job.kill()
+
+
+async def lack_memory(cluster: Cluster, monkeypatch: pytest.MonkeyPatch, seconds: float = 650) -> None:
+    with monkeypatch.context() as patch:
+        patch.setattr(memory, "available_bytes", lambda: 0)
+        await asyncio.sleep(seconds)
+    assert not bytes_held_on(cluster, "host0", MODEL.run) and not bytes_held_on(cluster, "host2", MODEL.run)
+
+
+def is_parked(cluster: Cluster) -> bool:
+    return any(each.view and each.view.is_upload_parked for each in launches_on(cluster, "host0"))
+
+
+@pytest.mark.parametrize(
+    "then",
+    [
+        "its deadline passes",
+        "the leader changes",
+        "all hosts are cut off",
+        "the others reach only the leader",
+        "the hosts that uploaded are lost",
+        "a node restarts",
+    ],
+)
+def test_it_commits_once_the_other_hosts_return(then: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await lack_memory(cluster, monkeypatch)
+        if then == "the leader changes":
+            change_leader(cluster)
+        elif then == "all hosts are cut off":
+            cut_off(cluster, STAYING)
+        elif then == "the others reach only the leader":
+            cluster.network.cuts[:] = [(set(AWAY), set(cluster.nodes.values()))]
+            cluster.network.retransmit()
+        elif then == "the hosts that uploaded are lost":
+            for host in STAYING:
+                cluster.power_off(host)
+            cluster.hosts = AWAY
+        elif then == "a node restarts":
+            cluster.kill("node0")
+            cluster.start("node0")
+        await asyncio.sleep(1000 if then == "its deadline passes" else 200)
+        heal(cluster)
+        assert await step_of(restart(cluster, history), history, 60) == 2
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize(("away", "mirror"), [(["host1"], False), (["host1", "host3"], False)])
+def test_so_does_one_that_has_no_mirrors(away: list[str], mirror: bool, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history, away, mirror)
+        await lack_memory(cluster, monkeypatch)
+        heal(cluster)
+        assert await step_of(restart(cluster, history), history, 60) == 2
+
+    play(script, SHAPE)
+
+
+def test_the_mirror_of_a_host_that_is_lost_is_uploaded_too(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history, [*AWAY, "host2"])
+        cluster.power_off("host2")
+        await lack_memory(cluster, monkeypatch)
+        heal(cluster)
+        cluster.hosts = AWAY
+        assert await step_of(restart(cluster, history), history, 60) == 2
+
+    play(script, SHAPE)
+
+
+def test_nothing_refers_to_the_arenas_any_more(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        (launch,) = launches_on(cluster, "host0")
+        arenas = [weakref.ref(arena) for part in launch.saves.parts() for arena in part.arenas.values()]
+        gc.disable()
+        try:
+            await lack_memory(cluster, monkeypatch)
+            assert arenas and not any(each() for each in arenas)
+        finally:
+            gc.enable()
+        heal(cluster)
+
+    play(script, SHAPE)
+
+
+def test_it_outlasts_a_job_that_needs_the_memory_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        def available_bytes() -> int:
+            return memory._RESERVE_BYTES + (3 if bytes_held_on(cluster, "host0", MODEL.run) else 64) * MIB
+
+        await strand(cluster, history, mirror=False)
+        await asyncio.sleep(650)
+        monkeypatch.setattr(memory, "available_bytes", available_bytes)
+        cluster.hosts = ["host0"]
+        job = Job(cluster, history, Model("other", (512, 512)), Program([Action("snapshot", after_seconds=5)], 1))
+        assert await outcomes(job, 1) == ["held"] and not bytes_held_on(cluster, "host0", MODEL.run)
+        heal(cluster)
+        assert await step_of(restart(cluster, history), history, 60) == 2
+
+    play(script, SHAPE)
+
+
+def test_a_restart_gives_it_up_as_soon_as_ever_if_the_other_hosts_are_lost(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        for host in AWAY:
+            cluster.power_off(host)
+        cluster.hosts = STAYING
+        await lack_memory(cluster, monkeypatch)
+        assert is_parked(cluster)
+        assert await step_of(new := restart(cluster, history), history, 15) == 1 and warnings_of(cluster, new)
+        await asyncio.sleep(5)
+        assert not launches_on(cluster, "host0")
+
+    play(script, SHAPE)
+
+
+def test_it_holds_up_neither_a_drain_nor_an_agent_that_must_stop(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await lack_memory(cluster, monkeypatch)
+        assert is_parked(cluster)
+        add_spare(cluster, "server0")
+        await asyncio.sleep(5)
+        await call(cluster, Drain("node0", True), Done)
+        cluster.stop_agent("host0")
+        await asyncio.sleep(20)
+        assert await drained(cluster) == ["node0"] and "host0" not in cluster.living_agents()
+
+    play(script, SHAPE)
+
+
+def test_it_gives_way_when_the_disks_are_needed(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await lack_memory(cluster, monkeypatch)
+        assert is_parked(cluster)
+        begin_outage(cluster, "disks full")
+        await asyncio.sleep(20)
+        assert not launches_on(cluster, "host0")
+        assert "needed its memory" in str(await flush(cluster))
+        heal(cluster)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Neither the hosts nor the nodes have room for it.")
+def test_it_outlasts_a_lack_of_both_memory_and_disk(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        begin_outage(cluster, "disks full")
+        await lack_memory(cluster, monkeypatch)
+        heal(cluster)
+        if (step := await step_of(restart(cluster, history), history, 60)) != 2:
+            raise NotSavedError(f"The restart has resumed from step {step}.")
+
+    play(script, SHAPE)
