@@ -27,4 +27,7 @@ Take any protocol, and a run in which the restore returns on a rank of host B. C
 In another the message is dropped, the restore raises, and B is lost. The restore raises on the other hosts in both. The leader and those hosts see the same in both runs, so they either commit a snapshot that a restore has discarded, or give up one that none has.
 A further acknowledgement only makes another message the last. The leader chooses the second, since the job had asked to go back, perhaps because that state was bad.
 
+Keeping the snapshot until the job's next save shows whether the restore returned does not help. The job has died with B, so there is no next save, and the restart must choose between the same two runs.
+Nor can B have told another host, since the outage may cut that link too. Only a restore that returns on all ranks or on none would help, and that has the same last message.
+
 The expected failure is `test_the_snapshot_is_committed_if_no_rank_heard_that_it_may_return`.

@@ -9,6 +9,7 @@ import pytest
 
 from shardline.agent import calls
 from shardline.agent.launch import HostLaunch, Worker
+from shardline.agent.server import Conversation
 from shardline.agent.worker_channel import Call
 from shardline.errors import NotSavedError, UnavailableError
 from shardline.protocol import agent_api as api
@@ -248,5 +249,57 @@ def test_a_rollback_returns_on_full_disks() -> None:
         await asyncio.sleep(4.5)
         assert not job.errors and [each.ended < cluster.loop.now for each in history.restores] == [True, True]
         heal(cluster)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize(
+    "is_back",
+    [
+        "during the upload",
+        pytest.param(
+            "after the commit",
+            marks=pytest.mark.xfail(strict=True, raises=LookupError, reason="A worker that hangs up looks dead."),
+        ),
+    ],
+)
+def test_a_restore_that_returns_while_its_worker_has_hung_up_discards_the_snapshot(
+    is_back: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def raise_on_rank_0(self: SimulatedWorker, make: Callable[[int], api.Ask], *arguments: Any) -> Any:
+            if isinstance(make(0), api.Read) and self.protocol.member.rank == 0:
+                raise UnavailableError("This rank's restore fails.")
+            return await ask(self, make, *arguments)
+
+        def hang_up(self: Conversation, message: api.FromWorker, memory: None) -> None:
+            """The agent sees the socket close in place of the news, and hears that from the next connection."""
+
+            def call_again() -> None:
+                self._worker.member.left = False
+                hear(self, message, memory)
+
+            if not (isinstance(message, api.RestoreDone) and message.rolled_back):
+                hear(self, message, memory)
+                return
+            if is_back == "during the upload":
+                begin_outage(cluster, "hosts cut off from the nodes")
+            self._worker.member.left = True
+            self._launch.report_status(urgently=True)
+            asyncio.get_running_loop().call_later(1, call_again)
+
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 2, ignores_errors=True, uses_all_hosts=True))
+        await outcomes(job, 2)
+        ask, hear = SimulatedWorker._ask, Conversation.hear
+        monkeypatch.setattr(SimulatedWorker, "_ask", raise_on_rank_0)
+        monkeypatch.setattr(Conversation, "hear", hang_up)
+        await asyncio.sleep(5)
+        assert sorted(each.has_raised for each in history.restores) == [False, True]
+        heal(cluster)
+        job.kill()
+        await asyncio.sleep(60)
+        if any(each.attempt.is_snapshot for each in history.commits):
+            raise LookupError("The snapshot is committed, though the restore has returned on rank 1.")
 
     play(script, SHAPE)

@@ -327,6 +327,8 @@ class LaunchState:
 
     async def _let_restores_return(self) -> None:
         launch, wanted = self._launch, max(self._membership.returning.values(), default=0)
+        if any(each.attempt.restores < self._membership.rolled_back for each in self.saves.uncommitted_snapshots()):
+            wanted = max(wanted, self._membership.rolled_back)  # it was given back while that rank seemed to be gone
         if launch and wanted > max(launch.returning, launch.overtaken):
             await self._records.update(self._id.run, partial(rules.let_return, token=launch.token, restores=wanted))
 

@@ -112,6 +112,8 @@ class Records:
     def commit_term(self, name: str) -> int:
         """The term that last changed which checkpoint restores get as the run's latest."""
         record_copy = self._record_copies.get(RUN_KEY_PREFIX + name)
+        if record_copy and name in self.stuck and record_copy.commit_term != self._term:
+            return self.term  # an earlier term may have settled it, in a write that a rollback has undone
         return max(record_copy.commit_term.number, record_copy.settling_term) if record_copy else 0
 
     def commit_bytes(self, name: str) -> int:
