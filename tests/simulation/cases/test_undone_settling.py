@@ -1,4 +1,4 @@
-"""A rollback of the catalog can undo the write that settled a commit, and the next leader may find that commit stuck."""
+"""A rollback of the catalog can undo the settling of a commit, which the next leader may then find stuck."""
 
 import asyncio
 
