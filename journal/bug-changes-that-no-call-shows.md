@@ -7,9 +7,9 @@ Whatever Shardline does to one it does to the other, so it could stop the faulty
 No limit on the delay tells them apart, since a second try may be quicker than a straggler. The harm is bounded: the first save ends at `save_deadline`, and any tensor that both ranks hold is compared, so a replicated weight that differs between the tries fails the save.
 The same holds for a late rank that has another state at the same step. To avoid it, have all ranks save or none, or roll back with `restore`.
 
-**A write through NumPy, `.data` or a CUDA graph under `overlap`.** The program writes an item after `save` has returned and before the copy has read it. Such a write runs no code of ours and raises no version. Unless the call has read that item, the memory is then just as if the program had written it before the call.
-So the call would have to read every item, which is the stall that `overlap` removes, and is what the default does. Hashing twice in the background does not help, since the write may come before the first hash.
-Only the memory's hardware could see the write. Write-protecting the pages makes system calls that write to them fail, also for other objects in the same pages, and it sees nothing on a device or from a device. We did not build that.
+**A write that raises no version, under `overlap`, where the kernel cannot watch.** This page used to say that no fix was possible at all. [On the host there was one.](bug-overlap-misses-a-write-through-numpy.md)
+What remains is chiefly a device, as under a CUDA graph, and a kernel that is too old. The program writes an item after `save` has returned and before the copy has read it. Such a write runs no code of ours. Unless the call has read that item, the memory is then just as if the program had written it before the call.
+So the call would have to read every item, which is what the default does. Hashing twice in the background does not help, since the write may come before the first hash. A hash on the device's own stream might do, but we have no accelerator to try that on.
 The option is off by default, and a sample of each tensor finds a change of all its items, as an optimizer makes. To avoid it, call `wait_staged()` first, as the option requires.
 
 **An optimizer with no names.** An optimizer is saved without its model, and its parameters have no `param_names`. The program that restores it lists two parameters of one shape and dtype in the other order. Fresh parameters have arbitrary values, so its state is just that of a program which kept the order.

@@ -4,20 +4,26 @@ Each is one native copy for all the boxes together, so its cost hardly grows wit
 """
 
 import math
+import mmap
 import weakref
 from collections.abc import Set
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.limits import DIMENSIONS_MAX, MIB
+from shardline.limits import DIMENSIONS_MAX, KIB, MIB
 from shardline.native.copy import Copies
 from shardline.plan.boxes import Ints, c_strides, expand, padded, product, starts_of
 from shardline.worker.sources import Sources
+from shardline.worker.written import WrittenPages
 
 _SAMPLED_ITEMS = 16
 _REUSED_BYTES_MAX = 32 * MIB
 """Memory up to this size is kept for the next save, since the first write to each new page costs more than the copy."""
+_COMPARED_BYTES_MAX = 16 * KIB
+"""To copy a box of this size costs less than to have the kernel watch it."""
+_WATCHED_BOXES_MAX = 4096
+"""Each can split a mapping in three, and a process may have only 65,530 mappings."""
 
 
 class ClonesAndSamples:
@@ -39,6 +45,7 @@ class ClonesAndSamples:
             for position, strides in zip(cloned, self._clones.target_strides.tolist(), strict=True)
         ]
         self._samples = _gather_of_samples(sources, sampled)
+        self._extents = _extents(sources, sampled)
 
     def fits(self, sources: Sources, cloned_names: Set[str]) -> bool:
         return self._made_for == (sources.boxes, sources.strides, set(sources.on_devices), cloned_names)
@@ -55,11 +62,35 @@ class ClonesAndSamples:
 
     def first_changed(self, pointers: Ints, sample: NDArray[np.uint8]) -> int | None:
         """Sample again, and return the position of a box whose items differ from the earlier sample."""
-        again = self.sample(pointers)
-        if again.tobytes() == sample.tobytes():
-            return None
-        first = np.flatnonzero(again != sample)[0]
-        return int(self._samples.positions[np.searchsorted(self._samples.starts, first, side="right") - 1])
+        return self._samples.first_changed(pointers, sample)
+
+    def watch(self, pointers: Ints) -> "Writes":
+        """Begin to look for a write to any item of the sampled boxes that have no gaps between their items."""
+        return Writes(pointers, *self._extents)
+
+
+class Writes:
+    """The kernel watches the pages that lie wholly within a box. Its ends share theirs, so they are compared."""
+
+    def __init__(self, pointers: Ints, positions: Ints, offsets: Ints, sizes: Ints) -> None:
+        starts, is_large = pointers[positions] + offsets, sizes > _COMPARED_BYTES_MAX
+        heads = np.where(is_large, np.minimum(-starts % mmap.PAGESIZE, sizes), sizes)
+        tails = (sizes - heads) % mmap.PAGESIZE
+        middles = sizes - heads - tails
+        largest = np.argsort(-middles)[: min(np.count_nonzero(middles), _WATCHED_BOXES_MAX)]
+        self._pages = WrittenPages(np.stack([positions, starts + heads, middles], axis=1)[largest].tolist())
+        counts, ends = np.concatenate([heads, tails]), np.concatenate([offsets, offsets + sizes - tails])
+        ones = np.ones(np.count_nonzero(used := counts > 0), np.int64)
+        self._ends = _Gather(np.tile(positions, 2)[used], ends[used], ones, counts[used, None], ones[:, None])
+        self._pointers, self._before = pointers, self._ends.run(pointers)
+
+    def first_changed(self) -> int | None:
+        """Return the position of a box that has been written."""
+        position = self._pages.first_written()
+        return self._ends.first_changed(self._pointers, self._before) if position is None else position
+
+    def close(self) -> None:
+        self._pages.close()
 
 
 class _Gather:
@@ -83,6 +114,13 @@ class _Gather:
         self._copies.moved(pointers[self.positions], memory.ctypes.data).run(math.inf)
         return memory
 
+    def first_changed(self, pointers: Ints, before: NDArray[np.uint8]) -> int | None:
+        again = self.run(pointers)
+        if again.tobytes() == before.tobytes():
+            return None
+        first = np.flatnonzero(again != before)[0]
+        return int(self.positions[np.searchsorted(self.starts, first, side="right") - 1])
+
 
 def _geometry(sources: Sources, positions: list[int]) -> tuple[Ints, Ints, Ints]:
     """Return the item sizes, shapes and strides of these boxes."""
@@ -91,6 +129,15 @@ def _geometry(sources: Sources, positions: list[int]) -> tuple[Ints, Ints, Ints]
     shapes = padded([box.shape for box in boxes], dimensions, 1)
     strides = padded([sources.strides[position] for position in positions], dimensions, 0)
     return np.array([box.itemsize for box in boxes], np.int64), shapes, strides
+
+
+def _extents(sources: Sources, positions: list[int]) -> tuple[Ints, Ints, Ints]:
+    """Return the positions, offsets and sizes of those boxes that have no gaps, where others' items could be."""
+    itemsizes, shapes, strides = _geometry(sources, positions)
+    reaches = (shapes - 1) * strides
+    sizes = np.abs(reaches).sum(axis=1) + itemsizes
+    is_dense = sizes == product(np.where(strides == 0, 1, shapes)) * itemsizes
+    return np.array(positions, np.int64)[is_dense], np.minimum(reaches, 0).sum(axis=1)[is_dense], sizes[is_dense]
 
 
 def _gather_of_samples(sources: Sources, positions: list[int]) -> _Gather:

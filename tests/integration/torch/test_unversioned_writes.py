@@ -1,0 +1,110 @@
+"""A write that raises no version fails an overlapped save, though it is to one item."""
+
+import os
+import secrets
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+from harness import PATIENCE, Cluster
+from torch import nn
+
+from integration.torch.test_torch_overlap import assert_failed_for, save_around
+from shardline import Outcome
+from shardline.torch import Checkpointer
+from shardline.worker import written
+
+ITEMS = 1 << 20
+
+
+def can_watch_pages() -> bool:
+    if (descriptor := written._open()) >= 0:
+        os.close(descriptor)
+    return descriptor >= 0
+
+
+@pytest.fixture
+def ckpt(healthy: Cluster) -> Iterator[Checkpointer]:
+    if not can_watch_pages():
+        pytest.skip("It needs Linux 6.7 and the system call userfaultfd.")
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        yield ckpt
+
+
+def in_a_file(folder: Path, is_shared: bool) -> torch.Tensor:
+    (path := folder / "weights").write_bytes(bytes(4 * ITEMS))
+    return torch.from_file(str(path), is_shared, ITEMS)
+
+
+MEMORIES: dict[str, Callable[[Path], torch.Tensor]] = {
+    "ordinary": lambda _: torch.ones(ITEMS),
+    "transposed": lambda _: torch.ones(1024, 1024).t(),
+    "untouched huge pages": lambda _: torch.from_numpy(np.zeros(10 * ITEMS, np.float32)),
+    "huge pages": lambda _: torch.from_numpy(np.ones(10 * ITEMS, np.float32)),
+    "shared": lambda _: torch.ones(ITEMS).share_memory_(),
+    "private file": lambda folder: in_a_file(folder, False),
+    "shared file": lambda folder: in_a_file(folder, True),
+}
+
+
+@pytest.mark.parametrize("memory", MEMORIES)
+def test_a_write_to_any_item_fails_the_save(ckpt: Checkpointer, tmp_path: Path, memory: str) -> None:
+    state = {"other": nn.Parameter(torch.ones(ITEMS)), "w": (weight := nn.Parameter(MEMORIES[memory](tmp_path)))}
+    items = weight.detach().numpy()
+    for step, item in enumerate((1, items.size // 2 + 1, items.size - 2)):
+        assert save_around(ckpt, state, items.sum, 2 * step) == Outcome("committed")
+        assert_failed_for(save_around(ckpt, state, lambda: items.put(item, 7), 2 * step + 1), "'w'")  # noqa: B023
+
+
+def test_a_system_call_may_write_and_is_noticed(ckpt: Checkpointer) -> None:
+    items = (weight := nn.Parameter(torch.ones(ITEMS))).detach().numpy()
+    with open("/dev/zero", "rb", buffering=0) as zeros:
+        assert_failed_for(save_around(ckpt, {"w": weight}, lambda: zeros.readinto(items[9001:9002].data)), "'w'")
+    assert items[9001] == 0
+
+
+@pytest.mark.parametrize("part", [np.s_[1:-1], np.s_[:, 1:-1], np.s_[2:3, 5:9]], ids=["rows", "columns", "few"])
+def test_writes_beside_a_tensor_fail_nothing(ckpt: Checkpointer, part: Any) -> None:
+    whole, is_beside = np.ones((2001, 2001), np.float32), np.ones((2001, 2001), np.bool_)
+    is_beside[part] = False
+    state = {"w": nn.Parameter(torch.from_numpy(whole[part]))}
+    assert save_around(ckpt, state, lambda: whole.put(np.flatnonzero(is_beside), 2)) == Outcome("committed")
+
+
+@pytest.mark.parametrize("verb", ["save", "snapshot"])
+def test_a_second_call_neither_hides_a_write_nor_makes_one_up(ckpt: Checkpointer, verb: str) -> None:
+    state = {"w": (weight := nn.Parameter(torch.ones(ITEMS)))}
+
+    def call_again(step: int, value: int) -> None:
+        if value:
+            weight.detach().numpy()[9001] = value
+        getattr(ckpt, verb)(step + 1, state, overlap=True)
+
+    assert save_around(ckpt, state, lambda: call_again(1, 0), 1) == Outcome("committed")
+    ckpt.wait_staged()
+    assert_failed_for(save_around(ckpt, state, lambda: call_again(3, 7), 3), "'w'")
+    ckpt.commit(5, state)
+
+
+def test_a_child_that_is_forked_during_the_copy_disturbs_no_save(ckpt: Checkpointer) -> None:
+    items = (weight := nn.Parameter(torch.ones(ITEMS))).detach().numpy()
+    (reading, writing), children = os.pipe(), []
+
+    def fork() -> None:
+        if not (child := os.fork()):
+            items[9001] = 7
+            os._exit(len(os.read(reading, 1)))
+        children.append(child)
+
+    try:
+        assert save_around(ckpt, {"w": weight}, fork) == Outcome("committed")
+        assert_failed_for(save_around(ckpt, {"w": weight}, lambda: items.put(9001, 7), 2), "'w'")
+    finally:
+        os.write(writing, b"x")
+        for child in children:
+            os.waitpid(child, 0)
+        os.close(reading)
+        os.close(writing)
