@@ -6,6 +6,7 @@ To use Shardline in your own program, copy `ShardlineStrategy` and the way in wh
 """
 
 import argparse
+import os
 from typing import Any
 
 import lightning
@@ -18,6 +19,8 @@ from torch.distributed.fsdp import fully_shard
 from shardline.torch import Checkpointer
 
 TOKENS, WIDTH, BATCH = 97, 30, 24
+LATEST = "shardline"
+"""The `ckpt_path` that stands for the run's latest step."""
 
 
 class ShardlineStrategy(ModelParallelStrategy):
@@ -34,6 +37,7 @@ class ShardlineStrategy(ModelParallelStrategy):
     def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object = None) -> None:
         if "optimizer_states" not in checkpoint:
             # No job can resume from `save_weights_only`, so that goes to its path and leaves the run's steps alone.
+            self.step_of_path.pop(str(filepath), None)
             checkpoint["state_dict"] = super().lightning_module_state_dict()
             super().save_checkpoint(checkpoint, filepath, storage_options)
             return
@@ -45,13 +49,26 @@ class ShardlineStrategy(ModelParallelStrategy):
         self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
 
     def load_checkpoint(self, checkpoint_path: object, weights_only: bool | None = None) -> Any:
-        """Load the step that was saved under the path, as for "best", and otherwise the run's latest."""
+        """Load the run's latest step, or the step that was saved under the path, as for "best", or a real file."""
+        if (path := str(checkpoint_path)) != LATEST and path not in self.step_of_path and os.path.exists(path):
+            return self.load_file(path, weights_only)
         self.ckpt.wait()  # A restore does not wait for its own job's save.
-        step = self.ckpt.restore(state := self.state_with(None), self.step_of_path.get(str(checkpoint_path)))
+        step = self.ckpt.restore(state := self.state_with(None), self.step_of_path.get(path))
         self.step_of_path = state["rest"][0].get("step_of_path", {}) | self.step_of_path
-        if (wanted := self.step_of_path.get(str(checkpoint_path), step)) != step:
+        if path != LATEST and path not in self.step_of_path:
+            raise FileNotFoundError(f"No checkpoint was saved as {path}. For the run's latest step, give {LATEST!r}.")
+        if (wanted := self.step_of_path.get(path, step)) != step:
             self.ckpt.restore(state := self.state_with(None), wanted)
         return state["rest"][0]
+
+    def load_file(self, path: str, weights_only: bool | None) -> Any:
+        """After `fit`, the base class would look for the optimizers' state even in a checkpoint of only the weights."""
+        optimizers: list[Any] = self.optimizers
+        self.optimizers: list[Any] = optimizers if self.lightning_module.trainer.state.fn == "fit" else []
+        try:
+            return super().load_checkpoint(path, weights_only)
+        finally:
+            self.optimizers = optimizers
 
     def remove_checkpoint(self, filepath: Any) -> None:
         self.step_of_path.pop(str(filepath), None)
@@ -112,7 +129,7 @@ def main() -> None:
             enable_progress_bar=False,
         )
         # Ask the store whether to resume. With ckpt_path="last", Lightning would look for a file and start afresh.
-        trainer.fit(Model(), range(args.steps), ckpt_path="shardline" if ckpt.describe() else None)
+        trainer.fit(Model(), range(args.steps), ckpt_path=LATEST if ckpt.describe() else None)
     dist.destroy_process_group()
 
 

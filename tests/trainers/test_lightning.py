@@ -117,3 +117,18 @@ def test_the_best_step_may_be_from_before_a_restart(
     for steps in (4, 6):
         with torchrun(healthy, 1, program, ROOT / "examples", "min", *options, steps) as launcher:
             assert output_of(launcher).rpartition("loaded ")[2].startswith("2")
+
+
+def test_a_path_is_never_taken_for_the_latest_step(
+    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    both = "[best, train_lightning.ModelCheckpoint(every_n_train_steps=4)]"
+    text = THEN_TEST.replace("save_top_k=2", "save_weights_only=True").replace("[best]", both)
+    unknown = 'try:\n            self.test(model, range(1), ckpt_path="absent")\n        except FileNotFoundError:'
+    text = text.replace("verbose=False)", f"verbose=False)\n        {unknown}\n            print('no such path')")
+    (program := tmp_path / "program.py").write_text(text)
+    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 4
+    with torchrun(healthy, 1, program, ROOT / "examples", "min", *options) as launcher:
+        output = output_of(launcher)
+    assert "loaded 2" in output and "no such path" in output

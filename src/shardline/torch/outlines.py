@@ -104,6 +104,14 @@ def has_saved_leaves(name: str, held: Any, saved: Sequence[Tensor]) -> bool:
     return {f"{name}.{path}" for path, _ in _leaves_of(held)} == {e.name for e in saved if not is_outline(e.name)}
 
 
+def branches_of(name: str, held: Any) -> Iterator[tuple[str, Any]]:
+    """Yield `held` if it is a branch, and the branches within it, with their names."""
+    if _is_branch(held):
+        yield name, held
+        for key, item in enumerate(held) if type(held) is list else held.items():
+            yield from branches_of(f"{name}.{key}", item)
+
+
 def is_replaceable(held: Any) -> bool:
     """Whether a saved value of another form may take its place."""
     is_usual = held is None or type(held) in (*PLAIN_TYPES, *PLAIN_MAPPINGS, np.ndarray)

@@ -51,6 +51,7 @@ from shardline.torch.outlines import (
     PLAIN_MAPPINGS,
     Regrown,
     blank_array,
+    branches_of,
     has_saved_leaves,
     is_extra_state,
     is_replaceable,
@@ -227,6 +228,8 @@ class Template(Tree):
         self._keyed_prefixes: list[str] = []
         self._stand_ins: dict[str, Any] = {}
         """What is filled in place of an entry that has not yet got the form in which it was saved."""
+        self._stood_in_for: dict[str, Any] = {}
+        """The branches within those entries, which the rest of the state may share."""
         self._key_orders: dict[tuple[str, int], str] = {}
         self._arrays_for_empty_lists: set[str] = set()
         self._never_unpickled: set[str] = set()
@@ -246,7 +249,9 @@ class Template(Tree):
     def settle(self, missing: Collection[str] = ()) -> None:
         """The entries that were `missing` from the checkpoint keep their values."""
         self._missing = set(missing)
-        refuse_different_values(self._branches, self._values, self.flat)
+        entered = set(map(id, self._branches.values()))
+        shared = {name: branch for name, branch in self._stood_in_for.items() if id(branch) in entered}
+        refuse_different_values(self._branches | shared, self._values.difference(missing), self.flat)
         refuse_different_objects(self.objects, self._values, self.flat)
         refuse_different_wrappers(
             {name: self._wrappers[name] for name in self._wrappers if name not in self._missing}, self.flat
@@ -268,11 +273,12 @@ class Template(Tree):
             if is_no_pickle(value):
                 self._never_unpickled.add(name)
         elif isinstance(value, np.ndarray | list | dict) and self._was_saved_whole(name) and may_be_whole(value):
-            if isinstance(value, np.ndarray) or value:
+            if not (isinstance(value, np.ndarray) or value):
+                self._saved_of_short_branches.add(name)
+            elif not self._was_placeholder(name):
                 self._wholes.add((name, id(value)))
                 self._add(name, self._plain(name, None))
                 return
-            self._saved_of_short_branches.add(name)
         super()._visit(name, self._stand_ins.get(name, value))
 
     def _make_room_for_extra_state(self, name: str, value: Any) -> None:
@@ -289,10 +295,16 @@ class Template(Tree):
         may_replace = owner or not has_saved_leaves(name, value, saved)
         if may_replace and (grown := regrown(name, value, saved, blank, self._checkpoint)) is not None:
             self._stand_ins[name] = grown
+            self._stood_in_for.update(branches_of(name, value))
 
     def _was_saved_whole(self, name: str) -> bool:
         saved = self._checkpoint.get(name)
         return saved is not None and not (saved.is_array or saved.dtype == PER_RANK or self._contents(f"{name}."))
+
+    def _was_placeholder(self, name: str) -> bool:
+        """Whether something like None stood where a branch is now, whose entries may be skipped as missing."""
+        may_skip = self._checkpoint.skips_missing
+        return may_skip and not isinstance(self._read_values([name])[name], np.ndarray | list | dict)
 
     def _add_outline(self, name: str, branch: Any, outline: tuple[str, Any] | None) -> None:
         """Ask for an OrderedDict's order, if it was saved with the keys that it has now."""
@@ -420,7 +432,8 @@ class Template(Tree):
         """Return what belongs where `value` is."""
         held, value = value, self._stand_ins.get(name, value)
         if (name, id(value)) in self._wholes:
-            return settle_whole(name, value, self.flat[name], self._filled)
+            is_object_s = name in self._saved_of_objects
+            return settle_whole(name, value, self.flat[name], self._filled, self._checkpoint, is_object_s)
         is_branch = (name, id(value)) in self._entered
         if isinstance(value, torch.Tensor) or _is_array(value) or (name in self._missing and not is_branch):
             pass

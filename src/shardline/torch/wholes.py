@@ -9,7 +9,7 @@ import numpy as np
 import torch
 
 from shardline import InvalidInputError, Keyed, PerRank, Shard
-from shardline.adapter import Filled
+from shardline.adapter import Contents, Filled
 from shardline.torch.outlines import PLAIN_MAPPINGS
 from shardline.torch.tensors import PLAIN_TYPES
 from shardline.torch.values import from_plain
@@ -21,11 +21,17 @@ def may_be_whole(value: Any) -> bool:
     return type(value) is np.ndarray or (type(value) in PLAIN_MAPPINGS and _is_plain(value))
 
 
-def settle_whole(name: str, old: Any, saved: Any, filled: Filled) -> Any:
-    """Return what belongs where `old` is. That is `old` itself, unless it is an array that does not fit."""
+def settle_whole(name: str, old: Any, saved: Any, filled: Filled, options: Contents, is_object_s: bool) -> Any:
+    """Return what belongs where `old` is. Only an object, which loads what it is given, gets an array that is unfit."""
     if type(saved) is not type(old):
         kinds = type(saved).__name__, type(old).__name__
         raise InvalidInputError(f"{name!r} was saved as a plain {kinds[0]}, and cannot be restored as a {kinds[1]}.")
+    if type(old) is np.ndarray and (old.shape, old.dtype) != (saved.shape, saved.dtype):
+        try:
+            saved = options.fitted(name, saved, old)
+        except InvalidInputError:
+            if not is_object_s:
+                raise
     return _put(old, from_plain(name, saved, old, filled), filled)
 
 

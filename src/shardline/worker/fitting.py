@@ -132,6 +132,16 @@ class Fitting:
         is_dtype_fit = wanted.dtype == saved.dtype or (self._may_cast and _can_cast(saved.dtype, wanted.dtype))
         return is_dtype_fit and (wanted.shape == saved.shape or may_resize)
 
+    def fitted(self, name: str, saved: Array, held: Array) -> Array:
+        """For an array that was saved as a plain value, return what a restore would make of the one that is held."""
+        wanted, was = (Tensor(name, str(each.dtype), each.shape) for each in (held, saved))
+        if not self.fits(wanted, was):
+            raise InvalidInputError(why_unfit(wanted, was))
+        corner: Any = (*map(slice, map(min, held.shape, saved.shape)), ...)
+        result = held.copy()
+        result[corner] = _cast(saved[corner], held.dtype)
+        return result
+
 
 def check_restore_options(**options: Unpack[RestoreOptions]) -> None:
     """Raise for a slip at a job's first start, when there is nothing to restore yet, and not at its first failure."""

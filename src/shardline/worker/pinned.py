@@ -47,6 +47,7 @@ class Contents:
 
     def __init__(self, saved: list[Tensor], fitting: Fitting) -> None:
         self.new_name, self.fits, self.skips_missing = fitting.new_name, fitting.fits, fitting.skips_missing
+        self.fitted = fitting.fitted
         self._saved = fitting.renamed(saved)
         self._names = sorted(self._saved)
 

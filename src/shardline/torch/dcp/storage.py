@@ -7,9 +7,10 @@ import secrets
 import time
 import traceback
 from collections import defaultdict
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from dataclasses import replace
 from functools import cached_property, partial
+from itertools import chain
 from typing import Any, TypeVar, cast
 
 import numpy as np
@@ -168,9 +169,14 @@ class StorageReader(dcp.StorageReader):
         self._planned_names = {tensor.name for tensor in tensors}
         self._saved = {each.name: each for each in tensors if each.dtype != PER_RANK and not is_outline(each.name)}
         described = _Entries((name, _describe(tensor)) for name, tensor in self._saved.items())
-        for name in _arrays_to_load() & self._saved.keys():
-            described[name] = dcp.BytesStorageMetadata()
-        paths = {name: _path_of(name, self._saved) for name in described}
+        self._lists: dict[str, dict[str, list[int]]] = {}
+        """For each list that DCP asks for whole, the names under which its items were saved, with their positions."""
+        for name, value in _arrays_to_load():
+            if isinstance(value, list) and name not in self._saved and (items := _items_under(name, self._saved)):
+                self._lists[name] = items
+            if name in self._lists or (name in self._saved and isinstance(value, np.ndarray)):
+                described[name] = dcp.BytesStorageMetadata()
+        paths = {name: _path_of(name, described.keys()) for name in described}
         name = f"{self._run}/{found.step}"
         meta = dcp.metadata.StorageMeta(checkpoint_id=name, save_id=f"{name}/{found.epoch}", load_id=self.load_id)
         return dcp.Metadata(described, paths, storage_meta=meta)
@@ -199,7 +205,8 @@ class StorageReader(dcp.StorageReader):
             state: dict[str, Any] = defaultdict(list)
             tensors = [self._aim(item, planner, state) for item in plan.items if item.type == LoadItemType.TENSOR]
             values = [item for item in plan.items if item.type == LoadItemType.BYTE_IO]
-            state.update((item.storage_index.fqn, self._room_for_value(item.storage_index.fqn)) for item in values)
+            for name in (item.storage_index.fqn for item in values):
+                state.update((each, self._room_for_value(each)) for each in self._lists.get(name, [name]))
             with checkpointer.pin(self._asked_step) as pinned:  # it counts as a restore only if nothing raises
                 if pinned is None:
                     raise NotFoundError(f"Run {self._run!r} has no checkpoint any more.")
@@ -219,7 +226,7 @@ class StorageReader(dcp.StorageReader):
                             require_safe_extra_state(item.dest_index.fqn, target)
                         planner.commit_tensor(item, target)
                     for item in values:
-                        _load_value(planner, item, from_plain(item.storage_index.fqn, state[item.storage_index.fqn]))
+                        _load_value(planner, item, self._value_in(state, item.storage_index.fqn))
         this_load.count_at_its_end()
         self.step = pinned.step
         return _done(None)
@@ -248,7 +255,7 @@ class StorageReader(dcp.StorageReader):
         self, names: set[str], step: int, planner: dcp.LoadPlanner, branches: list[tuple[str, Any]]
     ) -> None:
         """A step was committed after the planning. Raise if the load would have taken an entry that only it has."""
-        growing = tuple(f"{name}." for name, branch in branches if gains_keys(branch))
+        growing = tuple(f"{name}." for name, branch in branches if gains_keys(branch) or name in self._lists)
         has_template = hasattr(planner, "state_dict") and not isinstance(planner, _EmptyStateDictLoadPlanner)
         for name in sorted(names - self._planned_names):
             if not has_template or name in cast(Any, planner).state_dict or name.startswith(growing):
@@ -260,6 +267,18 @@ class StorageReader(dcp.StorageReader):
     def _room_for_value(self, name: str) -> Any:
         saved = self._saved[name]
         return np.empty(saved.shape, numpy_dtype(saved.dtype)) if saved.is_array else None
+
+    def _value_in(self, state: dict[str, Any], name: str) -> Any:
+        if name not in self._lists:
+            return from_plain(name, state[name])
+        whole: list[Any] = []
+        for each, positions in self._lists[name].items():
+            inner = whole
+            for position in positions[:-1]:
+                inner += [[]] * (position == len(inner))
+                inner = inner[position]
+            inner.append(from_plain(each, state[each]))
+        return whole
 
     def _aim(
         self, item: dcp.ReadItem, planner: dcp.LoadPlanner, state: dict[str, Any]
@@ -317,16 +336,37 @@ def _set_cache_key(planner: Any, ending: str) -> None:
         planner._cached_plans_key = key.removesuffix(_OWN_CACHE) + ending
 
 
-def _arrays_to_load() -> set[str]:
-    """DCP asks for these NumPy arrays as values, though a Checkpointer stores them as tensors."""
+def _arrays_to_load() -> list[tuple[str, Any]]:
+    """DCP asks for these NumPy arrays and lists of them as values, though a Checkpointer stores them as tensors."""
     frame = frame_of("_load_state_dict")
     state = frame.f_locals.get("state_dict", {}) if frame else {}
-    return {
-        f"{prefix}{key}"
+    return [
+        (f"{prefix}{key}", value)
         for prefix, branch in [("", state), *((f"{name}.", branch) for name, branch in _branches_of("", state))]
+        if not _is_one_value(branch)
         for key, value in (branch.items() if isinstance(branch, Mapping) else enumerate(branch))
-        if isinstance(value, np.ndarray)
-    }
+        if _is_one_value(value) and any(isinstance(each, np.ndarray) for each in _flat(value))
+    ]
+
+
+def _is_one_value(value: object) -> bool:
+    """As DCP decides."""
+    return not any(isinstance(each, torch.Tensor | Mapping) for each in _flat(value))
+
+
+def _flat(value: object) -> Iterator[object]:
+    return chain.from_iterable(map(_flat, value)) if isinstance(value, list) else iter([value])
+
+
+def _items_under(name: str, saved: Iterable[str]) -> dict[str, list[int]]:
+    """Return the names in order, with their positions at each depth. Return none unless they are those of a list."""
+    paths = {each: each.removeprefix(f"{name}.").split(".") for each in saved if each.startswith(f"{name}.")}
+    if not all(part.isdecimal() for path in paths.values() for part in path):
+        return {}
+    items = {each: list(map(int, path)) for each, path in paths.items()}
+    places = {tuple(path[: depth + 1]) for path in items.values() for depth in range(len(path))}
+    has_gaps = any(last and (*outer, last - 1) not in places for *outer, last in places)
+    return {} if has_gaps else dict(sorted(items.items(), key=lambda item: item[1]))
 
 
 def _seat_in(plan: dcp.SavePlan, planner: object) -> RankInfo:

@@ -1,0 +1,13 @@
+# The Lightning example tested the latest step in place of the best weights
+
+A tester of the clients found this.
+
+**How it showed.** The best checkpoint had been saved with `save_weights_only`, and `trainer.test` on its path ran on the run's latest step.
+
+**Cause.** The strategy took any path that it did not know for the latest step.
+
+**Fix.** Only the path "shardline" means that. A path that is no step is loaded from its file or folder, and raises `FileNotFoundError` if there is none.
+
+**Test.** `test_a_path_is_never_taken_for_the_latest_step` in `tests/trainers/test_lightning.py`.
+
+**Cost.** A program that copies the new strategy must resume with that very path.
