@@ -65,6 +65,16 @@ def imported() -> Iterator[None]:
             del sys.modules[name]
 
 
+@contextlib.contextmanager
+def hidden() -> Iterator[None]:
+    """A save within this checks nothing, like that of an earlier version or of a hostile program."""
+    engine = sys.modules.pop("transformer_engine")
+    try:
+        yield
+    finally:
+        sys.modules["transformer_engine"] = engine
+
+
 class Touch:
     """Whoever unpickles this makes a file."""
 

@@ -1,5 +1,6 @@
 """One rank of a `MegatronJob`."""
 
+import contextlib
 import logging
 import logging.handlers
 import sys
@@ -75,7 +76,7 @@ class Rank:
     def commit_with(self, step: int, entries: list[dict[str, Any]]) -> None:
         self.ckpt.commit(step, self._state(step) | entries[dist.get_rank()])
 
-    def carry_extra_state(self, step: int, trap: Path | None) -> str:
+    def carry_extra_state(self, step: int, trap: Path | None, is_checked: bool = True) -> str:
         """Save and load the extra state of a stand-in for Transformer Engine, and give it to a fresh layer."""
 
         def state_of(layer: standin_engine.Linear) -> dict[str, Any]:
@@ -84,7 +85,9 @@ class Rank:
 
         with standin_engine.imported():
             saved = standin_engine.Touch(trap) if trap else standin_engine.fp8_state()
-            self.ckpt.commit(step, state_of(standin_engine.Linear(standin_engine.packed(saved))))
+            state = state_of(standin_engine.Linear(standin_engine.packed(saved)))
+            with contextlib.nullcontext() if is_checked else standin_engine.hidden():
+                self.ckpt.commit(step, state)
             loaded = self.ckpt.load(state_of(fresh := standin_engine.Linear())) or {}
             fresh.set_extra_state(loaded["model"]["layer._extra_state"])
         return repr(fresh.loaded)

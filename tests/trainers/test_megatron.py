@@ -253,5 +253,11 @@ def test_transformer_engine_gets_no_extra_state_that_runs_code(
     start(four, healthy, "extra-state")
     assert all("DelayedScaling(margin=3" in each for each in four.call("carry_extra_state", 1, None))
     with pytest.raises(RuntimeError, match="Transformer Engine may unpickle it"):
-        four.call("carry_extra_state", 2, tmp_path / "ran")
+        four.call("carry_extra_state", 2, tmp_path / "ran", False)
     assert not (tmp_path / "ran").exists()
+
+
+def test_extra_state_that_a_load_would_refuse_is_not_saved(four: MegatronJob, healthy: Cluster, tmp_path: Path) -> None:
+    start(four, healthy, "unloadable-extra-state")
+    with pytest.raises(RuntimeError, match="_extra_state' could not be restored"):
+        four.call("carry_extra_state", 1, tmp_path / "ran")

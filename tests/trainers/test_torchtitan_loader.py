@@ -1,9 +1,11 @@
 """A loader's state that has been committed can be restored."""
 
+import pickle
 import secrets
 from fractions import Fraction
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from harness import Cluster
@@ -33,3 +35,23 @@ def test_a_state_that_a_restart_would_refuse_is_never_committed(healthy: Cluster
     job = Job(tmp_path / "job", 1, chosen, setup=partial(add_to_state, Fraction(1, 3))).finish(fails=True)
     assert "'dataloader.dp_rank_0' could not be restored, since it asks for fractions.Fraction" in job.log
     assert not healthy.steps(run)
+
+
+def grow_a_circle_after_the_first_state() -> None:
+    from torchtitan.components.dataloader import ParallelAwareDataloader as Loader
+
+    usual, circle = Loader.state_dict, list[object]()
+
+    def state_dict(self: Any) -> Any:
+        state = usual(self)
+        state["dp_rank_0"] = pickle.dumps(pickle.loads(state["dp_rank_0"]) | {"extra": circle})
+        circle.extend([circle] for _ in range(3000))
+        return state
+
+    Loader.state_dict = state_dict
+
+
+def test_nor_is_one_that_grows_into_such_a_shape(healthy: Cluster, tmp_path: Path) -> None:
+    chosen = *TEXT, *use(healthy, secrets.token_hex(8)), "--training.steps", 3, "--checkpoint.interval", 1
+    job = Job(tmp_path / "job", 1, chosen, setup=grow_a_circle_after_the_first_state).finish(fails=True)
+    assert "'dataloader.dp_rank_0' could not be restored, since it nests" in job.log

@@ -21,7 +21,12 @@ from megatron.core.dist_checkpointing.utils import extract_sharded_base
 import shardline.torch
 from shardline import InvalidInputError, Keyed, NotFoundError, PerRank, Pinned
 from shardline.megatron.sharded import is_saved_here, model_shards, optimizer_shards, split_off_optimizers
-from shardline.torch.extra_state import names_of_no_pickles, require_safe_extra_state
+from shardline.torch.extra_state import (
+    has_engine,
+    names_of_no_pickles,
+    require_restorable_extra_state,
+    require_safe_extra_state,
+)
 
 log = logging.getLogger("shardline")
 
@@ -61,6 +66,8 @@ class Checkpointer(shardline.torch.Checkpointer):
     def adapt(self, state: Mapping[str, Any], overlap: bool) -> Mapping[str, Any]:
         optimizers, others = split_off_optimizers(state)
         sharded, common = save_preprocess(others, validate_access_integrity=False)  # The store checks the tiling.
+        if has_engine():
+            require_restorable_extra_state("", dict_list_map_outplace(lambda item: item.data, sharded), {})
         flat = _take_per_rank(common)
         # A load gives rank 0's part to all ranks. With these copies, the store warns if another rank's differs.
         flat["not_sharded"] = tuple(compared := sorted(common.keys() - _NOT_COMPARED, key=str))

@@ -10,6 +10,7 @@ import pickle
 import sys
 from collections.abc import Container, Iterator, Mapping
 from enum import EnumType
+from itertools import starmap
 from typing import Any
 
 import torch
@@ -20,6 +21,7 @@ from shardline.torch.dcp.unpickling import ZIP_MAGIC, StateUnpickler
 from shardline.torch.tensors import bytes_of
 
 _ENGINE = "transformer_engine"
+_PICKLE_STARTS = [pickle.PROTO + bytes([protocol]) for protocol in range(2, pickle.HIGHEST_PROTOCOL + 1)]
 
 
 def require_safe_extra_state(name: str, value: Any, exempt: Container[str] = ()) -> None:
@@ -34,6 +36,34 @@ def require_safe_extra_state(name: str, value: Any, exempt: Container[str] = ())
             ) from error
 
 
+def require_restorable_extra_state(name: str, value: Any, owners: Mapping[str, object]) -> None:
+    """Refuse at a save what a restore would refuse. `owners` are the state's objects, by name."""
+    exempt: set[str] | None = None
+    for full_name, found in _extra_states(name, value):
+        try:
+            if full_name not in (exempt or ()) and _is_plainly_a_pickle(found):
+                _read(found)
+        except Exception as error:
+            exempt = set[str]().union(*starmap(names_of_other_modules, owners.items()))
+            if full_name not in exempt:
+                raise InvalidInputError(
+                    f"{full_name!r} could not be restored, since Transformer Engine is imported, and "
+                    f"{str(error).rstrip('.')}."
+                ) from error
+
+
+def has_engine() -> bool:
+    return _ENGINE in sys.modules
+
+
+def _is_plainly_a_pickle(value: object) -> bool:
+    """Raw bytes look like a dangerous pickle now and then, and that must not stop a job."""
+    if not isinstance(value, torch.Tensor):
+        return isinstance(value, io.BytesIO) and value.getvalue().startswith((ZIP_MAGIC, *_PICKLE_STARTS))
+    is_bytes = type(value) is torch.Tensor and value.dtype == torch.uint8 and value.dim() == 1 and not value.is_meta
+    return is_bytes and bytes(value[:2].tolist()) in _PICKLE_STARTS and value[-1].item() == pickle.STOP[0]
+
+
 def is_no_pickle(own: object) -> bool:
     """Whether the extra state that a module has before a restore shows that it is not Transformer Engine's."""
     return isinstance(own, torch.Tensor) and own.dtype != torch.uint8
@@ -45,7 +75,7 @@ def names_of_no_pickles(name: str, own: Any) -> set[str]:
 
 def names_of_other_modules(name: str, owner: object) -> set[str]:
     """Return the names of the extra state of those modules that have nothing of Transformer Engine's in them."""
-    if _ENGINE not in sys.modules or not isinstance(owner, torch.nn.Module):
+    if not has_engine() or not isinstance(owner, torch.nn.Module):
         return set()
     return {
         ".".join(filter(None, (name, path, "_extra_state")))
@@ -55,7 +85,7 @@ def names_of_other_modules(name: str, owner: object) -> set[str]:
 
 
 def _extra_states(name: str, value: Any) -> Iterator[tuple[str, Any]]:
-    if _ENGINE not in sys.modules:
+    if not has_engine():
         return
     if isinstance(value, Mapping | list | tuple):
         for key, item in value.items() if isinstance(value, Mapping) else enumerate(value):

@@ -14,11 +14,13 @@ import numpy as np
 from torch import Tensor, UntypedStorage
 from torch.distributed.tensor import DTensor
 
-from shardline import State
+from shardline import PerRank, State
 from shardline.adapter import Box, FlatState, LocatedState, Scalars, Sources, pack_plain, same_name_error
 from shardline.torch import tensors
+from shardline.torch.extra_state import has_engine, require_restorable_extra_state
 from shardline.torch.tensors import PLAIN_TYPES, InStorage, Sharder, parts_of, require_dense, version_of
 from shardline.torch.tree import Tree
+from shardline.torch.values import from_plain
 
 
 @dataclass
@@ -52,6 +54,20 @@ class TreeToSave(Tree):
         super().__init__(state)
         if clashes := self.flat.keys() & self.ordinary.keys():
             raise same_name_error(min(clashes))
+        if has_engine():
+            extra = {name: tensor for name, tensor in self.tensors.items() if "_extra_state" in name}
+            require_restorable_extra_state("", extra, self.objects)
+
+    def _plain(self, name: str, value: Any) -> Any:
+        if has_engine():
+            require_restorable_extra_state(name, value, self.objects)
+        return super()._plain(name, value)
+
+    def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
+        plain = super()._per_rank(name, wrapper)
+        if has_engine():
+            require_restorable_extra_state(name, from_plain(name, plain.value), self.objects | {name: wrapper.value})
+        return plain
 
     def _visit_entries(self, prefix: str, branch: Any) -> None:
         others, ordinary, later = self.scalars.take_from(prefix, branch), self.ordinary, []

@@ -9,6 +9,7 @@ from torchtitan.components.checkpointer import DATALOADER
 from torchtitan.components.dataloader import ParallelAwareDataloader
 
 from shardline import InvalidInputError, Keyed
+from shardline.torch.dcp.nesting import Outline
 from shardline.torch.dcp.unpickling import load_state, names_in
 
 
@@ -42,6 +43,7 @@ def refuse_unloadable_states(loader: Any) -> None:
         state: dict[str, Any] = state_dict()
         if isinstance(data := state.get(key), bytes):
             try:
+                Outline(data)
                 if not (names := names_in(data)) <= accepted:  # The full check is too slow for every snapshot.
                     load_state(data)
                     accepted.update(names)

@@ -1,11 +1,13 @@
 """Transformer Engine unpickles its extra state, and must get none that runs code."""
 
+import contextlib
 import pickle
 import secrets
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 import standin_engine
 import torch
@@ -14,8 +16,9 @@ from harness import PATIENCE, Cluster
 from standin_engine import DelayedScaling, Format, Linear, Touch, fp8_state, packed
 
 from integration.security.test_forged_arrays import Call
-from shardline import InvalidInputError, PerRank
-from shardline.torch import Checkpointer, StorageReader
+from shardline import InvalidInputError, NotFoundError, PerRank
+from shardline.torch import Checkpointer, StorageReader, StorageWriter
+from shardline.torch.dcp.launches import job_of
 
 FORMS = pytest.mark.parametrize("form", ["bytes", "signed bytes", "archive", "older archive"])
 ROADS = pytest.mark.parametrize("road", ["module", "state dict", "per rank", "dcp"])
@@ -28,14 +31,15 @@ def engine() -> Iterator[None]:
         yield
 
 
-def carry(cluster: Cluster, saved: torch.nn.Module, fresh: torch.nn.Module, road: str = "module") -> None:
-    def state_of(layer: torch.nn.Module) -> dict[str, Any]:
-        model = torch.nn.Sequential(layer)
-        return {"model": model if road == "module" else PerRank(model) if road == "per rank" else model.state_dict()}
+def state_of(layer: torch.nn.Module, road: str) -> dict[str, Any]:
+    model = torch.nn.Sequential(layer)
+    return {"model": model if road == "module" else PerRank(model) if road == "per rank" else model.state_dict()}
 
-    run, host, state = secrets.token_hex(8), cluster.host("host-0"), state_of(fresh)
-    with Checkpointer(cluster.store, run, host=host) as ckpt:
-        assert ckpt.save(1, state_of(saved)).wait(PATIENCE).status == "committed"
+
+def carry(cluster: Cluster, saved: torch.nn.Module, fresh: torch.nn.Module, road: str = "module") -> None:
+    run, host, state = secrets.token_hex(8), cluster.host("host-0"), state_of(fresh, road)
+    with Checkpointer(cluster.store, run, host=host) as ckpt, standin_engine.hidden():
+        assert ckpt.save(1, state_of(saved, road)).wait(PATIENCE).status == "committed"
     if road == "dcp":
         dcp.load(state, storage_reader=StorageReader(cluster.store, run, host=host), no_dist=True)
     else:
@@ -116,3 +120,46 @@ def test_other_modules_get_their_state_as_it_is(healthy: Cluster, data: bytes, d
     extra = torch.frombuffer(bytearray(data), dtype=dtype)
     carry(healthy, Other(extra), fresh := Other(torch.zeros_like(extra)), road)
     assert fresh.extra.numpy().tobytes() == data
+
+
+def save(cluster: Cluster, run: str, layer: torch.nn.Module, road: str) -> None:
+    if road != "dcp":
+        with Checkpointer(cluster.store, run, host=cluster.host("host-0")) as ckpt:
+            assert ckpt.save(1, state_of(layer, road)).wait(PATIENCE).status == "committed"
+        return
+    try:
+        writer = StorageWriter(cluster.store, run, 1, host=cluster.host("host-0"))
+        dcp.save(state_of(layer, road), storage_writer=writer, no_dist=True)
+    finally:
+        job_of(cluster.store, run).leave_all()
+
+
+@ROADS
+@pytest.mark.parametrize("form", ["bytes", "archive", "older archive"])
+def test_what_a_restore_would_refuse_is_refused_at_the_save(healthy: Cluster, road: str, form: str) -> None:
+    layer, run = Linear(packed(fp8_state() | {"algorithm": blank_for}, form)), secrets.token_hex(8)
+    with pytest.raises((InvalidInputError, dcp.CheckpointException), match=r"0\._extra_state' could not be restored"):
+        save(healthy, run, layer, road)
+    with contextlib.suppress(NotFoundError):
+        assert not healthy.steps(run)
+    with torch.serialization.safe_globals([blank_for]):
+        save(healthy, run, layer, road)
+
+
+@pytest.mark.parametrize("road", ["module", "per rank"])
+def test_another_module_s_pickle_is_saved(healthy: Cluster, road: str) -> None:
+    save(healthy, secrets.token_hex(8), Other(packed(np.ones(2))), road)
+
+
+LOOKS_LIKE_A_PICKLE = torch.tensor(list(b"cos\nsystem\n"), dtype=torch.uint8)
+
+
+def test_raw_bytes_stop_no_save_though_they_look_like_a_pickle(healthy: Cluster) -> None:
+    save(healthy, secrets.token_hex(8), Other(LOOKS_LIKE_A_PICKLE), "state dict")
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="It cannot be told from a hostile pickle.")
+@pytest.mark.parametrize("kind", ["raw bytes", "NumPy"])
+def test_sound_extra_state_that_has_been_committed_comes_back(healthy: Cluster, kind: str) -> None:
+    extra = LOOKS_LIKE_A_PICKLE if kind == "raw bytes" else packed(np.ones(2))
+    carry(healthy, Other(extra), Other(torch.zeros_like(extra)), "state dict")

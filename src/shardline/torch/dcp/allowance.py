@@ -29,6 +29,10 @@ OBJECT_BYTES, _SLOT_BYTES = 128, 8
 _left: ContextVar[list[int]] = ContextVar("allowance")
 
 
+class OverdrawnError(pickle.UnpicklingError):
+    """The pickle may be sound."""
+
+
 @contextlib.contextmanager
 def allowance(size: int) -> Iterator[None]:
     """For a pickle of this size. Those within it share its allowance, since it could name one of them many times."""
@@ -42,7 +46,7 @@ def allowance(size: int) -> Iterator[None]:
 def charge(size: int) -> None:
     (left := _left.get())[0] -= max(size, 0)
     if left[0] < 0:
-        raise pickle.UnpicklingError("it asks for far more memory than its size accounts for")
+        raise OverdrawnError("it asks for far more memory than its size accounts for")
 
 
 def charge_for_walking(value: object) -> None:

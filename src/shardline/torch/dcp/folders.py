@@ -21,7 +21,7 @@ from shardline.admin.transfer.importing import READ_BYTES, Choose, Incoming, fil
 from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.torch.dcp import unpickling
-from shardline.torch.dcp.allowance import allowance, charge, charge_for_copying, charge_for_walking
+from shardline.torch.dcp.allowance import OverdrawnError, allowance, charge, charge_for_copying, charge_for_walking
 from shardline.torch.tensors import bytes_of, dtype_named, name_of
 from shardline.torch.values import from_plain, to_plain
 from shardline.worker.state import Box
@@ -100,11 +100,14 @@ class _Window(io.RawIOBase):
 
 
 @contextlib.contextmanager
-def _naming_damage(what: str) -> Iterator[None]:
+def _naming_damage(what: str, is_entry: bool = False) -> Iterator[None]:
     try:
         yield
     except ShardlineError:
         raise
+    except OverdrawnError as error:
+        advice = f" A value does that if it has one large array many times, since each is stored. {_LEAVE_OUT}"
+        raise InvalidInputError(f"{what} is not imported, since {error}.{advice * is_entry}") from error
     except Exception as error:  # a pickle can raise anything
         raise InvalidInputError(f"{what} is damaged, or cannot be read here: {error!r}") from error
 
@@ -113,7 +116,7 @@ def _naming_damage(what: str) -> Iterator[None]:
 def _open(path: Path, place: Any, name: str) -> Iterator[Any]:
     if place.transform_descriptors:
         raise InvalidInputError(f"{path} was written with {place.transform_descriptors}, which cannot be imported.")
-    with path.open("rb") as file, _naming_damage(f"{name!r} in {place.relative_path}"):
+    with path.open("rb") as file, _naming_damage(f"{name!r} in {place.relative_path}", is_entry=True):
         yield _Window(file.fileno(), place.offset, place.length)
 
 

@@ -41,7 +41,7 @@ from shardline.adapter import (
 from shardline.torch.by_name import optimizer_of_group
 from shardline.torch.dcp.endings import Load, frame_of
 from shardline.torch.dcp.launches import RankInfo, job_of
-from shardline.torch.extra_state import is_no_pickle, require_safe_extra_state
+from shardline.torch.extra_state import is_no_pickle, require_restorable_extra_state, require_safe_extra_state
 from shardline.torch.group import identity
 from shardline.torch.optimizers import refuse_reordered_groups
 from shardline.torch.tensors import Sharder, data_of, dtype_named
@@ -388,11 +388,13 @@ def _state_to_save(plan: dcp.SavePlan, planner: Any) -> dict[str, Any]:
     for item in plan.items:
         name = item.index.fqn
         if item.type == WriteItemType.BYTE_IO or item.tensor_data is None:
-            state[name] = Whole(to_plain(name, planner.lookup_object(item.index)))  # `resolve_data` would pickle it
+            data = planner.lookup_object(item.index)  # `resolve_data` would pickle it
+            state[name] = Whole(to_plain(name, data))
         else:
             data, chunk = planner.resolve_data(item), item.tensor_data.chunk
             data = data if data.numel() else data.new_empty(chunk.sizes)
             state[name].append(Shard(data_of(name, data), tuple(item.tensor_data.size), tuple(chunk.offsets)))
+        require_restorable_extra_state(name, data, {})
     return state
 
 

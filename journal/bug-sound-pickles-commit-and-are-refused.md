@@ -1,0 +1,21 @@
+# Sound pickles were committed, and then refused at the restore
+
+The checks against hostile pickles caused this, and their authors listed it as a cost. Commit 9c4015d restored all of these. **A part of it is open.**
+
+**How it showed.** Transformer Engine's extra state with a class that is not on the list was saved all along, and refused at the restart. So was a torchtitan loader's state that came to have over 2,000 objects in a circle, or to repeat one list very often.
+`import` called a folder "damaged" if a value had one large array hundreds of times.
+
+**Cause.** Extra state was checked only at the restore. A loader's state was checked at a save only if it asked for a new name.
+
+**Fix.** The PyTorch and Megatron checkpointers and `StorageWriter` read such extra state as a restore would, and refuse it by name. Every save measures the shape of a loader's state. `import` gives the true reason, and says how to leave the value out.
+
+**Still open.** These fail loudly, and each limit is what stops a hostile pickle of the same shape.
+- A checkpoint that an earlier version wrote may have such a pickle. A class comes back once it is given to `add_safe_globals`. NumPy's objects in extra state come back only if the restore gets the module itself and that is not Transformer Engine's, and a loader's large circle does not come back.
+- Raw bytes of extra state that happen to look like a dangerous pickle are still saved, and refused unless the restore gets the module itself. To refuse them at the save would stop a job at random.
+- A loader's state that grows past its allowance with no new name, as a `Counter` of one large array does, is refused only at the restore. To build the state at every save would run the program's own constructors each time.
+- `import` refuses a value that would take over 256 MiB and 256 times the folder's size.
+
+**Tests.** The last four in `tests/integration/security/test_extra_state.py`, `test_sound_pickles.py` beside it, `test_extra_state_that_a_load_would_refuse_is_not_saved` in `tests/trainers/test_megatron.py`, and the last in `test_torchtitan_loader.py`.
+The older tests of hostile extra state saved it with the engine imported, which is now refused. They now hide the engine during that save, so they still test the restore, with the same assertions.
+
+**Cost.** In a process with Transformer Engine, each save unpickles each layer's extra state, which takes about 0.5 ms for the stand-in's. A loader's state takes 0.1 to 0.4 ms more for each thousand items.
