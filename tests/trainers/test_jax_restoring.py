@@ -64,6 +64,16 @@ def test_a_list_of_keyed_goes_by_key(ckpt: Checkpointer, caplog: pytest.LogCaptu
     assert like == {"loader": [Keyed("a.b"), Keyed(1)]} and not caplog.text
 
 
+def test_a_key_that_an_older_version_saved_at_two_positions_gets_its_own_position_s_value(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"data": {0: [Keyed(0, "dp 0"), Keyed(1, "dp 1")], 1: [Keyed(0, "tp 0"), Keyed(1, "tp 1")]}})
+    assert ckpt.restore({"data": (Keyed(1), Keyed(0))}) == (1, {"data": (Keyed(1, "dp 1"), Keyed(0, "tp 0"))})
+
+
+@pytest.mark.xfail(strict=True, raises=shardline.NotSavedError, reason="Its items go by their keys alone.")
+def test_a_tuple_of_keyed_may_have_one_key_twice(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"data": (Keyed(0, 4096), Keyed(0, 7))})
+
+
 @pytest.mark.parametrize("keys", [("1.5", "2.7"), ("0.5", "1.7")])
 def test_keys_that_begin_with_a_number_are_not_taken_for_positions(ckpt: Checkpointer, keys: tuple[str, str]) -> None:
     ckpt.commit(1, saved := {"loader": [Keyed(key, 1) for key in keys]})

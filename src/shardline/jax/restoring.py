@@ -40,7 +40,10 @@ def _room_for_keyed(name: str, leaf: list[Keyed], saved: Collection[str]) -> lis
     if not is_by_position or any(str(each.key) in keys for each in leaf):
         return list(map(copy.copy, leaf))
     older = {key.partition(".")[2]: key for key in sorted(keys)}
-    return [replace(each, key=older.get(str(each.key), each.key)) for each in leaf]
+    return [
+        replace(each, key=own if (own := f"{position}.{each.key}") in keys else older.get(str(each.key), each.key))
+        for position, each in enumerate(leaf)
+    ]
 
 
 def _room_for(name: str, leaf: Any, saved: Any) -> Any:

@@ -21,6 +21,7 @@ from shardline.torch.dcp.unpickling import ZIP_MAGIC, StateUnpickler
 from shardline.torch.tensors import bytes_of
 
 _ENGINE = "transformer_engine"
+_MEGATRON_RECIPE = "megatron.core.extensions.transformer_engine", "TEDelayedScaling"
 _PICKLE_STARTS = [pickle.PROTO + bytes([protocol]) for protocol in range(2, pickle.HIGHEST_PROTOCOL + 1)]
 
 
@@ -121,7 +122,8 @@ class _EngineUnpickler(StateUnpickler):
             raise pickle.UnpicklingError(f"it asks for {module}.{name}")
         if (module, name) in (("builtins", "getattr"), ("__builtin__", "getattr")):
             return _member_of
-        if module == f"{_ENGINE}.common.recipe" or (module.startswith(_ENGINE) and name == "DType"):
+        is_recipe = module == f"{_ENGINE}.common.recipe" or (module, name) == _MEGATRON_RECIPE
+        if is_recipe or (module.startswith(_ENGINE) and name == "DType"):
             found = getattr(sys.modules.get(module), "__dict__", {}).get(name)
             if isinstance(found, type) and found.__module__ == module:
                 return found

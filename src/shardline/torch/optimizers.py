@@ -49,6 +49,24 @@ def parameter_order(optimizer: torch.optim.Optimizer, tensors: Mapping[str, torc
     return [names.get(identity_of(each)) for each in parameters_of(optimizer)]
 
 
+def forget_first_step(name: str, state: Any, optimizer: object, saved: Sequence[Tensor]) -> None:
+    """In a rollback to before the first step, drop the options that were not saved, such as FusedAdam's `step`.
+
+    Otherwise such an option is taken to be new in the program, and stays.
+    """
+    if state["state"] and not any(each.name.startswith(f"{name}.state.") for each in saved):
+        paths = (each.name.removeprefix(f"{name}.").split(".") for each in saved)
+        kept = {path[2] for path in paths if len(path) > 2} | {
+            "params",
+            "param_names",
+            *getattr(optimizer, "defaults", ()),
+        }
+        groups = state["param_groups"]
+        state["param_groups"] = [
+            {key: each[key] for key in each if str(key).partition(".")[0] in kept} for each in groups
+        ]
+
+
 def shape_by_position(name: str, state: Any, optimizer: torch.optim.Optimizer, saved: Sequence[Tensor]) -> None:
     """Give a `state_dict()` the entries that the checkpoint has. Schedulers add keys to an optimizer's groups."""
     groups = {str(number): group for number, group in enumerate(state["param_groups"])}

@@ -34,6 +34,7 @@ from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.optimizers import (
     PARAMETER_ORDER,
     blank,
+    forget_first_step,
     irregular_entries,
     is_numbered,
     is_optimizer_state,
@@ -336,7 +337,9 @@ class Template(Tree):
 
     def _visit_optimizers(self, tensors: dict[str, torch.Tensor]) -> None:
         for name, (optimizer, state) in list(self._numbered.items()):
-            if saved_group_keys(name, saved := self._contents(f"{name}.")):
+            if saved := self._contents(f"{name}."):
+                forget_first_step(name, state, optimizer, saved)
+            if saved_group_keys(name, saved):
                 owners = (each.name.removeprefix(f"{name}.state.").rpartition(".")[0] for each in saved)
                 saved = [self._fitted_like(owner, tensors, each) for owner, each in zip(owners, saved, strict=True)]
                 self._named[name] = NamedTarget(

@@ -3,8 +3,11 @@
 import contextlib
 import pickle
 import secrets
+import sys
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -93,6 +96,31 @@ def test_a_recipes_own_function_comes_back_once_it_is_declared_safe(healthy: Clu
         carry(healthy, saved, Linear())
     with torch.serialization.safe_globals([blank_for]):
         carry(healthy, saved, Linear())
+
+
+def test_megatron_s_own_recipe_comes_back(healthy: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    module: Any = ModuleType("megatron.core.extensions.transformer_engine")
+    for name in ("megatron", module.__name__):
+        monkeypatch.setitem(sys.modules, name, module)
+    module.TEDelayedScaling = type("TEDelayedScaling", (DelayedScaling,), {"__module__": module.__name__})
+    module.TELinear = type("TELinear", (), {"__module__": module.__name__})
+    save(healthy, secrets.token_hex(8), saved := Linear(packed(module.TEDelayedScaling(3))), "module")
+    carry(healthy, saved, fresh := Linear())
+    assert fresh.loaded == module.TEDelayedScaling(3)
+    with pytest.raises(InvalidInputError, match="TELinear"):
+        carry(healthy, Linear(packed(module.TELinear())), Linear())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A tensor's pickle has its address in it.")
+def test_equal_states_on_two_ranks_are_saved(healthy: Cluster) -> None:
+    run, states = secrets.token_hex(8), [fp8_state(), fp8_state()]
+
+    def save_as(rank: int) -> str:
+        with Checkpointer(healthy.store, run, rank=rank, world_size=2, launch=run, host=healthy.host("host-0")) as ckpt:
+            return str(ckpt.save(1, {"fc": Linear(packed(states[rank]))}).wait(PATIENCE).status)
+
+    with ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(save_as, range(2))) == ["committed"] * 2
 
 
 class Other(torch.nn.Module):

@@ -201,6 +201,24 @@ def test_groups_go_on_sharing_a_rate_that_is_a_tensor(ckpt: Checkpointer) -> Non
     assert rates == [0.5] * 3 and rates[0] is rates[1] is not rates[2]
 
 
+@pytest.mark.parametrize("has_names", [True, False])
+def test_a_rollback_takes_back_what_the_first_step_added_to_a_group(ckpt: Checkpointer, has_names: bool) -> None:
+    optimizer = torch.optim.SGD((model := nn.Linear(2, 2)).parameters(), momentum=0.9)
+    ckpt.commit(0, state := {"optimizer": optimizer, "model": model if has_names else None})
+    model(torch.ones(2)).sum().backward()
+    optimizer.step()
+    optimizer.param_groups[0]["step"] = 1  # as FusedAdam does
+    ckpt.restore(state)
+    assert "step" not in optimizer.param_groups[0] and not optimizer.state
+
+
+def test_a_fresh_optimizer_keeps_an_option_that_is_new(ckpt: Checkpointer) -> None:
+    ckpt.commit(0, {"model": (model := nn.Linear(2, 2)), "optimizer": torch.optim.SGD(model.parameters())})
+    optimizer = torch.optim.SGD([{"params": model.parameters(), "scale": 2}])
+    ckpt.restore({"model": model, "optimizer": optimizer})
+    assert optimizer.param_groups[0]["scale"] == 2
+
+
 def test_a_hook_cannot_change_the_model_through_a_save(ckpt: Checkpointer) -> None:
     def in_half(module: Any, entries: Any, *_: Any) -> None:
         for value in entries.values():

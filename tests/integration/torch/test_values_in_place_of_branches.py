@@ -112,3 +112,11 @@ def test_dcp_loads_a_list_of_arrays_that_the_checkpointer_saved(
     reader = StorageReader(healthy.store, ckpt.run, host=healthy.host("host-0"))
     dcp.load(state := lists(1), storage_reader=reader, planner=dcp.DefaultLoadPlanner(allow_partial_load=is_partial))
     assert repr(state) == repr(lists(2))
+
+
+def test_an_array_of_strings_stops_no_load_of_dcp_s(healthy: Cluster, ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"w": torch.ones(2), "classes": np.array(["cat", "dog"])})
+    reader = StorageReader(healthy.store, ckpt.run, host=healthy.host("host-0"))
+    dcp.load({"w": (weight := torch.zeros(2))}, storage_reader=reader)
+    dcp.load(state := {"classes": np.array([""])}, storage_reader=reader)
+    assert (weight.tolist(), state["classes"].tolist()) == ([1, 1], ["cat", "dog"])

@@ -449,7 +449,7 @@ def _path_of(name: str, names: Container[str]) -> tuple[str, ...]:
 
 def _describe(tensor: Tensor) -> dcp.TensorStorageMetadata | dcp.BytesStorageMetadata:
     """Describe a tensor as one chunk, so that DCP asks for each local box whole, and leaves the resharding to us."""
-    if not tensor.is_array:
+    if not (tensor.is_array and isinstance(getattr(torch, tensor.dtype, None), torch.dtype)):  # such as NumPy's text
         return dcp.BytesStorageMetadata()
     properties, size = dcp.metadata.TensorProperties(dtype_named(tensor.dtype, tensor.name)), torch.Size(tensor.shape)
     return dcp.TensorStorageMetadata(properties, size, [dcp.ChunkStorageMetadata(torch.Size([0] * len(size)), size)])
