@@ -59,6 +59,15 @@ def test_giving_up_the_latest_does_not_bring_back_a_step_that_a_rewind_went_past
     assert [each.step for each in run.checkpoints] == [3, 1]
 
 
+def test_nor_does_it_go_back_to_the_step_of_a_rewind_that_was_undone() -> None:
+    train(run := Run("run"), "job", 1, 2, 3)
+    rules.rewind(run, 1, overwrite=False)
+    rules.rewind(run, 3, overwrite=False)
+    rules.set_kept(run, 2, True)
+    rules.remove_checkpoints(run, [3], gives_up=True)
+    assert run.checkpoints[-1].step == 2 and not run.abandoned and rules.is_protected(run, 2)
+
+
 def test_the_latest_is_not_given_up_under_a_running_job_but_an_older_step_is() -> None:
     train(run := Run("run"), "first", 1, 2)
     join(run, "second")

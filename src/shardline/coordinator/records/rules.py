@@ -601,7 +601,8 @@ def _give_up_latest(run: Run, remaining: list[Checkpoint], vanished: Collection[
         )
     if remaining:
         history = [each for each in remaining if each.serial not in run.abandoned]
-        _make_latest(run, (history or remaining)[-1], run.next_epoch, overwrite=True)
+        newest = max(history, key=lambda each: each.serial, default=remaining[-1])  # rewinds reorder the list
+        _make_latest(run, newest, run.next_epoch, overwrite=True)
     _take_over(run, 0, run.next_epoch)
     run.next_epoch += 1
 
