@@ -15,7 +15,7 @@ Rank 1 connected again and reported its rollback, and the snapshot was committed
 
 ## What is left
 
-The snapshot still commits if the worker dies then, or takes longer to connect again than the whole commit takes. It normally connects within 13 ms. That is the test's expected failure.
+A worker now [says that it hangs up](bug-reconnect-drops-the-pin.md). If even that message cannot be sent, the snapshot still commits if the worker dies then, or takes longer to connect again than the whole commit takes. It normally connects within 13 ms. That is the test's expected failure.
 An agent that is merely stuck does not bring this about: it has just read the worker's request, so the socket has room for the news. The send itself must fail, as it can for lack of kernel memory.
 
 The leader could keep the leave in force for every rank that has gone without a word. That was rejected without a trial, since it would lose the snapshot in a much likelier case: an outage makes the restore raise on one rank, and the launcher kills the rest.

@@ -38,6 +38,8 @@ class AgentlessLaunch:
         ]
         self.news = HostStatus(LaunchId(check_run_name(run), clock.new_name(8)), 0, self._members)
         self.unknown_layouts: list[bytes] = []
+        self.uploaded = 0, 0
+        """As in `Watch`."""
         self._leader = leader
         self._view: LaunchView | None = None
 
@@ -51,6 +53,7 @@ class AgentlessLaunch:
                 member.epoch = status_reply.epoch
         self.unknown_layouts, old = status_reply.unknown_layouts, self._view
         watch = Watch(self.news.launch, old.session if old else 0, old.version if old else 0, _HOLD_SECONDS, True)
+        watch.uploaded = self.uploaded
         self._view = view = (await self._leader.call(watch, Watched, _HOLD_SECONDS)).view or old
         assert view is not None
         return view

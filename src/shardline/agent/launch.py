@@ -162,6 +162,7 @@ class HostLaunch:
 
     def remove(self, worker: Worker) -> None:
         worker.member.left, worker.restore = True, None
+        worker.member.has_hung_up = worker.channel.has_failed and not worker.member.has_closed
         self._last_worker_left, self._seconds_counted, self._seconds_stranded = clock.now(), 0.0, 0.0
         self.report_status(urgently=not self.present())
 

@@ -288,6 +288,8 @@ class Conversation:
             case api.Closing():
                 worker.member.is_closing = True
                 launch.report_status(urgently=True)
+            case api.HangingUp():
+                worker.channel.has_failed = True
             case api.Closed():
                 worker.member.has_closed = True
             case api.Copied(number) if self._reader and self._reader.call.number == number:

@@ -22,6 +22,9 @@ _DECODER: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWork
 
 
 class WorkerChannel:
+    has_failed = False
+    """Whether a message could not be sent or received, though the worker may well live."""
+
     def __init__(self, sock: socket.socket) -> None:
         self.last_heard = clock.now()
         self._channel = Channel(sock, _DECODER)
@@ -34,13 +37,15 @@ class WorkerChannel:
     async def messages(self) -> Messages:
         """Yield messages until `close` is called, or until the worker has gone and all that it sent has been read."""
         self._loop.add_reader(self.fd, self._readable.set)
-        with contextlib.suppress(OSError, msgspec.DecodeError):
+        try:
             while self.is_open:
                 await self._readable.wait()
                 self._readable.clear()
                 while self.is_open and (received := self._channel.receive()):
                     self.last_heard = clock.now()
                     yield received
+        except (OSError, msgspec.DecodeError) as error:
+            self.has_failed |= not isinstance(error, ConnectionError)
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> None:
         """Never raises. If this fails, the worker gets no later message, connects again and repeats what matters."""
@@ -74,6 +79,7 @@ class WorkerChannel:
         """Only this direction ends, so that `messages` still yields all that the worker has sent."""
         if not isinstance(error, ConnectionError):  # otherwise the worker has gone
             log.warning("A message to a worker could not be sent, so the worker must connect again: %r", error)
+            self.has_failed = True
         self._has_hung_up = True
         self._channel.outbox.clear()
         with contextlib.suppress(OSError):

@@ -84,6 +84,10 @@ class Closed(Message):
     """The worker will ask for nothing more. One that only hangs up may call again."""
 
 
+class HangingUp(Message):
+    """The connection has failed, and the worker is about to make another."""
+
+
 class Alive(Message):
     pass
 
@@ -264,6 +268,7 @@ FromWorker = (
     | Refused
     | Closing
     | Closed
+    | HangingUp
     | Alive
     | Question
     | Copied

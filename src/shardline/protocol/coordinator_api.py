@@ -72,6 +72,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """Its restore has filled the state, and waits for `Launch.returning`. This is set by the agent."""
     has_closed: bool = False
     """Unlike `left`, this is final."""
+    has_hung_up: bool = False
+    """It has left only since its connection failed, so it will call again unless it dies first."""
 
 
 class UploadGrant(msgspec.Struct, frozen=True):

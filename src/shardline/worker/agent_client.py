@@ -37,6 +37,7 @@ C = TypeVar("C")
 
 _DECODER: msgspec.msgpack.Decoder[api.FromAgent] = msgspec.msgpack.Decoder(api.FromAgent)
 
+_HANGING_UP = msgspec.msgpack.encode(api.HangingUp())
 _HELD_BACK_MAX = 4096
 _LOSSES_MIN = 3
 """A read gives up on agents that keep dying only once it has lost this many connections with no block between them."""
@@ -218,6 +219,9 @@ class AgentClient:
     def _hang_up(self) -> None:
         if self._channel:
             with contextlib.suppress(OSError):
+                if not self._closed.is_set:  # this needs no descriptor, and goes past the outbox
+                    self._channel.socket.send(_HANGING_UP, socket.MSG_NOSIGNAL)
+            with contextlib.suppress(OSError):
                 self._channel.socket.shutdown(socket.SHUT_RDWR)
 
     def _listen(self) -> None:
@@ -232,6 +236,7 @@ class AgentClient:
                         self._converse(channel)
                     finally:
                         with self.lock:
+                            self._hang_up()
                             self._channel = None
             except Exception as error:  # without this thread, no save would ever get its outcome
                 if not isinstance(error, OSError):

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
+from typing import Any
 
 import numpy as np
 import pytest
 
+from shardline.admin.client import until_committed
 from shardline.admin.transfer.importing import Importer, Incoming
 from shardline.errors import InvalidInputError
 from shardline.format.records import SaveId
@@ -106,5 +108,23 @@ def test_bytes_beyond_the_last_box_fail_the_import() -> None:
         with pytest.raises(InvalidInputError, match="more or fewer bytes of 'w3'"):
             await begin_import(cluster, [], surplus=b"x")
         assert await ls(cluster) == []
+
+    play(script, SHAPE)
+
+
+def test_a_flush_waits_for_an_import_that_is_still_uploading(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def upload_slowly(self: Importer, new_writer: Any, advance: Callable[[int], object]) -> Any:
+            for _ in range(90):
+                await asyncio.sleep(1)
+                advance(1)
+            return await upload(self, new_writer, advance)
+
+        upload = Importer._upload
+        monkeypatch.setattr(Importer, "_upload", upload_slowly)
+        importing, leader = begin_import(cluster, []), LeaderClient(Client(TOKEN), cluster.store, patience=30)
+        await asyncio.sleep(5)
+        assert (await cluster.new_process("flush", "laptop").spawn(until_committed(leader, "run"))).step == 1
+        await importing
 
     play(script, SHAPE)

@@ -93,6 +93,11 @@ class Importer:
         attempt, ranks = Attempt(step, 0), list(range(self._world_size))
         digest = hashlib.blake2b(self._layout, digest_size=16).digest()
         save = HostSave(attempt, ranks, _SILENCE_SECONDS, latecomers=0, resumed=[()], layout_digest=digest, renews=True)
+        save.sequence = 1  # a flush takes 0 for something that is committed already
+
+        def note_progress(size: int) -> None:
+            agentless.uploaded = save_id.serial, agentless.uploaded[1] + size
+            advance(size)
 
         async def until(condition: Callable[[LaunchView], object]) -> LaunchView:
             while True:
@@ -113,7 +118,7 @@ class Importer:
                 assert upload is not None
                 save_id = SaveId(run, upload.serial)
                 new_writer = partial(SegmentWriter, leader.client, coding_buffers(), save_id, agentless.nodes)
-                segments = await agentless.during(self._upload(new_writer, advance))
+                segments = await agentless.during(self._upload(new_writer, note_progress))
                 save.report = UploadResult(upload, segments, samples=bytes(8 * len(self._parts)), warm_address="")
                 await until(lambda view: view.outcomes)
             except BaseException:

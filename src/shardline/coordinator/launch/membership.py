@@ -11,6 +11,8 @@ from shardline.plan.ranks import name_absent
 from shardline.protocol.coordinator_api import LaunchMember, Watch
 
 _STALL_SECONDS = 1.0
+_HUNG_UP_SECONDS = 60.0
+"""A worker that has hung up in a restore, and has not called again for this long, is taken to have ended it."""
 _MARK_BYTES = 4
 _MARKED_RANKS_MAX = 16384
 """The marks of a larger launch would take too much of the run's record."""
@@ -53,6 +55,7 @@ class Membership:
         self._agent_of: dict[int, int] = {}
         """By rank."""
         self._workers_heard: dict[int, float] = {}
+        self._hung_up_at: dict[int, float] = {}
         self._hold_seconds = 0.0
         self._last_look: float | None = None
         self._stalled_seconds = 0.0
@@ -78,6 +81,9 @@ class Membership:
             self.wants_mirror &= member.mirror
         self.restores_done = max(self.restores_done, member.restores_done)
         self.rolled_back = max(self.rolled_back, member.rolled_back)
+        if member.has_hung_up:  # its restore may raise for that very trouble, and it cannot say so
+            begun = max(member.restores_begun, member.last_pin.number + 1 if member.last_pin else 0)
+            self.restores_done, self._hung_up_at[member.rank] = max(self.restores_done, begun), now
         if member.is_returning and not member.left:
             self.returning[member.rank] = member.restores_done + 1
         else:
@@ -216,8 +222,13 @@ class Membership:
 
     def have_finished_restore(self, number: int, launch: Launch) -> bool:
         everyone = self.members.values()
-        are_done = all(each.left or each.is_closing or each.restores_done > number for each in everyone)
+        are_done = all(self._is_gone(each) or each.is_closing or each.restores_done > number for each in everyone)
         return len(everyone) == launch.world_size and are_done
+
+    def _is_gone(self, member: LaunchMember) -> bool:
+        if member.has_hung_up:
+            return (self._last_look or 0) - self._hung_up_at[member.rank] > _HUNG_UP_SECONDS
+        return member.left
 
     def has_lost_a_host(self, now: float) -> bool:
         """Whether the job has ended, and the host of some rank that never said so is silent."""

@@ -1,0 +1,80 @@
+"""A worker that connects to its agent again in the middle of a restore has not ended that restore."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+
+from shardline.errors import UnavailableError
+from shardline.protocol import agent_api as api
+from simulation.cases.test_outages import restart, step_of
+from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
+from simulation.cluster import Cluster, Shape
+from simulation.history import History
+from simulation.programs import Action, Job, Program
+from simulation.scenario import play
+from simulation.worker import Worker
+
+SHAPE = Shape(domains=3, hosts=2, is_warm=False)
+
+
+def hang_up_before_reading(patch: pytest.MonkeyPatch, seconds: float, then_raises: bool = False) -> None:
+    """The agent hears what `AgentClient` sends when it hangs up, and nothing more for that long."""
+
+    async def ask_later(self: Worker, make: Callable[[int], api.Ask], *arguments: Any) -> Any:
+        if isinstance(make(0), api.Read) and (link := self._link):
+            self._send(api.HangingUp(), None)
+            link.to_agent.put_nowait(None)
+            self._link, link.close = None, lambda: None  # type: ignore[method-assign]
+            await asyncio.sleep(seconds)
+            if then_raises:
+                raise UnavailableError("The worker has no descriptor.")
+            link.to_worker.put_nowait(None)
+        return await ask(self, make, *arguments)
+
+    ask = Worker._ask
+    patch.setattr(Worker, "_ask", ask_later)
+
+
+def test_its_step_is_kept_though_retention_retires_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("save", after_seconds=5), Action("save")]
+        await outcomes(writer := Job(cluster, history, MODEL, Program(actions, 1, keep_last=1)), 1)
+        hang_up_before_reading(monkeypatch, 30)
+        reader = Job(cluster, history, MODEL, Program([Action("restore")], 1, read_only=True))
+        assert await outcomes(writer, 3) == ["committed"] * 3
+        assert await step_of(reader, history, 60) == 1
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("seconds_to_restart", [1, 900])
+def test_a_restore_that_raises_meanwhile_discards_no_snapshot(
+    seconds_to_restart: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
+        await outcomes(job := Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True)), 2)
+        with monkeypatch.context() as patch:
+            hang_up_before_reading(patch, 3, then_raises=True)
+            assert await job.changed.until(lambda: len(job.errors) == 2, 20)
+        job.kill()
+        await asyncio.sleep(seconds_to_restart)
+        assert await step_of(restart(cluster, history), history, 20) == 2
+
+    play(script, SHAPE)
+
+
+def test_a_rollback_that_goes_on_afterwards_discards_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
+        await outcomes(job := Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True)), 2)
+        with monkeypatch.context() as patch:
+            hang_up_before_reading(patch, 30)
+            await asyncio.sleep(40)
+        assert not job.errors and [each.ended < cluster.loop.now for each in history.restores] == [True, True]
+        job.kill()
+        assert await step_of(restart(cluster, history), history, 5) == 1
+
+    play(script, SHAPE)
