@@ -9,9 +9,11 @@ This covers `equal_copies_refused_for_padding`, which the review of 9c4015d foun
 **Fix.** If such an array has bytes in its padding, the worker hashes a copy of what it has staged, in which those are zero (`worker/padding.py`), and the agent keeps that fingerprint. What is stored is still one rank's bytes, padding and all.
 The gaps in a view of some fields are no padding, since a restore writes them.
 
-**Still open.** Declared replicas are hashed in parts by workers and agents, and agents know nothing of dtypes. Arrays of over 64 MiB are left alone, since training would wait for them. Make those with `np.zeros`, or name them in `may_differ`.
+A declared replica is hashed again without its padding, whole and in the parts that it checks. Its agent still hashes the staged part as it is, so the worker puts the difference into its balance.
 
-**Tests.** The last four in `tests/integration/restore/test_nothing_in_silence.py`. `test_copies_that_differ_only_in_their_padding_are_saved` was the expected failure, and `test_declared_replicas_that_differ_only_in_their_padding_are_saved` is one now.
+**Still open.** Arrays of over 64 MiB are left alone. Each would need a copy as large as itself, and could overrun `stall_limit`, also in jobs whose arrays are no copies and that save today. Make those with `np.zeros`, or name them in `may_differ`.
+
+**Tests.** The last six in `tests/integration/restore/test_nothing_in_silence.py`. `test_copies_that_differ_only_in_their_padding_are_saved` and `test_declared_replicas_that_differ_only_in_their_padding_are_saved` were the expected failures, and the last is one now.
 
 **Cost.** In a job of several ranks, a save copies and reads each such array once more before it returns. No message has changed.
 

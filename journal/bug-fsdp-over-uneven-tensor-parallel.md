@@ -10,4 +10,4 @@ This covers `fsdp_over_uneven_tensor_parallel`, which the review of 9c4015d foun
 
 **Tests.** `tests/integration/torch/test_torch_resuming.py`.
 
-**Cost.** On those few layouts, a tensor that a program gave to `distribute_tensor` with the private `_StridedShard` is now refused. The search for FSDP's parameters is made once for each such layout.
+**Cost.** On those few layouts, a tensor that a program gave to `distribute_tensor` with the private `_StridedShard` is now refused. FSDP's parameters are looked up once for each such layout.

@@ -10,6 +10,8 @@ the second checks the first. A holder's *balance* for the box is the hash of the
 the parts that it has checked. If the balances add up to zero, the stored box equals the first writer's copy.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -31,14 +33,20 @@ class CheckedParts:
         cut = cut_rows(layout.boxes)
         own, counts = part_numbers(layout.tensors, boxes := layout.boxes[cut]), cuts(boxes)[1]
         self._balance_of_part, self._numbers = expand((own == 0) * 1, np.where(own == 0, counts - 1, own == 1))
-        self._balances = len(cut)
+        self._cut, self._own = cut, own
         self.rows: Ints = cut[self._balance_of_part]
         """The row of the box that each part is of."""
         self.boxes = parts_of(layout.boxes[self.rows], self._numbers)
 
-    def samples(self, found: NDArray[np.uint64]) -> bytes:
-        """Take the fingerprints of all rows and then of these parts. Return the former, and then the balances."""
-        rows, balances = len(found) - len(self.rows), np.zeros(self._balances, np.uint64)
+    def samples(self, found: NDArray[np.uint64], instead: Iterable[tuple[int, np.uint64, np.uint64]] = ()) -> bytes:
+        """Take the fingerprints of all rows and then of these parts. Return the former, and then the balances.
+
+        `instead` has rows with the fingerprint that the agent will take of the staged part, and the one to count.
+        """
+        rows, balances = len(found) - len(self.rows), np.zeros(len(self._cut), np.uint64)
+        for row, taken, counted in instead:
+            own = self._own[is_row := self._cut == row]
+            balances[is_row] = weighted(np.array([counted]), own) - weighted(np.array([taken]), own)
         np.subtract.at(balances, self._balance_of_part, weighted(found[rows:], self._numbers))
         return found[:rows].tobytes() + balances.tobytes()
 

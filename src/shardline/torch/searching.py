@@ -32,7 +32,3 @@ def _all_objects() -> Iterator[Any]:
 
 def is_owner(kind: type) -> bool:
     return issubclass(kind, torch.nn.Module | torch.optim.Optimizer)
-
-
-def is_fsdp_parameter(kind: type) -> bool:
-    return kind.__name__ == "FSDPParam"

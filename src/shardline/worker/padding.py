@@ -6,13 +6,14 @@ The padding is still saved. A worker only hashes such an array itself, as its ag
 import ctypes
 import math
 from functools import cache
-from typing import Any
+from types import SimpleNamespace
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shardline.limits import MIB
-from shardline.native.copy import Copies
+from shardline.native.copy import HASH_WHOLE, Copies
 from shardline.plan.fingerprints import hashed_by_agent
 from shardline.worker.state import Array, Box
 
@@ -29,7 +30,7 @@ def padded_dtypes(boxes: list[Box], arrays: list[Any], first: int) -> dict[int, 
     return {
         position: array.dtype
         for position, (box, array) in enumerate(zip(boxes, arrays, strict=True), first)
-        if box.dtype in names and box.replicas == 1 and isinstance(array, np.ndarray)
+        if box.dtype in names and isinstance(array, np.ndarray)
         if 0 < array.nbytes <= _BYTES_MAX and not _is_view_of_some_fields(array)
     }
 
@@ -39,10 +40,38 @@ def fingerprint(address: int, size: int, dtype: np.dtype[Any], step: int) -> np.
     staged = np.ctypeslib.as_array((ctypes.c_uint8 * size).from_address(address)).reshape(-1, dtype.itemsize)
     if not staged[:, ~(used := _used_bytes(dtype))].any():
         return np.uint64(0)
-    items = staged * used
-    pointer, itemsize, count = (np.array([each], np.int64) for each in (items.ctypes.data, dtype.itemsize, len(items)))
-    whole = Copies.of(pointer, pointer, itemsize, count, itemsize, itemsize)
-    found = whole.fingerprints(hashed_by_agent(count * itemsize), step, math.inf)
+    return _hash(staged * used, hashed_by_agent(np.array([size]))[0], step)
+
+
+class PaddedReplica(NamedTuple):
+    """A declared replica, of which the worker hashes the whole and some parts where the program has them."""
+
+    row: int
+    address: int
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+    dtype: np.dtype[Any]
+    hashed: list[tuple[int, tuple[slice, ...], int]]
+    """For each of those, its place among the fingerprints, its items and its mode."""
+    staged: tuple[slice, ...]
+
+    def hash_again(self, found: NDArray[np.uint64], step: int) -> tuple[np.uint64, np.uint64]:
+        """Put fingerprints without the padding in `found`. Return those of the staged part, with it and without."""
+        layout = {"data": (self.address, True), "shape": (*self.shape, self.dtype.itemsize), "typestr": "|u1"}
+        memory: Any = SimpleNamespace(__array_interface__=layout | {"strides": (*self.strides, 1), "version": 3})
+        items = np.array(memory, order="C")
+        as_staged = _hash(items[self.staged], HASH_WHOLE, step)
+        items *= _used_bytes(self.dtype)
+        for place, part, mode in self.hashed:
+            found[place] = _hash(items[part], mode, step)
+        return as_staged, _hash(items[self.staged], HASH_WHOLE, step)
+
+
+def _hash(items: NDArray[np.uint8], mode: int, step: int) -> np.uint64:
+    """The last axis is along each item's bytes."""
+    items = np.ascontiguousarray(items).reshape(-1, items.shape[-1])
+    pointer, count, itemsize, modes = (np.array([each], np.int64) for each in (items.ctypes.data, *items.shape, mode))
+    found = Copies.of(pointer, pointer, itemsize, count, itemsize, itemsize).fingerprints(modes, step, math.inf)
     assert found is not None
     return np.uint64(found[0])
 

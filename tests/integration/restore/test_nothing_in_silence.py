@@ -183,6 +183,25 @@ def test_a_copy_that_is_one_field_of_a_table_equals_one_of_its_own(pair: Job) ->
     assert pair.each(save) == ["committed"] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Declared replicas are compared with their padding.")
 def test_declared_replicas_that_differ_only_in_their_padding_are_saved(pair: Job) -> None:
     pair.each(lambda ckpt: ckpt.commit(1, {"table": Shard(padded(ckpt.rank), (8,), (0,), ckpt.rank, 2)}))
+
+
+@pytest.mark.parametrize("count", [8, 5000, 200_000], ids=["small", "sampled too", "written in parts"])
+def test_padding_hides_no_difference_between_declared_replicas(pair: Job, count: int) -> None:
+    def save(step: int) -> set[str]:
+        shards = [Shard(each, each.shape, (0, 0), rank, 2) for rank, each in enumerate(arrays)]
+        saves = pair.each(lambda ckpt: ckpt.save(step, {"a": np.ones(2), "table": shards[ckpt.rank], "z": 1}))
+        return {each.wait(PATIENCE).status for each in saves}
+
+    arrays = [padded(3, count).reshape(-1, 2), padded(5, count).reshape(2, -1).T[::-1]]
+    for step, row in enumerate((0, -1), 1):
+        assert save(2 * step) == {"committed"}
+        arrays[1]["score"][row] = 2
+        assert save(2 * step + 1) == {"failed"}
+        arrays[1]["score"][row] = 1
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Such large copies are compared with their padding.")
+def test_copies_of_over_64_mib_that_differ_only_in_their_padding_are_saved(pair: Job) -> None:
+    pair.each(lambda ckpt: ckpt.commit(1, {"table": padded(ckpt.rank, 850_000)}))

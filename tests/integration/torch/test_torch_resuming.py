@@ -316,6 +316,11 @@ def tell_fsdp_s_tensors_from_others(_: str) -> None:
     moment: Any = torch.zeros_like(weight, dtype=torch.bfloat16)
     assert _is_of_fsdp(weight) and _is_of_fsdp(moment)
     assert not _is_of_fsdp(spread(torch.ones(11, 4), mesh, weight.placements))
+    gc.freeze()
+    try:
+        assert _is_of_fsdp(weight)
+    finally:
+        gc.unfreeze()
 
 
 FREEING: dict[str, Callable[[Any], object]] = {
