@@ -104,6 +104,10 @@ def has_saved_leaves(name: str, held: Any, saved: Sequence[Tensor]) -> bool:
     return {f"{name}.{path}" for path, _ in _leaves_of(held)} == {e.name for e in saved if not is_outline(e.name)}
 
 
+def paths_in(held: Any) -> set[str]:
+    return {path for path, _ in _leaves_of(held) if path}
+
+
 def branches_of(name: str, held: Any) -> Iterator[tuple[str, Any]]:
     """Yield `held` if it is a branch, and the branches within it, with their names."""
     if _is_branch(held):

@@ -6,7 +6,7 @@ is one value here, and an optimizer beside its model, which `by_name` describes.
 
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from dataclasses import replace
-from itertools import chain
+from itertools import chain, filterfalse
 from typing import Any, cast
 
 import numpy as np
@@ -58,6 +58,7 @@ from shardline.torch.outlines import (
     is_replaceable,
     order_of,
     outline_of,
+    paths_in,
     regrown,
     reorder,
     room_for,
@@ -209,8 +210,13 @@ class TreeOutline(Tree):
 class Template(Tree):
     """A state to be filled. Tensors are filled in place, and `settle` does the rest."""
 
-    def __init__(self, state: State, sharder: Sharder, contents: Contents, read_values: ReadValues) -> None:
-        self._state = state
+    def __init__(
+        self, state: State, sharder: Sharder, contents: Contents, read_values: ReadValues, divided: Container[str] = ()
+    ) -> None:
+        """`divided` names the extra state of which each rank gets only the leaves that it has."""
+        self._state, self._divided = state, divided
+        self.parts: dict[str, tuple[set[str], int]] = {}
+        """For extra state that has only some of its saved leaves, those leaves and the number of all."""
         self._contents, self._checkpoint = contents.under, contents
         self._missing: Container[str] = ()
         self._read_values = read_values
@@ -284,19 +290,23 @@ class Template(Tree):
 
     def _make_room_for_extra_state(self, name: str, value: Any) -> None:
         """`set_extra_state` takes whatever `get_extra_state` gave. A program's own dict stays if it fits."""
-        if whole := self._checkpoint.get(name):
+        saved, owner = self._contents(f"{name}."), name
+        # Another rank may have saved None, where this one saved a dict.
+        has_entries = any(branches_of(name, value)) and not all(is_outline(each.name) for each in saved)
+        if (whole := self._checkpoint.get(name)) and not has_entries:
             if is_replaceable(value):
                 was_array = self._checkpoint.get(f"{name}.{LONE_ARRAY[0]}") and not isinstance(value, torch.Tensor)
                 make: Any = blank_array if was_array else blank
                 self._stand_ins[name] = room_for(whole, value, make, self._checkpoint)
             return
-        saved, owner = self._contents(f"{name}."), name
         while owner and owner not in self.objects and not hasattr(self._branches.get(owner), "_metadata"):
             owner = owner.rpartition(".")[0]
-        may_replace = owner or not has_saved_leaves(name, value, saved)
+        may_replace = name not in self._divided and (owner or not has_saved_leaves(name, value, saved))
         if may_replace and (grown := regrown(name, value, saved, blank, self._checkpoint)) is not None:
             self._stand_ins[name] = grown
             self._stood_in_for.update(branches_of(name, value))
+            if (paths := paths_in(value)) and paths < (all_paths := set(filterfalse(is_outline, grown))):
+                self.parts[name] = paths, len(all_paths)
 
     def _was_saved_whole(self, name: str) -> bool:
         saved = self._checkpoint.get(name)
