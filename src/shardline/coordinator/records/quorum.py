@@ -87,8 +87,8 @@ def next_quorums(
 ) -> tuple[Quorum, Quorum | None]:
     """Return what the record should have as its quorum, and as its former quorum. Usually neither changes.
 
-    A silent node counts as up for a while, so a change is finished only on reports asked for since `held_at`, when
-    `is_change_held` was first true.
+    A silent node counts as up for a while, so a change is begun without those that have missed polls. It is finished
+    only on reports asked for since `held_at`, when `is_change_held` was first true.
     """
     current, former = store.quorum, store.former_quorum
     members = [node for node in nodes if node.name in store.nodes and not node.is_leaving]
@@ -101,7 +101,7 @@ def next_quorums(
     asked = [node for node in nodes if node.up and node.asked_at >= held_at]
     if former and not excludes_a_rival(store, asked, [node for node in asked if node.is_undisturbed], nodes):
         return current, former
-    ready = _ready(record_copies[STORE_KEY], nodes)
+    ready = [node for node in _ready(record_copies[STORE_KEY], nodes) if not node.is_hesitant]
     wanted = quorum_of(_choose(members, current, ready))
     if wanted == current or not (wanted.witnesses and _can_replace(current, ready) and _can_replace(wanted, ready)):
         return current, None
