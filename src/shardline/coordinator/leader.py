@@ -342,7 +342,7 @@ class Leader:
         """Measure the leader's own connections. It also counts the nodes that answer its polls but cannot call it."""
         oldest = clock.now() - SILENT_NODE_SECONDS
         surveyed = {name for name, node in self._registry.nodes.copy().items() if node.up and node.last_seen > oldest}
-        return self._measure(self._reach.nodes() | surveyed, self._reach.count_hosts())
+        return self._measure(self._reach.nodes() | (surveyed - self._reach.unanswering()), self._reach.count_hosts())
 
     def _reaches_a_node(self) -> bool:
         oldest = clock.now() - LEADER_CUT_OFF_SECONDS

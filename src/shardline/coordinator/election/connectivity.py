@@ -8,7 +8,7 @@ the real leader and the real nodes, but no real node calls the copy's coordinato
 """
 
 import asyncio
-import contextlib
+import math
 from itertools import islice
 
 from shardline.errors import ShardlineError
@@ -22,12 +22,14 @@ from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
 _PING_SECONDS = 1.0
+_PADDING_BYTES, _PADDING_SECONDS = 10_000, 5.0
+"""A path with a wrong MTU carries small pings, and no record copy. So some are larger than a jumbo frame."""
 _HOSTS_MAX = 1 << 16
 _PROCESSES_REMEMBERED = 1 << 14
 
 
 class Connectivity:
-    """Other threads may call `nodes` and `count_hosts`. If the event loop hangs, their results dwindle to none."""
+    """Other threads may ask it. If the event loop hangs, `nodes` and `count_hosts` dwindle to none."""
 
     def __init__(self, client: Client) -> None:
         self._client = client
@@ -35,6 +37,7 @@ class Connectivity:
         self._announced_at: dict[tuple[str, str], float] = {}
         """By the node's name and address."""
         self._answered_at: dict[tuple[str, str], float] = {}
+        self._unanswered: set[tuple[str, str]] = set()
         self._host_expires_at: dict[int, float] = {}
         self._callers: dict[int, None] = {}
         """The `process_id` of each node that has called, in the order of their last calls."""
@@ -42,6 +45,10 @@ class Connectivity:
     def nodes(self) -> set[str]:
         oldest = clock.now() - SILENT_NODE_SECONDS
         return {name for (name, _), answered_at in self._answered_at.copy().items() if answered_at > oldest}
+
+    def unanswering(self) -> set[str]:
+        """The nodes that call, but have not answered their last ping."""
+        return {name for name, _ in self._unanswered.copy()}
 
     def count_hosts(self) -> int:
         now = clock.now()
@@ -78,11 +85,20 @@ class Connectivity:
 
     async def _keep_pinging(self, name: str, address: str) -> None:
         """Ping a node for as long as it calls us. Its calls do not show that this coordinator can call it."""
+        padded_at = -math.inf
         while clock.now() - self._announced_at[name, address] < SILENT_NODE_SECONDS:
-            with contextlib.suppress(ShardlineError):
-                await self._client.call(named(name, address), Ping(), Done)
+            padding = bytearray(_PADDING_BYTES if clock.now() - padded_at > _PADDING_SECONDS else 0)
+            try:
+                into = memoryview(padding) if padding else None
+                await self._client.call(named(name, address), Ping(bytes(padding)), Done, into=into)
+            except ShardlineError:
+                self._unanswered.add((name, address))
+            else:
+                self._unanswered.discard((name, address))
                 self._answered_at[name, address] = clock.now()
+                padded_at = clock.now() if padding else padded_at
             await asyncio.sleep(_PING_SECONDS)
         del self._announced_at[name, address]
+        self._unanswered.discard((name, address))
         self._answered_at.pop((name, address), None)
         self._client.hang_up(named(name, address))

@@ -6,7 +6,7 @@ catalog that was rolled back can give the same revision to another claim.
 
 A healthy store writes nothing here. A standby that gets no answer posts a challenge, and takes over unless the leader
 removes it. The challenge says how well the standby is connected, and the leader leaves it in place if it wants to step
-down (transfer.py).
+down (transfer.py). A leader whose terms keep ending gets no challenge, since each of its claims would remove that.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ import contextlib
 import logging
 import threading
 from collections.abc import Awaitable, Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -37,6 +37,7 @@ _CATALOG_SILENCE_SECONDS, _CATALOG_MISSES = 10.0, 3
 
 A try takes 3 to 4 s to fail if etcd is out of reach, and 7 s if it is only slow.
 """
+_FAILURES_MAX, _FAILURES_SECONDS = 3, 300.0
 _WRITE_SECONDS = 30.0
 """Long enough to find out what became of a write that a slow etcd gave up waiting for."""
 
@@ -143,6 +144,20 @@ class KnownLeader:
     address: str = ""
     trouble: str = ""
     """Why the leader did not confirm that it leads, or "" if it did."""
+    claim: Entry | None = None
+    reclaimed_at: list[float] = field(default_factory=list)
+    """When that coordinator was lately seen to have begun another term."""
+
+    def keeps_failing(self, address: str, claim: Entry) -> bool:
+        """Take note of the leader key. Each new term counts as a failure, and so does the last call, if it failed."""
+        now, is_same = clock.now(), address == self.address
+        self.reclaimed_at = [
+            at for at in self.reclaimed_at[-_FAILURES_MAX:] if is_same and at > now - _FAILURES_SECONDS
+        ]
+        if is_same and self.claim not in (None, claim):
+            self.reclaimed_at.append(now)
+        self.claim = claim
+        return len(self.reclaimed_at) + bool(self.trouble) >= _FAILURES_MAX
 
 
 async def campaign(
@@ -204,6 +219,9 @@ async def _find_opening(
         return {_LEADER: ABSENT}
     unchanged: dict[str, int | Entry] = {_LEADER: leader}
     address = leader.value.decode(errors="replace").partition(" ")[0]
+    if known.keeps_failing(address, leader) and address != me.address and may_challenge():
+        log.warning("The leader at %s keeps beginning new terms, so this coordinator claims the lead", address)
+        return unchanged
     try:
         await client.call(address, IsLeading(me), Done, silence_seconds=2 * _LOOK_SECONDS)
     except ShardlineError as error:

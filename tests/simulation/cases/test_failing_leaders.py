@@ -1,0 +1,95 @@
+"""A leader that is alive, but cannot serve, does not keep a healthy standby from leading."""
+
+import asyncio
+
+import pytest
+
+from shardline.catalog import Catalog
+from shardline.runtime.tasks import in_thread
+from simulation import etcd
+from simulation.cases.test_catalog_copies import PAIR, commit, first_commit
+from simulation.cases.test_partitions import watch_leaders
+from simulation.cases.test_snapshots import MODEL
+from simulation.cluster import Cluster
+from simulation.history import History
+from simulation.loop import Loop
+from simulation.network import Pipe
+from simulation.programs import Action, Job, Program
+
+
+async def commit_within(cluster: Cluster, history: History, seconds: float) -> None:
+    job = Job(cluster, history, MODEL, Program([Action("save", 2)] * 60, 1, overwrite=True, save_deadline=20))
+    assert await job.changed.until(lambda: "committed" in job.outcomes, seconds)
+    job.kill()
+
+
+@pytest.mark.parametrize("direction", ["both ways", "outwards"])
+def test_if_its_path_to_etcd_drops_large_packets(direction: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        leader, standby = await first_commit(cluster, history)
+        for _ in range(5):
+            await commit(cluster, history)
+
+        def request_if_small(http: etcd._Http, verb: str, path: str, body: bytes | None, headers: object) -> None:
+            if http._machine == leader and len(body or b"") > 1500:
+                http._time_out()
+            request(http, verb, path, body, headers)
+            if http._machine == leader and direction == "both ways" and len(http.read()) > 1500:
+                http._time_out()
+
+        monkeypatch.setattr(etcd._Http, "request", request_if_small)
+        await commit_within(cluster, history, 150)
+        assert await watch_leaders(cluster, 30) == [standby]
+
+    cluster, history, request = Cluster(Loop(0), PAIR), History(), etcd._Http.request
+    cluster.loop.run(script())
+
+
+@pytest.mark.parametrize("direction", ["both ways", "outwards"])
+def test_if_its_path_to_the_nodes_does(direction: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        leader, standby = await first_commit(cluster, history)
+
+        def transmit_if_small(pipe: Pipe) -> None:
+            """The model is tiny, so any payload stands for a large packet."""
+            is_out = pipe.here == leader and pipe.there in servers
+            is_in = direction == "both ways" and pipe.there == leader and pipe.here in servers
+            if (is_out or is_in) and any(each and (each[1] or len(each[0]) > 1500) for each in pipe.unsent):
+                cluster.network.stalled[pipe] = None
+            else:
+                transmit(pipe)
+
+        servers = set(cluster.nodes.values())
+        monkeypatch.setattr(Pipe, "transmit", transmit_if_small)
+        await commit_within(cluster, history, 60)
+        assert await watch_leaders(cluster, 30) == [standby]
+
+    cluster, history, transmit = Cluster(Loop(0), PAIR), History(), Pipe.transmit
+    cluster.loop.run(script())
+
+
+def test_if_it_is_of_an_earlier_release_and_claims_its_key_again_after_each_term_that_fails() -> None:
+    async def keep_claiming(catalog: Catalog, address: str) -> None:
+        expect = await in_thread(catalog.get, "leader")
+        for number in range(10_000):
+            assert expect
+            claim = {"leader": f"{address} {number}".encode(), "leader-challenge": None}
+            if not await in_thread(catalog.transact, {"leader": expect}, claim):
+                return
+            expect = await in_thread(catalog.get, "leader")
+            await asyncio.sleep(0.1)
+
+    async def script() -> None:
+        cluster.start_servers()
+        leader, standby = await first_commit(cluster, history)
+        for name in (leader, standby):
+            cluster.kill(name)
+        cluster.new_process("old", standby).spawn(keep_claiming(cluster.etcd.catalog(standby), f"{standby}:7000"))
+        await asyncio.sleep(1)
+        cluster.start(leader)
+        await commit_within(cluster, history, 15)
+
+    cluster, history = Cluster(Loop(0), PAIR), History()
+    cluster.loop.run(script())
