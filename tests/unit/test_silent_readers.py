@@ -1,4 +1,4 @@
-"""Which read-only launches a run's record keeps though the leader does not hear them."""
+"""Which launches a run's record keeps though the leader does not hear them."""
 
 import pytest
 
@@ -23,6 +23,14 @@ def test_a_silent_reader_outlasts_any_number_that_have_closed() -> None:
 
 def test_silent_readers_do_not_fill_the_record() -> None:
     assert len(join_readers(300, do_the_others_close=False).launches) <= 65
+
+
+def test_nor_do_jobs_that_never_save() -> None:
+    run = Run("run")
+    for number in range(300):
+        rules.begin_launch(run, str(number), 1, False, ())
+        rules.complete_launch(run, str(number), 1)
+    assert len(run.launches) <= 65
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The record keeps only 64 silent readers.")

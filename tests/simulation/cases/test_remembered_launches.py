@@ -12,6 +12,7 @@ from shardline.format.records import Run
 from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.messages import Message
 from simulation.cases.test_cases import MODEL, finish, start
+from simulation.cases.test_catalog_copies import latest_step_at
 from simulation.cluster import Cluster, Shape
 from simulation.faults import among
 from simulation.history import History
@@ -45,6 +46,26 @@ def test_a_new_leader_does_not_forget_an_evaluator_that_has_yet_to_find_it(silen
         if any("forgotten" in each for each in evaluator.errors):
             raise LaunchError(evaluator.errors[0])
         assert not evaluator.errors
+
+    play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_job_that_has_yet_to_save_outlasts_an_outage_however_many_readers_have_come() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await finish(start(cluster, history, Action("save")))
+        cluster.hosts = ["host0"]
+        job = Job(cluster, history, MODEL, Program([Action("restore"), Action("save", 800)], 1))
+        await asyncio.sleep(5)
+        cluster.hosts = ["host1"]
+        for _ in range(64):
+            await finish(Job(cluster, history, MODEL, Program([], 1, read_only=True)))
+        cluster.processes["agent@host0"].pause()
+        await asyncio.sleep(620)
+        await finish(Job(cluster, history, MODEL, Program([], 1, read_only=True)))
+        cluster.processes["agent@host0"].resume()
+        assert not job.is_over
+        assert await job.changed.until(lambda: job.is_over, 200) and not job.errors
+        assert await latest_step_at(cluster, "coordinator0") == 2
 
     play(script, Shape(domains=3, hosts=2))
 

@@ -119,9 +119,10 @@ def begin_launch(run: Run, token: str, world_size: int, read_only: bool, active:
         return
     # A launch is remembered while anyone may yet ask what became of its saves or restores.
     needed = {run.writer_epoch, *(checkpoint.epoch for checkpoint in run.checkpoints)}
-    # A reader that was never seen to end may only be cut off.
-    readers = (old for old in run.launches if old.read_only and old.roster is not None and not old.has_ended)
-    needed.update([old.epoch for old in readers if old.token not in active][-_LAUNCHES_KEPT:])
+    # A silent launch may only be cut off. A writer's `has_ended` does not rule that out, as a reader's does.
+    silent = [old for old in run.launches if old.roster is not None and old.token not in active]
+    needed.update([old.epoch for old in silent if old.read_only and not old.has_ended][-_LAUNCHES_KEPT:])
+    needed.update([old.epoch for old in silent if not (old.read_only or why_fenced(run, old))][-_LAUNCHES_KEPT:])
     run.launches[:-_LAUNCHES_KEPT] = [
         old for old in run.launches[:-_LAUNCHES_KEPT] if old.epoch in needed or old.pins or old.token in active
     ]
