@@ -2,7 +2,7 @@
 
 import random
 from collections import Counter
-from itertools import combinations
+from itertools import combinations, combinations_with_replacement
 from unittest import mock
 
 import pytest
@@ -52,6 +52,12 @@ def test_no_disk_takes_much_more_than_its_share(sizes: list[int], code: tuple[in
 
 def test_a_server_that_comes_to_replace_another_does_not_widen_the_stripes() -> None:
     assert (stripe_width((4,) * 7, 24), stripe_width((4,) * 7, 28)) == (6, 7)
+
+
+def test_nor_does_one_that_replaces_a_server_of_any_size_in_a_store_of_five_or_more() -> None:
+    for sizes in (each for count in (5, 6, 7) for each in combinations_with_replacement((1, 2, 3, 8), count)):
+        for new in (1, 2, 3, 8):
+            assert 5 <= stripe_width((*sizes, new), sum(sizes)) <= len(sizes), (sizes, new)
 
 
 def test_repair_shares_a_lost_disk_among_the_others_of_its_domain() -> None:

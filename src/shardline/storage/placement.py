@@ -20,6 +20,7 @@ _STRIPES_IN_A_DEAL = 1024
 _EXACT_PERIODS = 8
 """In so many first periods of a deal, a nearly full disk has only enough jitter to break ties."""
 _TIE_JITTER = 0.001
+_DOMAINS_FOR_FULL_PARITY = 5
 _Due = tuple[float, int, str, str, int]
 """When a node is next due, and in which of its periods; then the node, its domain and its weight."""
 
@@ -38,7 +39,7 @@ class Stripe(NamedTuple):
 
 def choose_code(total_domains: int, usable_domains: int) -> tuple[int, int]:
     """Return k and m. At least k + 1 fragments must find a domain now; repair adds the rest later."""
-    m = 2 if total_domains >= 5 else 1
+    m = 2 if total_domains >= _DOMAINS_FOR_FULL_PARITY else 1
     return min(K_MAX, total_domains - m, usable_domains - 1), m
 
 
@@ -72,6 +73,8 @@ def stripe_width(domain_sizes: tuple[int, ...], nodes_planned: int) -> int:
     """
     sizes = sorted(domain_sizes, reverse=True)
     planned = sum(sum(sizes[:count]) < nodes_planned for count in range(len(sizes)))
+    if sum(sizes[-_DOMAINS_FOR_FULL_PARITY:]) <= nodes_planned:  # A large domain may be there to replace another.
+        planned = max(planned, _DOMAINS_FOR_FULL_PARITY)
     widest = max(2, min(nodes_to_code_for(len(sizes), planned), K_MAX + M_MAX))
     m = choose_code(widest, widest)[1]
 
