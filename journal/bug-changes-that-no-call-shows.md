@@ -12,9 +12,10 @@ What remains is chiefly a device, as under a CUDA graph, and a kernel that is to
 So the call would have to read every item, which is what the default does. Hashing twice in the background does not help, since the write may come before the first hash. A hash on the device's own stream might do, but we have no accelerator to try that on.
 The option is off by default, and a sample of each tensor finds a change of all its items, as an optimizer makes. To avoid it, call `wait_staged()` first, as the option requires.
 
-**An optimizer with no names.** An optimizer is saved without its model, and its parameters have no `param_names`. The program that restores it lists two parameters of one shape and dtype in the other order. Fresh parameters have arbitrary values, so its state is just that of a program which kept the order.
-Refusing both would refuse what `torch.load` and DCP resume. To avoid it, save the model beside the optimizer.
+**An optimizer with no names.** An optimizer's parameters have no `param_names`, and no one module has them all. [If one has, they do have names.](bug-optimizer-without-its-model-gets-another-order.md) The program that restores it lists two parameters of one shape and dtype in the other order. Fresh parameters have arbitrary values, so its state is just that of a program which kept the order.
+Refusing both would refuse what `torch.load` and DCP resume. The same holds if the state has only the optimizer's `state_dict()`, which has numbers in place of its parameters. To avoid it, save the optimizer itself, beside its model.
 
 **A handler's save before the program's own `load_state_dict`.** `restore` fills the tensors of a `state_dict()` in place, and the program then gives its objects the plain values. A handler that saves in between passes new tensors and old values.
 That is also what a program passes which restores only its weights and then saves. Shardline [covers the steps that it or `dcp.load` takes](bug-handler-commits-a-half-done-rollback.md), but cannot know that the program has another to take.
+It would not help to know that the save comes from a handler, or that its values differ from those that were restored. Take a second program that resumes with a new learning rate on purpose, and so leaves out that one line, and signal both just before it. They have run the same instructions on the same memory, and differ only in what they would have done next. The second one's save is sound, and may be its last.
 To avoid it, give `restore` the objects themselves, or have the handler set a flag. Under Megatron only the flag will do.

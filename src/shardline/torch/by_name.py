@@ -14,6 +14,7 @@ import operator
 import re
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from functools import cached_property
 from itertools import chain
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
@@ -21,7 +22,7 @@ from weakref import WeakKeyDictionary
 import torch
 
 from shardline import InvalidInputError
-from shardline.adapter import SCALAR_TYPES, Contents, Tensor
+from shardline.adapter import SCALAR_TYPES, Contents, Tensor, outline_key
 from shardline.torch.low_bit import is_low_bit
 from shardline.torch.optimizers import (
     blank_option,
@@ -32,6 +33,7 @@ from shardline.torch.optimizers import (
     refuse_reordered,
 )
 from shardline.torch.outlines import LONE_ARRAY
+from shardline.torch.searching import names_in_model
 from shardline.torch.tensors import identity_of
 from shardline.torch.values import is_equal
 
@@ -94,7 +96,7 @@ class Naming:
     def stored(self, state: Mapping[str, Any]) -> Mapping[str, Any]:
         """Return the `state_dict()` as it is saved: by name, or by position if the model is not in the state."""
         if not self._has_names:
-            return state
+            return {**state, **self._order} if state["state"] else state
         others = dict(state["state"])
         pairs = zip(self._names, numbers_of(state), strict=True)
         stored = {**state, "state": {name: others.pop(number) for name, number in pairs if number in others}}
@@ -106,6 +108,10 @@ class Naming:
             stored[_OTHER_STATE] = (others,)  # A tuple is one plain value, so the keys come back with their types.
         return stored
 
+    @cached_property
+    def _order(self) -> dict[str, tuple[str, ...]]:
+        return order_in_model(list(chain.from_iterable(self._parameters)))
+
     def _is_current(self, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> bool:
         if len(optimizer.param_groups) != len(self._parameters) or list(tensors) != self._entries:
             return False
@@ -116,6 +122,14 @@ class Naming:
                 return False
         pairs = zip(optimizer.param_groups, self._parameters, strict=True)
         return all(len(now["params"]) == len(old) and all(map(operator.is_, now["params"], old)) for now, old in pairs)
+
+
+def order_in_model(parameters: list[torch.Tensor]) -> dict[str, tuple[str, ...]]:
+    """Return the entry to save in an optimizer whose model is in the process, but not in the state.
+
+    Its key depends on the names but not on their order, so a restore finds it unless some have been renamed.
+    """
+    return {outline_key(names): names} if (names := names_in_model(parameters)) else {}
 
 
 def saved_group_keys(name: str, saved: Sequence[Tensor]) -> list[str]:

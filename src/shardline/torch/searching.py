@@ -3,6 +3,7 @@
 Python does not list what `gc.freeze()` has frozen.
 """
 
+import contextlib
 import gc
 from collections.abc import Callable, Iterator
 from itertools import chain, compress, repeat, starmap, tee
@@ -32,3 +33,15 @@ def _all_objects() -> Iterator[Any]:
 
 def is_owner(kind: type) -> bool:
     return issubclass(kind, torch.nn.Module | torch.optim.Optimizer)
+
+
+def names_in_model(parameters: list[torch.Tensor]) -> tuple[str, ...]:
+    """Return their names in the smallest module that has them all, or none if there is no such module."""
+    wanted, candidates = set(map(id, parameters)), []
+    for module in find_all(lambda kind: issubclass(kind, torch.nn.Module)) if len(wanted) > 1 else ():
+        with contextlib.suppress(Exception):  # It may be half built, or in use on another thread.
+            names = {id(each): name for name, each in sorted(module.named_parameters(remove_duplicate=False))}
+            if wanted <= names.keys():
+                found = tuple(names[id(each)] for each in parameters)
+                candidates.append((len(names), sum(map(len, found)), found))
+    return min(candidates)[-1] if candidates else ()

@@ -4,7 +4,7 @@ Names are those that DCP gives, so checkpoints can pass between the two. The exc
 is one value here, and an optimizer beside its model, which `by_name` describes.
 """
 
-from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import chain, filterfalse
 from typing import Any, cast
@@ -28,7 +28,7 @@ from shardline.adapter import (
     same_name_error,
 )
 from shardline.torch.aliases import refuse_different_objects, refuse_different_values, refuse_different_wrappers
-from shardline.torch.by_name import NamedTarget, Naming, ReadValues, saved_group_keys
+from shardline.torch.by_name import NamedTarget, Naming, ReadValues, order_in_model, saved_group_keys
 from shardline.torch.extra_state import is_no_pickle, names_of_other_modules, require_safe_extra_state
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.optimizers import (
@@ -226,7 +226,8 @@ class Template(Tree):
         """The branches by name and `id`. A name alone may be a plain value's too, as with the keys 0 and "0"."""
         self._saved_of_objects: set[str] = set()
         self._saved_of_short_branches: set[str] = set()
-        self._orders: dict[str, list[str | None]] = {}
+        self._orders: dict[str, Sequence[str | None]] = {}
+        """The present order of an optimizer's parameters, under the name of the entry that has the saved one."""
         self._named: dict[str, NamedTarget] = {}
         self._values: set[str] = set()
         self._wholes: set[tuple[str, int]] = set()
@@ -266,7 +267,7 @@ class Template(Tree):
         for name, branch in self._branches.items():
             refuse_reordered_groups(name, branch, self.flat)
         for name, order in self._orders.items():
-            refuse_reordered(name, self.flat[f"{name}.{PARAMETER_ORDER}"], order)
+            refuse_reordered(name.rpartition(".")[0], self.flat[name], order)
         for name, owner in self.objects.items():
             self._never_unpickled |= names_of_other_modules(name, owner)
         self._settle_branch("", self._state)
@@ -362,9 +363,14 @@ class Template(Tree):
             if saved:  # Otherwise the whole optimizer is missing, and must keep its moments if it is skipped.
                 shape_by_position(name, state, optimizer, saved)
             self._enter(name, state)
-            if f"{name}.{PARAMETER_ORDER}" in self._saved_of_objects:
-                self._orders[name] = parameter_order(optimizer, tensors)
-                self._add(f"{name}.{PARAMETER_ORDER}", None)
+            keys, orders = {each.name.removeprefix(f"{name}.") for each in saved}, dict[str, Any]()
+            if PARAMETER_ORDER in keys:
+                orders[PARAMETER_ORDER] = parameter_order(optimizer, tensors)
+            elif any(is_outline(key) and "." not in key for key in keys):
+                orders |= order_in_model(parameters_of(optimizer))
+            for key in orders.keys() & keys:
+                self._orders[f"{name}.{key}"] = orders[key]
+                self._add(f"{name}.{key}", None)
 
     def _visit_keyed(self, name: str, entries: list[tuple[str, Keyed]]) -> None:
         self._keyed_prefixes.append(f"{name}.")

@@ -547,3 +547,29 @@ def test_a_search_of_the_process_does_not_hold_a_tuple_that_another_thread_is_bu
         is_half_built.wait()
         assert any(each is model for each in find_all(is_wanted))
     assert building.exception() is None
+
+
+def stepped_alone(order: str, momentum: float = 0.9) -> tuple[Any, Any]:
+    model = nn.ModuleDict({name: nn.Linear(1, 1, bias=False) for name in order})
+    optimizer = torch.optim.SGD(model.parameters(), momentum=momentum)
+    for name in order:
+        model[name].weight.grad = torch.full((1, 1), float(ord(name)))
+    optimizer.step()
+    return model, optimizer
+
+
+def test_an_optimizer_without_its_model_is_refused_if_the_model_s_parameters_have_moved(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"optimizer": (old := stepped_alone("ab"))[1]})
+    moved = stepped_alone("ba")
+    with pytest.raises(InvalidInputError, match="was parameter 1 of 'optimizer' and is now parameter 0"):
+        ckpt.restore({"optimizer": moved[1]})
+    for order in ("ab", "bc"):  # The second has only been renamed.
+        ckpt.restore({"optimizer": (new := stepped_alone(order))[1]}, unexpected="raise")
+        assert repr(new[1].state_dict()) == repr(old[1].state_dict())
+    ckpt.restore({"optimizer": old[1].state_dict()}, unexpected="raise")
+
+
+def test_parameters_may_move_in_an_optimizer_that_has_no_state(ckpt: Checkpointer) -> None:
+    old, new = stepped_alone("ab", 0), stepped_alone("ba", 0)
+    ckpt.commit(1, {"optimizer": old[1]})
+    assert ckpt.restore({"optimizer": new[1]}) == 1
