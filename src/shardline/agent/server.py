@@ -74,7 +74,8 @@ class Agent:
         self._stop_by: float | None = None
         self._stopping = Notifier()
         self._context.others_hold_memory = lambda own: any(
-            launch.saves.parts() or (launch.saves.mirrors.size and not launch.present())
+            not all(part.is_parked for part in launch.saves.parts())
+            or (launch.saves.mirrors.size and not launch.present())
             for name, launch in self._launches.items()
             if name != own
         )
@@ -279,14 +280,16 @@ class Conversation:
                 except Exception as error:
                     arena, trouble = None, error
                 launch.stage(worker, Staging(worker.channel, message, arena), trouble)
-            case api.RestoredSince(attempt):
-                launch.saves.note_restored_since(worker.member.rank, attempt)
+            case api.RestoredSince(attempt, other_restores):
+                launch.saves.note_restored_since(worker.member.rank, attempt, other_restores)
             case api.Refused(last, earlier):
                 for outcome in (*earlier, last):
                     launch.saves.refuse(outcome)
             case api.Closing():
                 worker.member.is_closing = True
                 launch.report_status(urgently=True)
+            case api.HangingUp():
+                worker.channel.has_failed = True
             case api.Closed():
                 worker.member.has_closed = True
             case api.Copied(number) if self._reader and self._reader.call.number == number:

@@ -33,9 +33,7 @@ class LeaderContext:
     def __init__(self, leadership: Leadership, client: Client, background: TaskScope, nodes_planned: int) -> None:
         self.leadership = leadership
         self.inherited_launches: dict[str, frozenset[str]] = {}
-        """By run, the tokens of the launches that the term began with, for as long as their hosts may yet find it."""
-        self.closed_readers: dict[str, set[str]] = {}
-        """By run, the tokens of the read-only launches that have ended since one last joined."""
+        """By run, the tokens of the launches that had not ended as the term began, while their hosts may find it."""
         self.background = background
         self.registry = NodeRegistry(client, background)
         self.registry.claim = leadership.claim.value
@@ -48,7 +46,17 @@ class LeaderContext:
         self.warm_lookup = WarmLookup(client.as_job(), background)
         self.recent_traces = RecentTraces()
         self.figures = defaultdict[str, RunMeasurements](RunMeasurements)
-        self._calendar_offset = clock.calendar_time() - clock.now()
+        self._began = clock.now()
+        self._steady_offsets: dict[str, float] = {}
 
-    def clock_jump(self) -> int:
-        return round(clock.calendar_time() - clock.now() - self._calendar_offset)
+    def clock_jump(self, run: str) -> int:
+        """Return the `clock_jump` of a commit that is made now.
+
+        No monotonic clock shows how long before this term the run's last commit was, so that time counts as a jump.
+        """
+        calendar, now = clock.calendar_time(), clock.now()
+        if not (last := max(self.records.run(run).checkpoints, key=lambda each: each.serial, default=None)):
+            self._steady_offsets[run] = calendar - now
+        elif run not in self._steady_offsets:
+            self._steady_offsets[run] = last.committed_at - last.clock_jump - self._began
+        return round(calendar - now - self._steady_offsets[run])

@@ -62,9 +62,10 @@ class Staged(Message):
 
 
 class RestoredSince(Message):
-    """Sets `has_restored_since` in a save that this rank has staged."""
+    """Replaces `other_restores` in a save that this rank has staged."""
 
     attempt: Attempt
+    other_restores: OtherRestores | None
 
 
 class Refused(Message):
@@ -81,6 +82,10 @@ class Closing(Message):
 
 class Closed(Message):
     """The worker will ask for nothing more. One that only hangs up may call again."""
+
+
+class HangingUp(Message):
+    """The connection has failed, and the worker is about to make another."""
 
 
 class Alive(Message):
@@ -263,6 +268,7 @@ FromWorker = (
     | Refused
     | Closing
     | Closed
+    | HangingUp
     | Alive
     | Question
     | Copied

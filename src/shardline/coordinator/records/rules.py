@@ -114,16 +114,11 @@ def successors(run: Run, launch: Launch) -> list[Launch]:
     return [each for each in run.launches if _job_of(each) > _job_of(launch) and may_have_staged_work(run, each)]
 
 
-def begin_launch(
-    run: Run, token: str, world_size: int, read_only: bool, active: Collection[str], closed: Collection[str] = ()
-) -> None:
-    """`closed` has the read-only launches that all their workers have left. Their end takes no write of its own."""
+def begin_launch(run: Run, token: str, world_size: int, read_only: bool, active: Collection[str]) -> None:
     if find_launch(run, token):
         return
     # A launch is remembered while anyone may yet ask what became of its saves or restores.
     needed = {run.writer_epoch, *(checkpoint.epoch for checkpoint in run.checkpoints)}
-    for old in run.launches:
-        old.has_ended |= old.read_only and old.token in closed
     # A reader that was never seen to end may only be cut off.
     readers = (old for old in run.launches if old.read_only and old.roster is not None and not old.has_ended)
     needed.update([old.epoch for old in readers if old.token not in active][-_LAUNCHES_KEPT:])
@@ -468,6 +463,15 @@ def rewind(run: Run, step: int, overwrite: bool) -> None:
     run.next_epoch += 1
 
 
+def is_fenced_by_a_rewind(before: Run, run: Run) -> bool:
+    """Whether a launch's rewind has just fenced one that could otherwise still commit."""
+    rewound = {each.epoch: each.rewound for each in before.launches}
+    return any(each.rewound > rewound.get(each.epoch, 0) for each in run.launches) and any(
+        why_fenced(run, each) and (may_have_staged_work(before, each) or has_left_unsaved(before, each))
+        for each in before.launches
+    )
+
+
 def release_pins(run: Run, token: str, numbers: Collection[int], rolled_back: int | None = None) -> None:
     """`rolled_back` is given if these restores have ended on every rank. Later snapshots then stay after all."""
     if launch := find_launch(run, token):
@@ -597,7 +601,8 @@ def _give_up_latest(run: Run, remaining: list[Checkpoint], vanished: Collection[
         )
     if remaining:
         history = [each for each in remaining if each.serial not in run.abandoned]
-        _make_latest(run, (history or remaining)[-1], run.next_epoch, overwrite=True)
+        newest = max(history, key=lambda each: each.serial, default=remaining[-1])  # rewinds reorder the list
+        _make_latest(run, newest, run.next_epoch, overwrite=True)
     _take_over(run, 0, run.next_epoch)
     run.next_epoch += 1
 
