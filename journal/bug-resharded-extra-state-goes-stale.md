@@ -6,10 +6,10 @@ A tester of the clients found this. Commit 9c4015d did not have it. **A part of 
 
 **Cause.** Extra state comes back whole, since it may have grown. To one rank, a dict that is now divided looks just like one that has grown.
 
-**Fix.** After a change of the world size, the ranks gather which of the saved leaves each has. If their parts make up the whole, each gets only its own.
+**Fix.** After a change of the world size, the ranks tell each other which of the saved leaves each has, through the process group's key-value store. A collective was built first, but it had no bound, and could cross the trainer's own. If their parts make up the whole, each gets only its own.
 
-**Still open.** A Checkpointer that is read-only, or is given its launch, rank or world size, may have no process group or run on another thread. It makes no collective, and gives each rank all. So does any, if no rank has one of the saved keys, which would otherwise be lost. Save such values as `Keyed`.
+**Still open.** Without a process group of the Checkpointer's size, each rank gets all. So it does if no rank has one of the saved keys, which would otherwise be lost. Save such values as `Keyed`.
 
-**Tests.** The last two in `tests/integration/torch/test_extra_state_of_ranks.py`. The last is expected to fail.
+**Tests.** All but the first in `tests/integration/torch/test_extra_state_of_ranks.py`. The last is expected to fail.
 
-**Cost.** Such a restore makes one `all_gather_object`, so if it raises earlier on one rank, the others wait until that rank exits or the group's timeout ends. It calls `state_dict` twice if something is divided.
+**Cost.** In such a restore, a rank whose extra state lacks some saved keys waits for all the others to get as far. After a minute, or `timeout` if that is less, it warns and takes all the keys. If the process that serves that store is paused, PyTorch's own timeout holds. A few small keys stay in the store. The restore calls `state_dict` twice if something is divided.

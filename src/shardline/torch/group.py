@@ -1,13 +1,17 @@
-"""Gets a worker's rank, world size and launch from the trainer's process group."""
+"""Gets a worker's rank, world size and launch from the trainer's process group, and lets its ranks compare notes."""
 
+import hashlib
 import os
 import secrets
+import time
 from typing import Any
 
 import torch
 import torch.distributed as dist
 
 from shardline import InvalidInputError
+
+_LOOK_SECONDS = 0.2
 
 
 def identity(group: dist.ProcessGroup | None) -> dict[str, Any]:
@@ -26,3 +30,28 @@ def _device_of(group: dist.ProcessGroup | None) -> str:
     """A backend's configuration reads like "cpu:gloo,cuda:nccl"."""
     devices = [pair.split(":")[0] for pair in dist.get_backend_config(group).split(",")]
     return "cpu" if "cpu" in devices else devices[0]
+
+
+def has_ranks(group: dist.ProcessGroup | None, count: int) -> bool:
+    return dist.is_initialized() and dist.get_world_size(group) == count
+
+
+def exchange(group: dist.ProcessGroup | None, key: str, message: str, seconds: float) -> list[str] | None:
+    """Return the ranks' different messages, or None if some rank has given none in time. An empty one gets no others.
+
+    They go through the group's key-value store. A collective would have no bound, and could cross the trainer's own.
+    """
+    deadline, count = time.monotonic() + seconds, dist.get_world_size(group)
+    try:
+        store: Any = dist.distributed_c10d._get_process_group_store(group or dist.distributed_c10d._get_default_group())
+        if message and store.add(f"{key}/{hashlib.sha256(message.encode()).hexdigest()}", 1) == 1:
+            store.append(f"{key}/messages", f"{message}\n")
+        arrived = store.add(key, 1)
+        while message and arrived < count and time.monotonic() < deadline:
+            time.sleep(_LOOK_SECONDS)
+            arrived = store.add(key, 0)
+        if message and arrived >= count:
+            return store.get(f"{key}/messages").decode().splitlines()
+    except RuntimeError:  # The rank that serves the store has gone.
+        pass
+    return None if message else []

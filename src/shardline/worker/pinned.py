@@ -76,7 +76,8 @@ class Pinned:
         self.report = RestoreReport(self.step)
         """What the last `fill` has passed over."""
         self._serial = checkpoint.serial
-        self._number = number
+        self.number = number
+        """Which of the launch's restores this is. It is the same on all ranks."""
         self._link = link
         self._timeout = timeout
         self._expect = expect
@@ -146,7 +147,7 @@ class Pinned:
 
     def _read(self, target: RestoreTarget) -> None:
         layout = pack_layout(target.layout)
-        read = partial(api.Read, number=self._number, serial=self._serial, layout=layout, timeout=self._timeout)
+        read = partial(api.Read, number=self.number, serial=self._serial, layout=layout, timeout=self._timeout)
         for content, window in self._link.ask(partial(read, copied=target.copied), self._timeout):
             match content:
                 case api.RestorePlan():

@@ -3,6 +3,7 @@
 import copy
 import secrets
 from typing import Any
+from unittest import mock
 
 import pytest
 import torch.distributed as dist
@@ -43,12 +44,32 @@ def resume_on_two(store: str, run: str, options: dict[str, Any]) -> None:
     assert [each.extra for each in state.values()] == [{own: whole[own]}, whole, whole]
 
 
-def test_more_ranks_divide_the_keys_that_one_has_saved(healthy: Cluster) -> None:
+@pytest.mark.parametrize("options", [{}, {"launch": "second"}, {"read_only": True}], ids=str)
+def test_more_ranks_divide_the_keys_that_one_has_saved(healthy: Cluster, options: dict[str, Any]) -> None:
     on_ranks(healthy, 1, save_all, run := secrets.token_hex(8))
-    on_ranks(healthy, 2, resume_on_two, run, {})
+    on_ranks(healthy, 2, resume_on_two, run, options)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Such a Checkpointer makes no collective.")
-def test_so_do_ranks_that_name_their_launch(healthy: Cluster) -> None:
+def resume_one_after_the_other(store: str, run: str) -> Any:
+    with Checkpointer(store, run) as ckpt, mock.patch("shardline.torch.checkpointer._COMPARING_SECONDS_MAX", 0.5):
+        for turn in range(2):
+            if turn == ckpt.rank:
+                ckpt.restore({"grown": (module := module_with({"0": 0}))})
+            dist.barrier()
+    return module.extra
+
+
+def test_a_rank_does_not_wait_for_ever_for_one_that_is_in_a_collective(healthy: Cluster) -> None:
     on_ranks(healthy, 1, save_all, run := secrets.token_hex(8))
-    on_ranks(healthy, 2, resume_on_two, run, {"launch": "second"})
+    assert on_ranks(healthy, 2, resume_one_after_the_other, run) == [{"0": 1, "1": 2}] * 2
+
+
+def resume_without_a_group(store: str, run: str) -> None:
+    with mock.patch.object(dist, "is_initialized", return_value=False):
+        resume_on_two(store, run, {"launch": "second", "rank": dist.get_rank(), "world_size": 2})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ranks cannot tell each other what they hold.")
+def test_ranks_with_no_process_group_divide_the_keys_too(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, save_all, run := secrets.token_hex(8))
+    on_ranks(healthy, 2, resume_without_a_group, run)
