@@ -19,7 +19,7 @@ from simulation.cases.test_serving import heal, raise_in_a_restore_unheard
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
-from simulation.outages import begin_outage
+from simulation.outages import begin_outage, end_outage
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 from simulation.snapshot_checks import launches_on
@@ -76,6 +76,24 @@ def test_the_snapshot_outlasts_an_outage_in_which_the_restore_raises_and_its_pin
         await asyncio.sleep(4)
         heal(cluster)
         assert await step_of(new, history, 20) == 2
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("mirror", [True, False])
+def test_it_outlasts_one_of_the_nodes_in_which_the_restore_raises_and_the_job_ends(mirror: bool) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 2, timeout=30, uses_all_hosts=True, mirror=mirror))
+        assert await outcomes(job, 2) == ["committed", "held" if mirror else "staged"]
+        begin_outage(cluster, "all nodes off")
+        await asyncio.sleep(40)
+        assert len(job.errors) == 2
+        job.kill()
+        await asyncio.sleep(15)
+        new = restart(cluster, history)
+        end_outage(cluster)
+        assert await step_of(new, history, 40) == 2
 
     play(script, SHAPE)
 
