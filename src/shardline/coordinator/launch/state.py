@@ -324,6 +324,8 @@ class LaunchState:
 
     async def _let_restores_return(self) -> None:
         launch, wanted = self._launch, max(self._membership.returning.values(), default=0)
+        if any(each.attempt.restores < self._membership.rolled_back for each in self.saves.uncommitted_snapshots()):
+            wanted = max(wanted, self._membership.rolled_back)  # it was given back while that rank seemed to be gone
         if launch and wanted > max(launch.returning, launch.overtaken):
             await self._records.update(self._id.run, partial(rules.let_return, token=launch.token, restores=wanted))
 
@@ -431,6 +433,7 @@ class LaunchState:
             successor=self._successor(launch),
             is_forgotten=bool(fenced) and self._launch is None,
             barred_sequence=self.saves.unawaited_sequence(clock.now()),
+            is_upload_parked=opened is not None and self.saves.is_parked(opened),
             summons=self.saves.summons,
             returning=launch.returning,
             overtaken=launch.overtaken,
