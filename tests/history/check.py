@@ -219,6 +219,8 @@ class _Judge(Model):
                 return  # `check_slips` asks whether it had cause
             case "CatalogLostError" if self.excuses.lost_catalog(began, event.at):
                 return
+            case "InternalError" if self.excuses.shortage(event.text, began, event.at):
+                return
             case "PinExpiredError" if event.restore is not None:
                 if self.excuses.allow("restore outlasted its pin", event.at - began > PIN_SECONDS):
                     return

@@ -19,6 +19,7 @@ from history.record import Entry, Launch
 CATALOG_FAULTS = ("empty catalog", "old catalog")
 NO_WITNESSES = "needs a record copy on witnesses"
 WAITS_FOR_A_LAUNCH = "The restore waits for"
+_SHORTAGES = {"no memory": ("MemoryError", "Cannot allocate memory"), "no descriptors": ("Too many open files",)}
 _ROT = ("flipped bits", "swapped fragments", "truncated fragments")
 _DAMAGE = ("empty disk", "old disk", *_ROT)
 """These last until repair has mended them, which the record does not show."""
@@ -159,6 +160,13 @@ class Excuses:
             one != other and a.fault.at <= b.fault.at < end_of(a) for a, one in away for b, other in away
         )
         return self.allow("rewind with too few witnesses", NO_WITNESSES in text and are_away)
+
+    def shortage(self, text: str, began: float, ended: float) -> bool:
+        """Whether a server may have met what this `InternalError` names, during the call."""
+        kinds = (each.fault.kind for each in self._spells if each.fault.at < ended and began < each.ended)
+        return self.allow(
+            "server's shortage", any(words in text for each in kinds for words in _SHORTAGES.get(each, ()))
+        )
 
     def lost_catalog(self, began: float, ended: float) -> bool:
         """Whether such a call may have been told that the catalog is lost."""

@@ -32,6 +32,10 @@ def cut(seconds: float, after: float) -> Story:
     return story.fail("UnavailableError", after)
 
 
+def short(*events: record.Entry, text: str = "MemoryError") -> Story:
+    return Story().add(*events).ask().add(record.Raised(1, 0, 0, "InternalError", text))
+
+
 def led(*events: record.Entry) -> Story:
     """Coordinator 0 leads, and then these happen."""
     return Story().add(record.Leading("coordinator-0"), *events)
@@ -98,6 +102,9 @@ STORIES = {
         Story().add(fault("pause", "node-0")).ask().add(fault("pause", "a"), after=12).fail("UnavailableError", 3),
     ),
     "a wait for another launch that a short pause began anew": ("", waiting(*passed("pause", "a"), after=19)),
+    "a server with no memory": ("", short(fault("no memory", "coordinator-0"))),
+    "one that has memory again": ("errors", short(*passed("no memory", "coordinator-0"))),
+    "one that names another cause": ("errors", short(fault("no memory", "coordinator-0"), text="KeyError")),
     "signals": ("errors", silent(fault("signals", "a", "worker-of-a"))),
     "a paused leader": ("", led(fault("pause", "coordinator-0")).ask().fail("UnavailableError")),
     "a paused standby": ("errors", led(fault("pause", "coordinator-1")).ask().fail("UnavailableError")),
