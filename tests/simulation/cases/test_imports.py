@@ -11,11 +11,11 @@ import pytest
 
 from shardline.admin.client import until_committed
 from shardline.admin.transfer.importing import Importer, Incoming
-from shardline.errors import InvalidInputError
+from shardline.errors import InvalidInputError, RefusedError
 from shardline.format.records import SaveId
 from shardline.format.segments import decode
 from shardline.limits import BLOCK_BYTES
-from shardline.protocol.coordinator_api import Placements
+from shardline.protocol.coordinator_api import ListSteps, Placements
 from shardline.protocol.node_api import GetRecords, PutFragment
 from shardline.protocol.operator_api import LocateAll
 from shardline.rpc.client import Client, LeaderClient
@@ -126,5 +126,24 @@ def test_a_flush_waits_for_an_import_that_is_still_uploading(monkeypatch: pytest
         await asyncio.sleep(5)
         assert (await cluster.new_process("flush", "laptop").spawn(until_committed(leader, "run"))).step == 1
         await importing
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_an_import_is_refused_if_its_step_is_committed_after_the_command_has_looked(overwrite: bool) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        class OvertakenClient(LeaderClient):
+            async def call(self, request: Any, *arguments: Any, **options: Any) -> Any:
+                reply = await super().call(request, *arguments, **options)
+                if isinstance(request, ListSteps):
+                    await begin_import(cluster, [])
+                return reply
+
+        late = Importer([Incoming(Box("w", "uint8", (3,), (0,), (3,), 1), lambda: [b"new"])])
+        leader = OvertakenClient(Client(TOKEN), cluster.store, patience=30)
+        with pytest.raises(RefusedError, match="step 1"):
+            await cluster.new_process("late", "laptop").spawn(late.run(leader, "run", 1, lambda _: None, overwrite))
+        assert b"".join(await stored_segments(cluster)) == b"".join(CONTENTS)
 
     play(script, SHAPE)

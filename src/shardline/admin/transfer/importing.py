@@ -105,9 +105,11 @@ class Importer:
                 view = await agentless.exchange()
                 if any(each.status == "committed" for each in view.outcomes):
                     return view  # even if it has been fenced since
-                for reason in [view.fenced, *(each.reason for each in view.outcomes)]:
-                    if reason:
-                        raise NotSavedError(reason)
+                if view.fenced:
+                    raise NotSavedError(view.fenced)
+                for outcome in view.outcomes:
+                    if outcome.reason:
+                        raise (RefusedError if outcome.is_refused else NotSavedError)(outcome.reason)
                 if condition(view):
                     return view
 

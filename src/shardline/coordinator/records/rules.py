@@ -143,13 +143,15 @@ def require_continuation(run: Run, launch: Launch, step: int, intent: Intent) ->
 
     Every rank must pass, because a job whose restore raised on one rank may well have started afresh on all.
     """
-    if launch.is_accepted or intent.overwrite or not run.checkpoints:
+    if launch.is_accepted or not run.checkpoints:
         return
     if intent.is_import:  # the command has checked this too, but a job may have committed since
-        if step <= (highest := max(each.step for each in run.checkpoints)):
+        if step <= (highest := max(each.step for each in run.checkpoints)) and not intent.overwrite:
             raise NotContinuingError(f"Run {run.name!r} has reached step {highest}. Choose a higher --step.")
+        if find_step(run, step):
+            raise NotContinuingError(f"Run {run.name!r} has a step {step}. Choose another --step.")
         return
-    for points in sorted(intent.resumed, key=len):
+    for points in () if intent.overwrite else sorted(intent.resumed, key=len):
         judged = [msgspec.structs.replace(each, is_stale=_is_stale(run, launch, each.serial)) for each in points]
         if reason := why_not_continuing(run.name, step, judged):
             raise NotContinuingError(reason)
