@@ -36,6 +36,8 @@ class AgentlessLaunch:
             LaunchMember(clock.new_id(), rank, world_size, read_only, overwrite=overwrite, is_import=not read_only)
             for rank in range(world_size)
         ]
+        for member in self._members:
+            member.awaits_rescue = False
         self.news = HostStatus(LaunchId(check_run_name(run), clock.new_name(8)), 0, self._members)
         self.unknown_layouts: list[bytes] = []
         self.uploaded = 0, 0

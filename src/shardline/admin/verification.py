@@ -17,6 +17,7 @@ from shardline.protocol.node_api import Fragment, Inspect, Inspected
 from shardline.protocol.operator_api import GetStatus, LocateAll, Status
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.config import named, split_named
+from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
 from shardline.storage.redundancy import tolerance_of
 
@@ -43,8 +44,10 @@ async def verify(
     agentless = AgentlessLaunch(leader, run, read_only=True)
     async with agentless.joined():
         agentless.news.restores = {0: step}
+        deadline = clock.now() + leader.patience
         while not (pins := (await agentless.exchange()).pins):
-            pass
+            if clock.now() > deadline:
+                raise UnavailableError(f"The store did not pin a step of run {run!r} in time. See `shardline status`.")
         if (checkpoint := pins[0].checkpoint) is None:
             raise NotFoundError(f"Step {step} of run {run!r} has just been retired.")
         save, findings = SaveId(run, checkpoint.serial), Verification(run, checkpoint.step)

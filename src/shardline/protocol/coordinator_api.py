@@ -74,6 +74,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """Unlike `left`, this is final."""
     has_hung_up: bool = False
     """It has left only since its connection failed, so it will call again unless it dies first."""
+    awaits_rescue: bool = True
+    """False for `verify`, which only looks at what is committed, and so need not wait for another launch's work."""
 
 
 class UploadGrant(msgspec.Struct, frozen=True):

@@ -1,4 +1,4 @@
-"""A worker that connects to its agent again in the middle of a restore has not ended that restore."""
+"""A worker that connects to its agent again has not died, and has not ended its restore."""
 
 import asyncio
 from collections.abc import Callable
@@ -6,6 +6,7 @@ from typing import Any
 
 import pytest
 
+from shardline.agent.worker_channel import Messages
 from shardline.errors import UnavailableError
 from shardline.protocol import agent_api as api
 from simulation.cases.test_outages import restart, step_of
@@ -14,7 +15,7 @@ from simulation.cluster import Cluster, Shape
 from simulation.history import History
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
-from simulation.worker import Worker
+from simulation.worker import Worker, _AgentEnd
 
 SHAPE = Shape(domains=3, hosts=2, is_warm=False)
 
@@ -62,6 +63,29 @@ def test_a_restore_that_raises_meanwhile_discards_no_snapshot(
         job.kill()
         await asyncio.sleep(seconds_to_restart)
         assert await step_of(restart(cluster, history), history, 20) == 2
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("verb", ["save", "snapshot"])
+def test_saves_that_fail_meanwhile_are_not_blamed_on_the_program(verb: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def fail_at_each_save(self: _AgentEnd) -> Messages:
+            """As `WorkerChannel.messages` does if it has no descriptor for a long message."""
+            async for message, memory in messages(self):
+                if isinstance(message, api.Hello):
+                    rank = message.member.rank
+                if isinstance(message, api.Staged) and rank == 1 and 2 < cluster.loop.now < 12:
+                    self.has_failed = True
+                    return
+                yield message, memory
+
+        messages = _AgentEnd.messages
+        monkeypatch.setattr(_AgentEnd, "messages", fail_at_each_save)
+        actions = [Action("save"), *[Action(verb, after_seconds=2)] * 8, Action("save", after_seconds=2)]
+        job = Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True))
+        assert await job.changed.until(lambda: job.is_over, 60) and not job.errors
+        assert job.outcomes[-1] == "committed" and not any("closed or died" in each for each in job.outcomes)
 
     play(script, SHAPE)
 

@@ -186,7 +186,10 @@ class SaveBarrier:
         if unequal := self._why_restores_differ(now, outcomes):
             return unequal
         if gone := self._membership.departed - self._staged:
-            reason = f"Step {step} lacks {name_ranks(gone)}, which closed or died."
+            if not (stopped := {rank for rank in gone if not self._membership.members[rank].has_hung_up}):
+                reason = f"Step {step} lacks {name_ranks(gone)}, whose connection to the host's agent has failed."
+                return SaveOutcome(self.attempt, "failed", reason)
+            reason = f"Step {step} lacks {name_ranks(stopped)}, which closed or died."
             return SaveOutcome(self.attempt, "failed", reason, is_invalid=True, lacks_stopped_ranks=True)
         # Saves and snapshots of a step share one count of attempts, so no rank is in both kinds.
         other_kind = msgspec.structs.replace(self.attempt, is_snapshot=not self.attempt.is_snapshot)

@@ -379,6 +379,8 @@ class LaunchState:
         launch, asked, now = self._launch, self._asked_restores[number], clock.now()
         if launch is None or number < launch.restores or asked.rewinds:
             return False
+        if (first := self._membership.members.get(0)) and not first.awaits_rescue:
+            return False
         self._rescue = self._rescue or Rescue(self._launches, self._id.token, asked.step, launch.read_only, now)
         return not self._rescue.is_over(self._membership.reaches_the_store(now), now)
 
