@@ -83,11 +83,15 @@ def unheard(store: Store, heard: Nodes) -> list[str]:
 
 
 def next_quorums(
-    store: Store, record_copies: Mapping[str, RecordCopy], nodes: Nodes, held_at: float = -math.inf
+    store: Store,
+    record_copies: Mapping[str, RecordCopy],
+    nodes: Nodes,
+    held_at: float = -math.inf,
+    hesitant: Nodes = (),
 ) -> tuple[Quorum, Quorum | None]:
     """Return what the record should have as its quorum, and as its former quorum. Usually neither changes.
 
-    A silent node counts as up for a while, so a change is begun without those that have missed polls. It is finished
+    A silent node counts as up for a while, so a change is begun without the `hesitant` ones. It is finished
     only on reports asked for since `held_at`, when `is_change_held` was first true.
     """
     current, former = store.quorum, store.former_quorum
@@ -101,7 +105,7 @@ def next_quorums(
     asked = [node for node in nodes if node.up and node.asked_at >= held_at]
     if former and not excludes_a_rival(store, asked, [node for node in asked if node.is_undisturbed], nodes):
         return current, former
-    ready = [node for node in _ready(record_copies[STORE_KEY], nodes) if not node.is_hesitant]
+    ready = [node for node in _ready(record_copies[STORE_KEY], nodes) if node not in hesitant]
     wanted = quorum_of(_choose(members, current, ready))
     if wanted == current or not (wanted.witnesses and _can_replace(current, ready) and _can_replace(wanted, ready)):
         return current, None

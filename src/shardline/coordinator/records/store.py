@@ -438,8 +438,9 @@ class Records:
         store.domains = {node.name: node.domain for node in self._nodes if node.name in store.nodes}
         if not self.is_blank and quorum.is_change_held(store, self._record_copies[STORE_KEY], self._nodes):
             self._store_held_at = min(self._store_held_at, clock.now())
+        hesitant = {node for node in self._nodes if node.is_hesitant}
         store.quorum, store.former_quorum = quorum.next_quorums(
-            store, self._record_copies, self._nodes, self._store_held_at
+            store, self._record_copies, self._nodes, self._store_held_at, hesitant
         )
 
     async def require_witnesses_at_hand(self, seconds: float = _COMMIT_PATIENCE_SECONDS) -> None:
