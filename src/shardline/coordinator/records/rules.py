@@ -119,9 +119,10 @@ def begin_launch(run: Run, token: str, world_size: int, read_only: bool, active:
         return
     # A launch is remembered while anyone may yet ask what became of its saves or restores.
     needed = {run.writer_epoch, *(checkpoint.epoch for checkpoint in run.checkpoints)}
-    # A reader that was never seen to end may only be cut off.
-    readers = (old for old in run.launches if old.read_only and old.roster is not None and not old.has_ended)
-    needed.update([old.epoch for old in readers if old.token not in active][-_LAUNCHES_KEPT:])
+    # A silent launch may only be cut off. A writer's `has_ended` does not rule that out, as a reader's does.
+    silent = [old for old in run.launches if old.roster is not None and old.token not in active]
+    needed.update([old.epoch for old in silent if old.read_only and not old.has_ended][-_LAUNCHES_KEPT:])
+    needed.update([old.epoch for old in silent if not (old.read_only or why_fenced(run, old))][-_LAUNCHES_KEPT:])
     run.launches[:-_LAUNCHES_KEPT] = [
         old for old in run.launches[:-_LAUNCHES_KEPT] if old.epoch in needed or old.pins or old.token in active
     ]
@@ -142,13 +143,15 @@ def require_continuation(run: Run, launch: Launch, step: int, intent: Intent) ->
 
     Every rank must pass, because a job whose restore raised on one rank may well have started afresh on all.
     """
-    if launch.is_accepted or intent.overwrite or not run.checkpoints:
+    if launch.is_accepted or not run.checkpoints:
         return
     if intent.is_import:  # the command has checked this too, but a job may have committed since
-        if step <= (highest := max(each.step for each in run.checkpoints)):
+        if step <= (highest := max(each.step for each in run.checkpoints)) and not intent.overwrite:
             raise NotContinuingError(f"Run {run.name!r} has reached step {highest}. Choose a higher --step.")
+        if find_step(run, step):
+            raise NotContinuingError(f"Run {run.name!r} has a step {step}. Choose another --step.")
         return
-    for points in sorted(intent.resumed, key=len):
+    for points in () if intent.overwrite else sorted(intent.resumed, key=len):
         judged = [msgspec.structs.replace(each, is_stale=_is_stale(run, launch, each.serial)) for each in points]
         if reason := why_not_continuing(run.name, step, judged):
             raise NotContinuingError(reason)
