@@ -31,9 +31,9 @@ _HEALING_SECONDS = 20.0
 """The store gets over a fault in 5 to 15 s, and a command that was waiting may give up 5 s after it began."""
 _HEALING_SECONDS_AFTER_A_CUT = 35.0
 """A transfer that a cut has silenced is given up after 30 s."""
-_NOTICING_SECONDS, _RESTARTING_SECONDS = 5.0, 12.0
+_NOTICING_SECONDS, _RESTARTING_SECONDS = 3.0, 12.0
 """The least that a fault holds a call up beyond its own time, and the least if a process must start or a term begin."""
-_CLEAR_SECONDS = 7.0
+_CLEAR_SECONDS = 5.0
 """A join or a restore that nothing holds up for so long must get on, which begins its timeout anew."""
 _TICK_SECONDS = 0.25
 _LAUNCHING_SECONDS = 5.0

@@ -168,4 +168,4 @@ def test_a_history_with_an_excuse_is_judged_rightly(name: str) -> None:
 def test_the_share_of_a_run_that_is_excused_counts_the_time_after_a_fault() -> None:
     story = Story().add(*passed("kill", "coordinator-0")).add(record.Passed("a", 0), after=100)
     seconds = check_and_count_excuses(story.history)[1].seconds()
-    assert (seconds["outage"], seconds["outage in a wait for another launch"]) == (13, 20)
+    assert (seconds["outage"], seconds["outage in a wait for another launch"]) == (9, 20)
