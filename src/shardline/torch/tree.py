@@ -4,9 +4,9 @@ Names are those that DCP gives, so checkpoints can pass between the two. The exc
 is one value here, and an optimizer beside its model, which `by_name` describes.
 """
 
-from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
-from itertools import chain
+from itertools import chain, filterfalse
 from typing import Any, cast
 
 import numpy as np
@@ -28,7 +28,7 @@ from shardline.adapter import (
     same_name_error,
 )
 from shardline.torch.aliases import refuse_different_objects, refuse_different_values, refuse_different_wrappers
-from shardline.torch.by_name import NamedTarget, Naming, ReadValues, saved_group_keys
+from shardline.torch.by_name import NamedTarget, Naming, ReadValues, order_in_model, saved_group_keys
 from shardline.torch.extra_state import is_no_pickle, names_of_other_modules, require_safe_extra_state
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.optimizers import (
@@ -58,6 +58,7 @@ from shardline.torch.outlines import (
     is_replaceable,
     order_of,
     outline_of,
+    paths_in,
     regrown,
     reorder,
     room_for,
@@ -209,8 +210,13 @@ class TreeOutline(Tree):
 class Template(Tree):
     """A state to be filled. Tensors are filled in place, and `settle` does the rest."""
 
-    def __init__(self, state: State, sharder: Sharder, contents: Contents, read_values: ReadValues) -> None:
-        self._state = state
+    def __init__(
+        self, state: State, sharder: Sharder, contents: Contents, read_values: ReadValues, divided: Container[str] = ()
+    ) -> None:
+        """`divided` names the extra state of which each rank gets only the leaves that it has."""
+        self._state, self._divided = state, divided
+        self.parts: dict[str, tuple[set[str], int]] = {}
+        """For extra state that has only some of its saved leaves, those leaves and the number of all."""
         self._contents, self._checkpoint = contents.under, contents
         self._missing: Container[str] = ()
         self._read_values = read_values
@@ -220,7 +226,8 @@ class Template(Tree):
         """The branches by name and `id`. A name alone may be a plain value's too, as with the keys 0 and "0"."""
         self._saved_of_objects: set[str] = set()
         self._saved_of_short_branches: set[str] = set()
-        self._orders: dict[str, list[str | None]] = {}
+        self._orders: dict[str, Sequence[str | None]] = {}
+        """The present order of an optimizer's parameters, under the name of the entry that has the saved one."""
         self._named: dict[str, NamedTarget] = {}
         self._values: set[str] = set()
         self._wholes: set[tuple[str, int]] = set()
@@ -260,7 +267,7 @@ class Template(Tree):
         for name, branch in self._branches.items():
             refuse_reordered_groups(name, branch, self.flat)
         for name, order in self._orders.items():
-            refuse_reordered(name, self.flat[f"{name}.{PARAMETER_ORDER}"], order)
+            refuse_reordered(name.rpartition(".")[0], self.flat[name], order)
         for name, owner in self.objects.items():
             self._never_unpickled |= names_of_other_modules(name, owner)
         self._settle_branch("", self._state)
@@ -284,19 +291,23 @@ class Template(Tree):
 
     def _make_room_for_extra_state(self, name: str, value: Any) -> None:
         """`set_extra_state` takes whatever `get_extra_state` gave. A program's own dict stays if it fits."""
-        if whole := self._checkpoint.get(name):
+        saved, owner = self._contents(f"{name}."), name
+        # Another rank may have saved None, where this one saved a dict.
+        has_entries = any(branches_of(name, value)) and not all(is_outline(each.name) for each in saved)
+        if (whole := self._checkpoint.get(name)) and not has_entries:
             if is_replaceable(value):
                 was_array = self._checkpoint.get(f"{name}.{LONE_ARRAY[0]}") and not isinstance(value, torch.Tensor)
                 make: Any = blank_array if was_array else blank
                 self._stand_ins[name] = room_for(whole, value, make, self._checkpoint)
             return
-        saved, owner = self._contents(f"{name}."), name
         while owner and owner not in self.objects and not hasattr(self._branches.get(owner), "_metadata"):
             owner = owner.rpartition(".")[0]
-        may_replace = owner or not has_saved_leaves(name, value, saved)
+        may_replace = name not in self._divided and (owner or not has_saved_leaves(name, value, saved))
         if may_replace and (grown := regrown(name, value, saved, blank, self._checkpoint)) is not None:
             self._stand_ins[name] = grown
             self._stood_in_for.update(branches_of(name, value))
+            if (paths := paths_in(value)) and paths < (all_paths := set(filterfalse(is_outline, grown))):
+                self.parts[name] = paths, len(all_paths)
 
     def _was_saved_whole(self, name: str) -> bool:
         saved = self._checkpoint.get(name)
@@ -352,9 +363,14 @@ class Template(Tree):
             if saved:  # Otherwise the whole optimizer is missing, and must keep its moments if it is skipped.
                 shape_by_position(name, state, optimizer, saved)
             self._enter(name, state)
-            if f"{name}.{PARAMETER_ORDER}" in self._saved_of_objects:
-                self._orders[name] = parameter_order(optimizer, tensors)
-                self._add(f"{name}.{PARAMETER_ORDER}", None)
+            keys, orders = {each.name.removeprefix(f"{name}.") for each in saved}, dict[str, Any]()
+            if PARAMETER_ORDER in keys:
+                orders[PARAMETER_ORDER] = parameter_order(optimizer, tensors)
+            elif any(is_outline(key) and "." not in key for key in keys):
+                orders |= order_in_model(parameters_of(optimizer))
+            for key in orders.keys() & keys:
+                self._orders[f"{name}.{key}"] = orders[key]
+                self._add(f"{name}.{key}", None)
 
     def _visit_keyed(self, name: str, entries: list[tuple[str, Keyed]]) -> None:
         self._keyed_prefixes.append(f"{name}.")

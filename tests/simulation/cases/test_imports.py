@@ -2,18 +2,20 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
+from typing import Any
 
 import numpy as np
 import pytest
 
+from shardline.admin.client import until_committed
 from shardline.admin.transfer.importing import Importer, Incoming
-from shardline.errors import InvalidInputError
+from shardline.errors import InvalidInputError, RefusedError
 from shardline.format.records import SaveId
 from shardline.format.segments import decode
 from shardline.limits import BLOCK_BYTES
-from shardline.protocol.coordinator_api import Placements
+from shardline.protocol.coordinator_api import ListSteps, Placements
 from shardline.protocol.node_api import GetRecords, PutFragment
 from shardline.protocol.operator_api import LocateAll
 from shardline.rpc.client import Client, LeaderClient
@@ -106,5 +108,42 @@ def test_bytes_beyond_the_last_box_fail_the_import() -> None:
         with pytest.raises(InvalidInputError, match="more or fewer bytes of 'w3'"):
             await begin_import(cluster, [], surplus=b"x")
         assert await ls(cluster) == []
+
+    play(script, SHAPE)
+
+
+def test_a_flush_waits_for_an_import_that_is_still_uploading(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def upload_slowly(self: Importer, new_writer: Any, advance: Callable[[int], object]) -> Any:
+            for _ in range(90):
+                await asyncio.sleep(1)
+                advance(1)
+            return await upload(self, new_writer, advance)
+
+        upload = Importer._upload
+        monkeypatch.setattr(Importer, "_upload", upload_slowly)
+        importing, leader = begin_import(cluster, []), LeaderClient(Client(TOKEN), cluster.store, patience=30)
+        await asyncio.sleep(5)
+        assert (await cluster.new_process("flush", "laptop").spawn(until_committed(leader, "run"))).step == 1
+        await importing
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_an_import_is_refused_if_its_step_is_committed_after_the_command_has_looked(overwrite: bool) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        class OvertakenClient(LeaderClient):
+            async def call(self, request: Any, *arguments: Any, **options: Any) -> Any:
+                reply = await super().call(request, *arguments, **options)
+                if isinstance(request, ListSteps):
+                    await begin_import(cluster, [])
+                return reply
+
+        late = Importer([Incoming(Box("w", "uint8", (3,), (0,), (3,), 1), lambda: [b"new"])])
+        leader = OvertakenClient(Client(TOKEN), cluster.store, patience=30)
+        with pytest.raises(RefusedError, match="step 1"):
+            await cluster.new_process("late", "laptop").spawn(late.run(leader, "run", 1, lambda _: None, overwrite))
+        assert b"".join(await stored_segments(cluster)) == b"".join(CONTENTS)
 
     play(script, SHAPE)

@@ -1,0 +1,75 @@
+"""Ranks may have different parts of one module's extra state."""
+
+import copy
+import secrets
+from typing import Any
+from unittest import mock
+
+import pytest
+import torch.distributed as dist
+from harness import Cluster
+from torch_ranks import on_ranks
+
+from integration.torch.test_torch_resuming import Logging
+from shardline.torch import Checkpointer
+
+
+def module_with(extra: Any) -> Logging:
+    module = Logging(extra, copy.copy)
+    del module.weight, module.bias
+    return module
+
+
+def keep_it_on_one_rank(store: str, run: str) -> None:
+    with Checkpointer(store, run) as ckpt:
+        ckpt.commit(1, {"m": module_with(saved := None if ckpt.rank else {"tokens": 4096})})
+        ckpt.restore({"m": (fresh := module_with(None if ckpt.rank else {"tokens": 0}))})
+    assert fresh.extra == saved
+
+
+def test_a_dict_comes_back_though_another_rank_has_saved_none(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, keep_it_on_one_rank, secrets.token_hex(8))
+
+
+def save_all(store: str, run: str) -> None:
+    with Checkpointer(store, run) as ckpt:
+        ckpt.commit(1, {name: module_with({"0": 1, "1": 2}) for name in ("divided", "grown", "partly grown")})
+
+
+def resume_on_two(store: str, run: str, options: dict[str, Any]) -> None:
+    own, whole = str(rank := dist.get_rank()), {"0": 1, "1": 2}
+    fresh = {"divided": {own: 0}, "grown": {"0": 0}, "partly grown": {"0": 0} if rank else {}}
+    with Checkpointer(store, run, **options) as ckpt:
+        ckpt.restore(state := {name: module_with(extra) for name, extra in fresh.items()})
+    assert [each.extra for each in state.values()] == [{own: whole[own]}, whole, whole]
+
+
+@pytest.mark.parametrize("options", [{}, {"launch": "second"}, {"read_only": True}], ids=str)
+def test_more_ranks_divide_the_keys_that_one_has_saved(healthy: Cluster, options: dict[str, Any]) -> None:
+    on_ranks(healthy, 1, save_all, run := secrets.token_hex(8))
+    on_ranks(healthy, 2, resume_on_two, run, options)
+
+
+def resume_one_after_the_other(store: str, run: str) -> Any:
+    with Checkpointer(store, run) as ckpt, mock.patch("shardline.torch.checkpointer._COMPARING_SECONDS_MAX", 0.5):
+        for turn in range(2):
+            if turn == ckpt.rank:
+                ckpt.restore({"grown": (module := module_with({"0": 0}))})
+            dist.barrier()
+    return module.extra
+
+
+def test_a_rank_does_not_wait_for_ever_for_one_that_is_in_a_collective(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, save_all, run := secrets.token_hex(8))
+    assert on_ranks(healthy, 2, resume_one_after_the_other, run) == [{"0": 1, "1": 2}] * 2
+
+
+def resume_without_a_group(store: str, run: str) -> None:
+    with mock.patch.object(dist, "is_initialized", return_value=False):
+        resume_on_two(store, run, {"launch": "second", "rank": dist.get_rank(), "world_size": 2})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ranks cannot tell each other what they hold.")
+def test_ranks_with_no_process_group_divide_the_keys_too(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, save_all, run := secrets.token_hex(8))
+    on_ranks(healthy, 2, resume_without_a_group, run)
