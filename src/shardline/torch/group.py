@@ -51,7 +51,7 @@ def exchange(group: dist.ProcessGroup | None, key: str, message: str, seconds: f
             time.sleep(_LOOK_SECONDS)
             arrived = store.add(key, 0)
         if message and arrived >= count:
-            return store.get(f"{key}/messages").decode().splitlines()
+            return str(store.get(f"{key}/messages"), "utf-8").splitlines()
     except RuntimeError:  # The rank that serves the store has gone.
         pass
     return None if message else []
