@@ -10,6 +10,6 @@ A tester of the clients found this. Commit 9c4015d did not have it. **A part of 
 
 **Still open.** Without a process group of the Checkpointer's size, each rank gets all. So it does if no rank has one of the saved keys, which would otherwise be lost. Save such values as `Keyed`.
 
-**Tests.** All but the first in `tests/integration/torch/test_extra_state_of_ranks.py`. The last is expected to fail.
+**Tests.** All but the first two in `tests/integration/torch/test_extra_state_of_ranks.py`. The last is expected to fail.
 
 **Cost.** In such a restore, a rank whose extra state lacks some saved keys waits for all the others to get as far. After a minute, or `timeout` if that is less, it warns and takes all the keys. If the process that serves that store is paused, PyTorch's own timeout holds. A few small keys stay in the store. The restore calls `state_dict` twice if something is divided.

@@ -98,3 +98,10 @@ def test_such_keys_are_not_taken_for_positions_if_an_earlier_version_has_saved_t
     ckpt.commit(1, {"loader.0.5": 1, "loader.1.7": 2})  # These names are all that it saved for "0.5" and "1.7".
     with pytest.raises(NotFoundError):
         ckpt.restore({"loader": [Keyed("5")]})
+
+
+def test_the_advice_for_a_defaultdict_that_lacks_a_key_works(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"bare": (counts := defaultdict(int, {1: 2})), "whole": Keyed(0, counts)})
+    with pytest.raises(shardline.InvalidInputError, match="under JAX in a Keyed"):
+        ckpt.restore({"bare": defaultdict(int)})
+    assert ckpt.restore({"whole": Keyed(0)}) == (1, {"whole": Keyed(0, counts)})

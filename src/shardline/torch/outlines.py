@@ -73,10 +73,11 @@ def outline_of(branch: Any) -> tuple[str, tuple[Any]] | None:
         return None
     outline = (_map_leaves(branch, lambda _, leaf: isinstance(leaf, np.ndarray)),)
     try:
-        pack_value(outline)
+        packed = pack_value(outline)
     except (TypeError, ValueError):  # A key, or the factory of a defaultdict, is not plain.
         return None
-    return outline_key(leaves), outline
+    # With no leaves, only the form itself can keep the outlines of different ranks apart.
+    return outline_key([packed.hex()] if branch and not leaves else leaves), outline
 
 
 def regrown(
@@ -85,7 +86,7 @@ def regrown(
     """`saved` is all that is under `name`. Return None if that has no outline, or if the ranks saved different ones."""
     paths = {each.name.removeprefix(f"{name}."): each for each in saved}
     outlines = list(filter(is_outline, paths))
-    if outlines != [outline_key(paths.keys() - outlines)]:
+    if len(outlines) != 1 or (len(paths) > 1 and outlines != [outline_key(paths.keys() - outlines)]):
         return None
     leaves = dict(_leaves_of(held))
     if any(map(_is_own_kind, leaves.values())):

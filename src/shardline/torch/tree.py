@@ -172,7 +172,12 @@ class Tree:
             raise same_name_error(name)
         if _has_only_torch_s_state_dict(stateful):
             return stateful.state_dict(keep_vars=True)  # Detaching every DTensor would take longer than all else here.
-        return self._unless_numbered(name, stateful, stateful.state_dict())
+        if is_stateful(state := stateful.state_dict()):
+            kind = type(state).__name__
+            raise InvalidInputError(
+                f"The `state_dict()` of {name!r} is a {kind}. Return its state, or put it in a dict."
+            )
+        return self._unless_numbered(name, stateful, state)
 
     def _unless_numbered(self, name: str, stateful: Any, state: Any) -> Any:
         is_usual = isinstance(stateful, torch.optim.Optimizer) and is_numbered(state)

@@ -296,7 +296,7 @@ def require_saved_keys(name: str, mapping: Mapping[Any, Any], saved: Iterable[Te
                 raise InvalidInputError(
                     f"The state has no place for {each.name!r}: the {type(mapping).__name__} {name!r} lacks that "
                     "key. Give it the keys that it had, or use a plain dict to ask for only some. To have one saved "
-                    "and restored whole, put it in a tuple."
+                    "and restored whole, put it in a tuple, or under JAX in a Keyed."
                 )
 
 

@@ -205,3 +205,9 @@ def test_padding_hides_no_difference_between_declared_replicas(pair: Job, count:
 @pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Such large copies are compared with their padding.")
 def test_copies_of_over_64_mib_that_differ_only_in_their_padding_are_saved(pair: Job) -> None:
     pair.each(lambda ckpt: ckpt.commit(1, {"table": padded(ckpt.rank, 850_000)}))
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="A rank cannot tell that another holds the key.")
+def test_ranks_may_have_different_keys_in_a_defaultdict(pair: Job) -> None:
+    pair.each(lambda ckpt: ckpt.commit(1, {"seen": defaultdict(int, {ckpt.rank: 7})}))
+    pair.each(lambda ckpt: ckpt.restore({"seen": defaultdict(int, {ckpt.rank: 0})}))

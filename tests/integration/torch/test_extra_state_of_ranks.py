@@ -31,6 +31,17 @@ def test_a_dict_comes_back_though_another_rank_has_saved_none(healthy: Cluster) 
     on_ranks(healthy, 2, keep_it_on_one_rank, secrets.token_hex(8))
 
 
+def keep_empty_dicts(store: str, run: str) -> None:
+    with Checkpointer(store, run) as ckpt:
+        ckpt.commit(1, {"own": module_with({ckpt.rank: {}}), "same": module_with({"a": {}})})
+        ckpt.restore(state := {"own": module_with({ckpt.rank: {}}), "same": module_with(None)})
+    assert [each.extra for each in state.values()] == [{ckpt.rank: {}}, {"a": {}}]
+
+
+def test_a_rank_keeps_its_own_form_of_empty_dicts(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, keep_empty_dicts, secrets.token_hex(8))
+
+
 def save_all(store: str, run: str) -> None:
     with Checkpointer(store, run) as ckpt:
         ckpt.commit(1, {name: module_with({"0": 1, "1": 2}) for name in ("divided", "grown", "partly grown")})

@@ -120,3 +120,24 @@ def test_an_array_of_strings_stops_no_load_of_dcp_s(healthy: Cluster, ckpt: Chec
     dcp.load({"w": (weight := torch.zeros(2))}, storage_reader=reader)
     dcp.load(state := {"classes": np.array([""])}, storage_reader=reader)
     assert (weight.tolist(), state["classes"].tolist()) == ([1, 1], ["cat", "dog"])
+
+
+class Wrapper:
+    def __init__(self) -> None:
+        self.model = torch.nn.Linear(1, 1)
+
+    def state_dict(self) -> Any:
+        return self.model
+
+    def load_state_dict(self, state: Any) -> None:
+        self.model.load_state_dict(state)
+
+
+def test_a_state_dict_that_is_another_object_is_refused_for_that_reason(ckpt: Checkpointer) -> None:
+    with pytest.raises(InvalidInputError, match=r"`state_dict\(\)` of 'app' is a Linear"):
+        ckpt.commit(1, {"app": Wrapper()})
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="It is not known which of the two loads the state.")
+def test_a_state_dict_may_be_another_object(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"app": Wrapper()})
