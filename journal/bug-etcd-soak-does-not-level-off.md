@@ -27,7 +27,7 @@ The review of 9c4015d found it. Every restore in that run was right.
 | The store as it is | 124.0, 124.0, 126.2 | 0.9, 1.1, 0.7 | Level |
 | With two old bugs put back: an hour of history, and a log that is seldom trimmed | 253, 282, 320 | 7.5, 22.9, 37.9 | Fails on both |
 
-**It is still open.** The second reader's one run, on 595cfb8 with those two lines, failed. It took 1,420 s on two crowded cores. Every restore was right.
+**It failed once more, for a real leak.** The second reader's one run, on 595cfb8 with those two lines, failed. It took 1,420 s on two crowded cores. Every restore was right.
 
 | Line | Quarters 2, 3 and 4 | Limit |
 |---|---|---|
@@ -36,7 +36,19 @@ The review of 9c4015d found it. Every restore in that run was right.
 | The catalog's records, kB | 11.8, 12.8, 13.2 | 12.9 |
 | The database's file, MB | 1.7, 2.4, 2.4 | 2.3 |
 
-The first and third lines are not the reader's, so the check fails without the added ones too. The cause is not known. The records grew by 12%, and the writes that replaced the filler may have grown with them, which would explain the memory.
-Four earlier runs had 11.0 to 11.4 kB in quarters 2 and 4. No limit was changed after this run, and it was not repeated. There is no expected failure, since a run is long and does not always fail.
+The first and third lines are not the reader's, so the check fails without the added ones too. [The run's record grew after each change of leader](bug-closed-launches-pile-up.md), by up to a third in one soak, and with it each write that etcd keeps.
+That explains the records. It probably explains the memory too, but no run has shown that by itself.
 
-**What it costs.** Nothing in the store has changed. A member needs memory for about 5,000 times the size of a write. No soak has had a run with many kept steps.
+With that fixed, and the check as it was, one run on 843bdf8 passed. Its record had 65 launches at each look.
+
+| Line | Quarters 2, 3 and 4 | Limit |
+|---|---|---|
+| The member's memory without holes, MB | 124.0, 123.8, 128.7 | 131.2 |
+| The same with holes, MB | 144.3, 148.7, 152.9 | 171.5 |
+| The catalog's records, kB | 11.3, 11.5, 11.6 | 12.4 |
+| The database's file, MB | 2.1, 2.1, 2.1 | 2.7 |
+
+**Two lines can fail with no leak.** The agent's memory goes back and forth between about 114 and 120 MB, so its median can rise by 6.4 MB where 6.7 are allowed. That happened in the soak on SQLite.
+And a coordinator has 41 descriptors while it leads and 33 while it stands by, so one unplanned change of leader can swap the quarters in which it mostly leads. Neither has failed a run, and neither limit was changed.
+
+**What it costs.** A member needs memory for about 5,000 times the size of a write. No soak has had a run with many kept steps.

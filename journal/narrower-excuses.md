@@ -23,10 +23,39 @@ One excuse is new, for [the minute in which a new leader waits for lost ranks](b
 That was 80% for one record under both the old rule and the new, where the old figure was 58%. Two more runs had 81% and 83%. Faults are in force for about half of a run, and come in bursts of nine, so nearly any 15 s have one that matters.
 What has changed is that the excuse ends, whatever the store does. Promptness under a single lasting fault is checked by the simulator's aftermaths.
 
-A standby's pause or partition still counts for a refused rewind, since the record does not say who leads. Two full domains for five minutes still excuse a lost snapshot, but the checker fills no disk for more than 8 s.
-A later restore of a launch still lifts the claim on its snapshots here, even if it raised.
+Two full domains for five minutes still excuse a lost snapshot, but the checker fills no disk for more than 8 s.
 
 The floor "saves committed behind snapshots in flight" had come to be met only by luck: 28 of 32 such saves were rightly skipped, since they follow four snapshots. A launch that aims at this floor now takes one. Other launches are as they were.
+
+### Narrowed again after 12cfd57
+
+The record now says who leads, which the conductor reads in the coordinators' logs.
+
+| Excuse | It held | It now holds |
+|---|---|---|
+| An outage, for a join or a restore | If a fault had been in force within 20 s of the error, or 35 s for a cut. | If besides, faults account for the call's last 15 s, with no gap of over 5 s. A fault counts for its own time, twice that again, and 3 s, or 12 s if something may have to start anew. |
+| | For any coordinator. | Not for one that stood by from before the fault until after the error. |
+| A rewind without witnesses | For a pause or a partition of any coordinator. | Likewise not for a standby. |
+| A later restore lifts the claim on a held snapshot | Always. | Only if some rank began it and did not raise. Otherwise the snapshot must be rescued, unless one of its hosts is lost or out of reach, which is [a known issue](bug-raised-restore-and-lost-host-lose-a-snapshot.md). |
+
+A restore that says that it waits for another launch keeps the earlier rule of 20 or 35 s, since each break begins its wait of 10 s anew. So do a command, a `close` and a `flush`. Each has its own line in a run's figures.
+
+The last rule found a lost snapshot in an old record, which the earlier judge had passed. A restore had raised there in an outage of the nodes, on a branch between 9c4015d and cc5024c. `test_raised_restores.py` now has that case, and the store passes it.
+
+**The share is still large.** These are three runs of one store each, on three cores, judged by both rules. None has a violation under either, but for the shortage below.
+
+| Run | The earlier rule | Now | With no time to heal, and gaps of 3 s |
+|---|--:|--:|--:|
+| `domains-etcd`, `--low-limits` | 84% | 60% | 35% |
+| `etcd`, `--outages 3` | 69% | 63% | 50% |
+| `etcd`, `--hardships` | 77% | 72% | 61% |
+
+Much of it is time in which faults do follow each other without a gap. Only another workload could lower that. The last column is too strict: it blames an error in an older record that met a real outage.
+
+A server's `InternalError` is excused only if it names a lack of memory or descriptors, and [that fault](kinds-of-fault.md) was in force during the call.
+
+Three stories of `test_history_excuses.py` changed. The two about a cut of one second now have a restore that waits for another launch, since any other is no longer excused after 30 s.
+In "old rot and another node that is away" the restore now raises 15 s after the kill, and not 1 s. The test of the share expects 9 s where it had 20, and 20 for the wait.
 
 ## The simulator
 
