@@ -32,12 +32,13 @@ class ShardlineStrategy(ModelParallelStrategy):
     def __init__(self, ckpt: Checkpointer, **options: Any) -> None:
         super().__init__(**options)
         self.ckpt = ckpt
-        self.step_of_path: dict[str, int] = {}
+        self.step_of_path: dict[str, int | None] = {}
+        """None stands for a path that has a file of its own."""
 
     def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object = None) -> None:
         if "optimizer_states" not in checkpoint:
             # No job can resume from `save_weights_only`, so that goes to its path and leaves the run's steps alone.
-            self.step_of_path.pop(str(filepath), None)
+            self.step_of_path[str(filepath)] = None
             checkpoint["state_dict"] = super().lightning_module_state_dict()
             super().save_checkpoint(checkpoint, filepath, storage_options)
             return
@@ -50,19 +51,22 @@ class ShardlineStrategy(ModelParallelStrategy):
 
     def load_checkpoint(self, checkpoint_path: object, weights_only: bool | None = None) -> Any:
         """Load the run's latest step, or the step that was saved under the path, as for "best", or a real file."""
-        if (path := str(checkpoint_path)) != LATEST and path not in self.step_of_path and os.path.exists(path):
-            return self.load_file(path, weights_only)
         self.ckpt.wait()  # A restore does not wait for its own job's save.
-        step = self.ckpt.restore(state := self.state_with(None), self.step_of_path.get(path))
+        if (path := str(checkpoint_path)) != LATEST:
+            if path not in self.step_of_path:  # The store knows better than an older file at the path.
+                latest: Any = {"rest": ({},)}
+                self.ckpt.restore(latest)
+                self.step_of_path = latest["rest"][0].get("step_of_path", {}) | self.step_of_path
+            if self.step_of_path.get(path) is None:
+                return self.load_file(path, weights_only)
+        self.ckpt.restore(state := self.state_with(None), self.step_of_path.get(path))
         self.step_of_path = state["rest"][0].get("step_of_path", {}) | self.step_of_path
-        if path != LATEST and path not in self.step_of_path:
-            raise FileNotFoundError(f"No checkpoint was saved as {path}. For the run's latest step, give {LATEST!r}.")
-        if (wanted := self.step_of_path.get(path, step)) != step:
-            self.ckpt.restore(state := self.state_with(None), wanted)
         return state["rest"][0]
 
     def load_file(self, path: str, weights_only: bool | None) -> Any:
         """After `fit`, the base class would look for the optimizers' state even in a checkpoint of only the weights."""
+        if not os.path.exists(path):
+            raise FileNotFoundError(f"No checkpoint was saved as {path}. For the run's latest step, give {LATEST!r}.")
         optimizers: list[Any] = self.optimizers
         self.optimizers: list[Any] = optimizers if self.lightning_module.trainer.state.fn == "fit" else []
         try:

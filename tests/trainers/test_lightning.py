@@ -132,3 +132,18 @@ def test_a_path_is_never_taken_for_the_latest_step(
     with torchrun(healthy, 1, program, ROOT / "examples", "min", *options) as launcher:
         output = output_of(launcher)
     assert "loaded 2" in output and "no such path" in output
+
+
+def test_a_step_comes_before_an_older_file_at_its_path(
+    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "last.ckpt").mkdir()
+    fit = "super().fit(model, *arguments, **options)"
+    text = THEN_TEST.replace(fit, f"{fit}; return self.save_checkpoint('last.ckpt')")
+    (program := tmp_path / "program.py").write_text(text.replace('options["ckpt_path"] or "best"', '"last.ckpt"'))
+    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 3
+    for _ in range(2):
+        with torchrun(healthy, 1, program, ROOT / "examples", "min", *options) as launcher:
+            output = output_of(launcher)
+    assert "loaded 3" in output

@@ -33,11 +33,16 @@ class Regrown(dict[str, Any]):
 
     kept: Any = None
     """The branch as it was, if the entries that only it has are to stay."""
+    own: set[str] | None = None
+    """The leaves that this rank holds, if the others are other ranks'."""
 
     def branch(self) -> Any:
         """Call this when the leaves are filled."""
         (key,) = filter(is_outline, self)
-        _add_absent(branch := _map_leaves(self[key][0], self._leaf, in_outline=True), self.kept)
+        branch = _map_leaves(self[key][0], self._leaf, in_outline=True)
+        if self.own is not None:
+            _keep_only(branch, {each for path in self.own for each in _beginnings(path)})
+        _add_absent(branch, self.kept)
         return branch
 
     def filler(self, held: Any) -> Callable[[], None]:
@@ -162,6 +167,16 @@ def _beginnings(path: str) -> Iterator[str]:
     while path:
         yield path
         path = path.rpartition(".")[0]
+
+
+def _keep_only(branch: Any, paths: set[str], prefix: str = "") -> None:
+    """A list loses only its end, and a dict that has no leaves stays."""
+    if _is_branch(branch):
+        for key, item in reversed(list(enumerate(branch) if type(branch) is list else branch.items())):
+            if f"{prefix}{key}" in paths:
+                _keep_only(item, paths, f"{prefix}{key}.")
+            elif any(_leaves_of(item)) and (type(branch) is not list or key == len(branch) - 1):
+                del branch[key]
 
 
 def _put_leaves(held: Any, restored: Mapping[str, Any], prefix: str = "") -> None:

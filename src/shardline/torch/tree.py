@@ -215,11 +215,8 @@ class TreeOutline(Tree):
 class Template(Tree):
     """A state to be filled. Tensors are filled in place, and `settle` does the rest."""
 
-    def __init__(
-        self, state: State, sharder: Sharder, contents: Contents, read_values: ReadValues, divided: Container[str] = ()
-    ) -> None:
-        """`divided` names the extra state of which each rank gets only the leaves that it has."""
-        self._state, self._divided = state, divided
+    def __init__(self, state: State, sharder: Sharder, contents: Contents, read_values: ReadValues) -> None:
+        self._state = state
         self.parts: dict[str, tuple[set[str], int]] = {}
         """For extra state that has only some of its saved leaves, those leaves and the number of all."""
         self._contents, self._checkpoint = contents.under, contents
@@ -258,6 +255,12 @@ class Template(Tree):
             self._require_optional(name)
         self.passed_over = sorted(unasked | self._unasked(self._saved_of_short_branches) | self._arrays_for_empty_lists)
         """What objects, lists and empty dicts do not ask for now. Other ranks may, as the stages of a pipeline do."""
+
+    def divide(self, names: Container[str]) -> None:
+        """Of the extra state with these names, the rank is to get only the keys that it has."""
+        for name, (paths, _) in self.parts.items():
+            if name in names:
+                self._stand_ins[name].own = paths
 
     def settle(self, missing: Collection[str] = ()) -> None:
         """The entries that were `missing` from the checkpoint keep their values."""
@@ -307,11 +310,12 @@ class Template(Tree):
             return
         while owner and owner not in self.objects and not hasattr(self._branches.get(owner), "_metadata"):
             owner = owner.rpartition(".")[0]
-        may_replace = name not in self._divided and (owner or not has_saved_leaves(name, value, saved))
+        may_replace = owner or not has_saved_leaves(name, value, saved)
         if may_replace and (grown := regrown(name, value, saved, blank, self._checkpoint)) is not None:
             self._stand_ins[name] = grown
             self._stood_in_for.update(branches_of(name, value))
-            if (paths := paths_in(value)) and paths < (all_paths := set(filterfalse(is_outline, grown))):
+            all_paths = set(filterfalse(is_outline, (each.name.removeprefix(f"{name}.") for each in saved)))
+            if (paths := paths_in(value) & all_paths) and paths != all_paths:
                 self.parts[name] = paths, len(all_paths)
 
     def _was_saved_whole(self, name: str) -> bool:

@@ -14,8 +14,10 @@ _USERFAULTFD = {"x86_64": 323, "aarch64": 282}.get(platform.machine())
 _USER_MODE_ONLY, _VERSION, _UNPOPULATED_TOO, _ASYNCHRONOUS = 1, 0xAA, 1 << 13, 1 << 15
 _API, _REGISTER, _UNREGISTER, _SCAN = 0xC018AA3F, 0xC020AA00, 0x8010AA01, 0xC0606610
 _FOR_PROTECTING, _PROTECT_OR_FAIL, _WRITTEN, _WATCHED, _SCAN_BYTES = 2, 3, 2, 1, 96
+_OF_A_FILE, _PRESENT_OR_SWAPPED = 4, 8 | 16
 
-_libc = ctypes.CDLL(None)
+_libc = ctypes.PyDLL(None)
+"""Its calls keep the GIL. Beside a busy thread, each of thousands would otherwise wait 5 ms to get it back."""
 
 
 class WrittenPages:
@@ -63,9 +65,12 @@ def _release(faults: int, pages: int, watched: list[tuple[int, int, int]], pid: 
 
 
 def _scan(pages: int, start: int, size: int, flags: int, found: int, kind: int) -> int:
-    """If `found` is an address, stop at the first page of that kind, and return 1."""
-    most = int(found != 0)
-    return _control(pages, _SCAN, _SCAN_BYTES, flags, start, start + size, 0, found, most, most, 0, kind, 0, kind)
+    """If `found` is an address, stop at the first page of that kind that is the process's own, and return 1.
+
+    A file's page can lose its mark when the kernel takes it back. A private one is the process's once written.
+    """
+    query = (found, 1, 1, _OF_A_FILE, kind | _OF_A_FILE, _PRESENT_OR_SWAPPED) if found else (0, 0, 0, 0, kind, 0)
+    return _control(pages, _SCAN, _SCAN_BYTES, flags, start, start + size, 0, *query, kind)
 
 
 def _control(descriptor: int, request: int, *fields: int) -> int:

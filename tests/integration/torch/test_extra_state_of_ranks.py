@@ -6,6 +6,7 @@ from typing import Any
 from unittest import mock
 
 import pytest
+import torch
 import torch.distributed as dist
 from harness import Cluster
 from torch_ranks import on_ranks
@@ -59,6 +60,21 @@ def resume_on_two(store: str, run: str, options: dict[str, Any]) -> None:
 def test_more_ranks_divide_the_keys_that_one_has_saved(healthy: Cluster, options: dict[str, Any]) -> None:
     on_ranks(healthy, 1, save_all, run := secrets.token_hex(8))
     on_ranks(healthy, 2, resume_on_two, run, options)
+
+
+def resume_with_other_forms(store: str, run: str) -> None:
+    own = str(dist.get_rank())
+    with Checkpointer(store, run) as ckpt, ckpt.pin() as pinned:
+        assert pinned
+        ckpt.fill(pinned, {"grown": module_with({"0": 0})})
+        module = module_with({own: torch.empty(0), f"new {own}": 5})
+        ckpt.fill(pinned, {"divided": module}, missing="skip")
+    assert module.extra == {own: int(own) + 1, f"new {own}": 5}
+
+
+def test_divided_keys_may_have_other_forms_and_new_neighbours_in_a_second_fill(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, save_all, run := secrets.token_hex(8))
+    on_ranks(healthy, 2, resume_with_other_forms, run)
 
 
 def resume_one_after_the_other(store: str, run: str) -> Any:

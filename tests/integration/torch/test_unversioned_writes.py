@@ -1,7 +1,12 @@
 """A write that raises no version fails an overlapped save, though it is to one item."""
 
+import gc
+import mmap
 import os
 import secrets
+import sys
+import threading
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -13,7 +18,7 @@ from harness import PATIENCE, Cluster
 from torch import nn
 
 from integration.torch.test_torch_overlap import assert_failed_for, save_around
-from shardline import Outcome
+from shardline import InvalidInputError, Outcome
 from shardline.torch import Checkpointer
 from shardline.worker import written
 
@@ -34,9 +39,9 @@ def ckpt(healthy: Cluster) -> Iterator[Checkpointer]:
         yield ckpt
 
 
-def in_a_file(folder: Path, is_shared: bool) -> torch.Tensor:
+def in_a_file(folder: Path) -> torch.Tensor:
     (path := folder / "weights").write_bytes(bytes(4 * ITEMS))
-    return torch.from_file(str(path), is_shared, ITEMS)
+    return torch.from_file(str(path), False, ITEMS)
 
 
 MEMORIES: dict[str, Callable[[Path], torch.Tensor]] = {
@@ -44,9 +49,7 @@ MEMORIES: dict[str, Callable[[Path], torch.Tensor]] = {
     "transposed": lambda _: torch.ones(1024, 1024).t(),
     "untouched huge pages": lambda _: torch.from_numpy(np.zeros(10 * ITEMS, np.float32)),
     "huge pages": lambda _: torch.from_numpy(np.ones(10 * ITEMS, np.float32)),
-    "shared": lambda _: torch.ones(ITEMS).share_memory_(),
-    "private file": lambda folder: in_a_file(folder, False),
-    "shared file": lambda folder: in_a_file(folder, True),
+    "private file": in_a_file,
 }
 
 
@@ -108,3 +111,42 @@ def test_a_child_that_is_forked_during_the_copy_disturbs_no_save(ckpt: Checkpoin
             os.waitpid(child, 0)
         os.close(reading)
         os.close(writing)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A shared page's mark says nothing of who wrote it.")
+def test_a_write_to_shared_memory_fails_the_save(ckpt: Checkpointer) -> None:
+    items = (weight := nn.Parameter(torch.ones(ITEMS).share_memory_())).detach().numpy()
+    assert_failed_for(save_around(ckpt, {"w": weight}, lambda: items.put(9001, 7)), "'w'")
+
+
+def test_a_refused_save_whose_error_is_kept_blinds_no_later_one(ckpt: Checkpointer) -> None:
+    items = (weight := nn.Parameter(torch.ones(ITEMS))).detach().numpy()
+    with pytest.raises(InvalidInputError) as kept:
+        ckpt.save(1, {"w": weight, "bad": object()}, overlap=True)
+    assert_failed_for(save_around(ckpt, {"w": weight}, lambda: items.put(9001, 7), 2), "'w'")
+    assert kept.value
+
+
+def test_watching_never_waits_for_another_python_thread() -> None:
+    """To win the GIL back after each of thousands of system calls took half a minute."""
+    memory, turns, is_over = mmap.mmap(-1, 2000 * mmap.PAGESIZE, mmap.MAP_PRIVATE), [0], threading.Event()
+    start, interval = np.frombuffer(memory, np.uint8).ctypes.data, sys.getswitchinterval()
+
+    def take_turns() -> None:
+        while not is_over.wait(0.0001):
+            turns[0] += 1
+
+    (other := threading.Thread(target=take_turns)).start()
+    gc.disable()
+    try:
+        sys.setswitchinterval(60)
+        time.sleep(0.05)  # The other thread's last wait for the GIL had the old interval.
+        before = turns[0]
+        pages = written.WrittenPages([(at, start + at * mmap.PAGESIZE, mmap.PAGESIZE) for at in range(0, 2000, 2)])
+        found = pages.first_written(), pages.close(), turns[0]
+    finally:
+        gc.enable()
+        sys.setswitchinterval(interval)
+        is_over.set()
+        other.join()
+    assert found == (None, None, before)
