@@ -2,6 +2,7 @@
 each.
 """
 
+import itertools
 import random
 from unittest import mock
 
@@ -134,3 +135,19 @@ def test_a_store_that_was_forced_down_to_one_node_takes_the_others_back() -> Non
     life.store.nodes |= {node.name: "" for node in life.nodes}
     life.settle()
     assert life.store.quorums == [quorum.quorum_of(life.nodes)]
+
+
+def test_a_change_of_witnesses_does_not_ask_every_node_about_every_run() -> None:
+    life = Life(domains=64, disks=8)
+    for number in range(300):
+        life.record_copies[f"run.{number}"] = RecordCopy("store", f"run.{number}", 1, b"")
+    life.store.quorum = before = quorum.quorum_of(life.nodes[8:])
+    life.deliver(life.nodes)
+    asked, holds = itertools.count(), NodeState.holds
+    with mock.patch.object(NodeState, "holds", lambda *arguments: (next(asked), holds(*arguments))[1]):
+        wanted, former = quorum.next_quorums(life.store, life.record_copies, life.nodes)
+    assert former == before != wanted
+    assert next(asked) <= 300 * wanted.needed + 4 * len(life.nodes)
+    for node in life.nodes[8 * (wanted.needed - 1) :]:
+        del node.record_versions["run.299"]
+    assert quorum.next_quorums(life.store, life.record_copies, life.nodes) == (before, None)

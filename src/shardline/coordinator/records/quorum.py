@@ -12,7 +12,9 @@ has the whole argument.
 
 import math
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
+from itertools import islice
 
 from shardline.coordinator.nodes.health import NodeState, count_domains
 from shardline.coordinator.records.lineage import is_majority
@@ -109,10 +111,7 @@ def next_quorums(
     wanted = quorum_of(_choose(members, current, ready))
     if wanted == current or not (wanted.witnesses and _can_replace(current, ready) and _can_replace(wanted, ready)):
         return current, None
-    has_all_record_copies = all(
-        _count(wanted, _holders(record_copy, nodes)) >= wanted.needed for record_copy in record_copies.values()
-    )
-    return (wanted, current) if has_all_record_copies else (current, None)
+    return (wanted, current) if _has_all(wanted, record_copies.values(), nodes) else (current, None)
 
 
 def is_change_held(store: Store, store_copy: RecordCopy, nodes: Nodes) -> bool:
@@ -262,6 +261,20 @@ def _holders(record_copy: RecordCopy, nodes: Nodes) -> list[NodeState]:
 
 def _able(nodes: Nodes) -> list[NodeState]:
     return [node for node in nodes if node.can_witness]
+
+
+def _has_all(quorum: Quorum, record_copies: Iterable[RecordCopy], nodes: Nodes) -> bool:
+    """It asks no more nodes than it must, since 512 nodes and 10,000 runs would stall the leader for seconds."""
+    domains = defaultdict[str, list[NodeState]](list)
+    for node in nodes:
+        if node.name in quorum.witnesses:
+            domains[quorum.witnesses[node.name]].append(node)
+
+    def is_held(record_copy: RecordCopy) -> bool:
+        holding = (domain for domain in domains.values() if any(node.holds(record_copy) for node in domain))
+        return len(list(islice(holding, quorum.needed))) == quorum.needed
+
+    return all(map(is_held, record_copies))
 
 
 def _ready(store_copy: RecordCopy, nodes: Nodes) -> list[NodeState]:
