@@ -6,8 +6,8 @@ A reader of [the fix for a rewind in an empty run](bug-rewind-in-an-empty-run-sp
 
 **Cause.** Only a change of the latest checkpoint needed a commit's witnesses, and these rewinds leave it as it is.
 
-**Fix.** A rewind also counts as a commit if it fences a launch that could still commit (`rules.is_fenced_by_a_rewind`).
+**Fix.** A rewind also counts as a commit if it fences another launch (`rules.is_fenced_by_a_rewind`). That includes one that seems to have ended, since it may only be cut off.
 
 **Test.** `tests/simulation/cases/test_rewind_fences.py`.
 
-**Cost.** Such a rewind is refused while too few witnesses can store it, as any other is, and takes two more writes to the catalog. One that fences no such launch works as before.
+**Cost.** Such a rewind is refused while too few witnesses can store it, as any other is, and takes two more writes to the catalog. One that fences no launch works as before.

@@ -8,9 +8,9 @@ from shardline.catalog import Catalog
 from shardline.runtime.tasks import in_thread
 from simulation import etcd
 from simulation.cases.test_catalog_copies import PAIR, commit, first_commit
-from simulation.cases.test_partitions import watch_leaders
+from simulation.cases.test_partitions import cut, watch_leaders
 from simulation.cases.test_snapshots import MODEL
-from simulation.cluster import Cluster
+from simulation.cluster import Cluster, Shape
 from simulation.history import History
 from simulation.loop import Loop
 from simulation.network import Pipe
@@ -23,7 +23,8 @@ async def commit_within(cluster: Cluster, history: History, seconds: float) -> N
     job.kill()
 
 
-def test_if_its_path_to_etcd_drops_large_packets(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("standby_lacks_a_node", [False, True])
+def test_if_its_path_to_etcd_drops_large_packets(standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch) -> None:
     async def script() -> None:
         cluster.start_servers()
         leader, standby = await first_commit(cluster, history)
@@ -35,11 +36,13 @@ def test_if_its_path_to_etcd_drops_large_packets(monkeypatch: pytest.MonkeyPatch
                 http._time_out()
             request(http, verb, path, body, headers)
 
+        if standby_lacks_a_node:
+            cut(cluster, [standby], ["server5"])
         monkeypatch.setattr(etcd._Http, "request", request_if_small)
         await commit_within(cluster, history, 150)
         assert await watch_leaders(cluster, 30) == [standby]
 
-    cluster, history, request = Cluster(Loop(0), PAIR), History(), etcd._Http.request
+    cluster, history, request = Cluster(Loop(0), Shape(domains=6, coordinators=2)), History(), etcd._Http.request
     cluster.loop.run(script())
 
 

@@ -66,12 +66,22 @@ def test_it_does_not_return_on_a_fence_that_only_the_catalog_has(latest: int | N
     cluster.loop.run(script())
 
 
-@pytest.mark.parametrize("latest", [None, 1])
-def test_one_that_fences_no_job_that_could_commit_needs_no_witnesses(latest: int | None) -> None:
+def test_nor_if_the_older_job_seems_to_have_ended_since_it_may_only_be_cut_off() -> None:
     async def script() -> None:
         cluster.start_servers()
-        await (commit(cluster, history) if latest else asyncio.sleep(5))
+        await commit(cluster, history)
         await asyncio.sleep(5)
+        set_read_only(cluster, True)
+        assert not await rewind(cluster, history)
+
+    cluster, history = Cluster(Loop(0), SHAPE), History()
+    cluster.loop.run(script())
+
+
+def test_one_that_fences_no_job_needs_no_witnesses() -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        await asyncio.sleep(10)
         set_read_only(cluster, True)
         assert await rewind(cluster, history)
 

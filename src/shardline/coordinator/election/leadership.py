@@ -219,7 +219,7 @@ async def _find_opening(
         return {_LEADER: ABSENT}
     unchanged: dict[str, int | Entry] = {_LEADER: leader}
     address = leader.value.decode(errors="replace").partition(" ")[0]
-    if known.keeps_failing(address, leader) and address != me.address and may_challenge():
+    if known.keeps_failing(address, leader) and address != me.address and me.nodes and may_challenge():
         log.warning("The leader at %s keeps beginning new terms, so this coordinator claims the lead", address)
         return unchanged
     try:

@@ -37,7 +37,7 @@ from shardline.errors import (
 )
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, RecordCopy, SaveId
 from shardline.format.segments import Segment
-from shardline.limits import NODE_POLL_SECONDS, TRANSFER_SECONDS
+from shardline.limits import CONTROL_SECONDS, NODE_POLL_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import NodeHeartbeat, NodeRow, NodeSet, Placement, Use
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import (
@@ -455,11 +455,14 @@ class NodeRegistry:
             while _has_more(node) and not self._paging.locked():
                 async with self._paging:
                     await self.poll(node)
+            slept_at = clock.now()
             if self._is_large:  # vary the pause, or all answers would come together and delay other requests
                 node.poll_seconds = _POLL_SECONDS_LARGE
                 await asyncio.sleep(_POLL_SECONDS_LARGE * clock.random().uniform(0.75, 1.25))
             else:
                 await asyncio.sleep(NODE_POLL_SECONDS)
+            if clock.now() - slept_at > CONTROL_SECONDS:  # we were paused, and must not disturb a successor's nodes
+                await asyncio.sleep(2 * NODE_POLL_SECONDS)  # meanwhile the catalog shows whether there is one
 
     async def _keep_informed(self, node: NodeState) -> None:
         while True:

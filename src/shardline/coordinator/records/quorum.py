@@ -107,6 +107,8 @@ def next_quorums(
     asked = [node for node in nodes if node.up and node.asked_at >= held_at]
     if former and not excludes_a_rival(store, asked, [node for node in asked if node.is_undisturbed], nodes):
         return current, former
+    if any(node.may_serve_last_leader for node in nodes):
+        return current, None
     ready = [node for node in _ready(record_copies[STORE_KEY], nodes) if node not in hesitant]
     wanted = quorum_of(_choose(members, current, ready))
     if wanted == current or not (wanted.witnesses and _can_replace(current, ready) and _can_replace(wanted, ready)):
@@ -167,13 +169,11 @@ def has_displaced(store: Store, agreeing: Nodes, nodes: Nodes) -> bool:
         return True
     silent.difference_update(agreeing := set(agreeing))
     held = sorted((node for node in nodes if node.has_stored_term or node in agreeing), key=lambda n: n.held_since)
-
-    def is_displaced(quorum: Quorum) -> bool:
-        last = bisect_left(range(1, len(held) + 1), True, key=lambda count: _can_replace(quorum, held[:count]))
-        since = held[last].held_since if last < len(held) else math.inf
-        return _count(quorum, (node for node in silent if node.asked_at < since)) <= quorum.silent_max
-
-    return all(map(is_displaced, store.quorums))
+    quorum = store.quorum  # the earlier leader needs it too, since we make no other until this is final
+    last = bisect_left(range(1, len(held) + 1), True, key=lambda count: _can_replace(quorum, held[:count]))
+    if last == len(held):  # we commit nothing, so it is enough that we would see a commit of theirs
+        return _count(quorum, silent) < quorum.needed
+    return _count(quorum, (node for node in silent if node.asked_at < held[last].held_since)) <= quorum.silent_max
 
 
 def may_have_a_rival(store: Store, nodes: Nodes) -> bool:

@@ -467,11 +467,10 @@ def rewind(run: Run, step: int, overwrite: bool) -> None:
 
 
 def is_fenced_by_a_rewind(before: Run, run: Run) -> bool:
-    """Whether a launch's rewind has just fenced one that could otherwise still commit."""
+    """Whether a launch's rewind has just fenced another. Even one that has ended may only be cut off."""
     rewound = {each.epoch: each.rewound for each in before.launches}
     return any(each.rewound > rewound.get(each.epoch, 0) for each in run.launches) and any(
-        why_fenced(run, each) and (may_have_staged_work(before, each) or has_left_unsaved(before, each))
-        for each in before.launches
+        why_fenced(run, each) and not why_fenced(before, each) for each in before.launches
     )
 
 

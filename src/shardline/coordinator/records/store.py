@@ -340,8 +340,9 @@ class Records:
 
         if (key := RUN_KEY_PREFIX + name) in self._record_copies:
             record_copy = self._record_copies[key]
-            until = self._registry.changed.until if frees_space else self._until_safe
-            if not await until(is_witnessed, _OPERATOR_PATIENCE_SECONDS):
+            is_held = await self._registry.changed.until(is_witnessed, _OPERATOR_PATIENCE_SECONDS)
+            # The poll that counts may have to wait for one that is under way.
+            if not (is_held and (frees_space or await self._until_safe(is_witnessed, 2 * CONTROL_SECONDS))):
                 raise UnavailableError(  # not a refusal, since the change is in force unless the catalog is lost
                     "The catalog has the change, but too few storage nodes have a record copy, so it would be lost "
                     f"with the catalog. {self.why_no_commit() or 'Some are slow. Try again.'}"

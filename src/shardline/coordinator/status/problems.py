@@ -114,7 +114,7 @@ def term_unknown(unaware: Sequence[str]) -> Problem:
 
 def may_have_a_rival(unable: Sequence[NodeState]) -> Problem:
     cause = (
-        "Half of the witnesses or more are out of reach, and another leader, on a copy of the catalog, may have them."
+        "So many witnesses are out of reach that another leader, on a copy of the catalog, may have them."
         f"{_list_unable(unable)}"
     )
     return Problem("too_few_witnesses", cause, f"Stop any coordinator that is on a copy. {_MEND_THE_WITNESSES}")
