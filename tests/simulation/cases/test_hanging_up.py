@@ -6,10 +6,13 @@ from typing import Any
 
 import pytest
 
+from shardline.agent.server import Conversation
 from shardline.agent.worker_channel import Messages
+from shardline.coordinator.records import rules
 from shardline.errors import UnavailableError
 from shardline.protocol import agent_api as api
-from simulation.cases.test_outages import restart, step_of
+from simulation.cases.test_cases import finish
+from simulation.cases.test_outages import change_leader, restart, step_of
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
@@ -20,12 +23,15 @@ from simulation.worker import Worker, _AgentEnd
 SHAPE = Shape(domains=3, hosts=2, is_warm=False)
 
 
-def hang_up_before_reading(patch: pytest.MonkeyPatch, seconds: float, then_raises: bool = False) -> None:
+def hang_up_before_reading(
+    patch: pytest.MonkeyPatch, seconds: float, then_raises: bool = False, says_so: bool = True
+) -> None:
     """The agent hears what `AgentClient` sends when it hangs up, and nothing more for that long."""
 
     async def ask_later(self: Worker, make: Callable[[int], api.Ask], *arguments: Any) -> Any:
         if isinstance(make(0), api.Read) and (link := self._link):
-            self._send(api.HangingUp(), None)
+            if says_so:
+                self._send(api.HangingUp(), None)
             link.to_agent.put_nowait(None)
             self._link, link.close = None, lambda: None  # type: ignore[method-assign]
             await asyncio.sleep(seconds)
@@ -101,4 +107,58 @@ def test_a_rollback_that_goes_on_afterwards_discards_it(monkeypatch: pytest.Monk
         job.kill()
         assert await step_of(restart(cluster, history), history, 5) == 1
 
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("seconds_to_restart", [1, 70, 900])
+def test_a_rollback_stands_if_its_worker_hangs_up_in_place_of_saying_so_and_dies(
+    seconds_to_restart: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        def hear_no_end(self: Conversation, message: api.FromWorker, memory: None) -> None:
+            hear(self, api.HangingUp() if isinstance(message, api.RestoreDone) else message, memory)
+
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
+        await outcomes(job := Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True)), 2)
+        with monkeypatch.context() as patch:
+            hear = Conversation.hear
+            patch.setattr(Conversation, "hear", hear_no_end)
+            await asyncio.sleep(3)
+        assert not job.errors and [each.ended < cluster.loop.now for each in history.restores] == [True, True]
+        job.kill()
+        await asyncio.sleep(seconds_to_restart)
+        assert await step_of(restart(cluster, history), history, 20) == 1
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("readers_come", ["meanwhile", "before a change of leader"])
+def test_an_evaluator_that_has_hung_up_is_not_forgotten(readers_come: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def read(count: int) -> None:
+            for _ in range(count):
+                await finish(Job(cluster, history, MODEL, Program([], 1, read_only=True)))
+
+        await outcomes(Job(cluster, history, MODEL, Program([Action("save")], 1)), 1)
+        cluster.hosts = ["host0"]
+        actions = [Action("restore"), Action("restore", after_seconds=30), Action("restore", after_seconds=60)]
+        with monkeypatch.context() as patch:
+            hang_up_before_reading(patch, 100, says_so=readers_come == "meanwhile")
+            evaluator = Job(cluster, history, MODEL, Program(actions, 1, read_only=True, ignores_errors=True))
+            await asyncio.sleep(70)
+        cluster.hosts = ["host1"]
+        if readers_come == "meanwhile":
+            await read(4)
+        else:
+            await asyncio.sleep(70)
+            await read(4)
+            cluster.processes["agent@host0"].pause()
+            change_leader(cluster)
+            await read(1)
+            cluster.processes["agent@host0"].resume()
+        assert not evaluator.is_over and await evaluator.changed.until(lambda: evaluator.is_over, 200)
+        assert not any("forgotten" in each for each in evaluator.errors)
+        assert not history.restores[-1].has_raised
+
+    monkeypatch.setattr(rules, "_LAUNCHES_KEPT", 2)
     play(script, SHAPE)

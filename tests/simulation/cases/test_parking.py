@@ -3,10 +3,12 @@
 import asyncio
 import gc
 import weakref
+from typing import Any
 
 import pytest
 
 from shardline.agent.save import memory
+from shardline.coordinator.launch import commit
 from shardline.errors import NotSavedError
 from shardline.limits import MIB
 from shardline.protocol.messages import Done
@@ -163,6 +165,31 @@ def test_it_holds_up_neither_a_drain_nor_an_agent_that_must_stop(monkeypatch: py
         cluster.stop_agent("host0")
         await asyncio.sleep(20)
         assert await drained(cluster) == ["node0"] and "host0" not in cluster.living_agents()
+
+    play(script, SHAPE)
+
+
+def test_a_drain_waits_for_it_once_its_commit_has_begun(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def record_slowly(*arguments: Any) -> None:
+            await require_redundancy(*arguments)
+            is_confirmed.set()
+            await asyncio.sleep(20)
+
+        is_confirmed, require_redundancy = asyncio.Event(), commit._require_redundancy
+        await strand(cluster, history)
+        await lack_memory(cluster, monkeypatch)
+        monkeypatch.setattr(commit, "_require_redundancy", record_slowly)
+        heal(cluster)
+        await asyncio.wait_for(is_confirmed.wait(), 60)
+        add_spare(cluster, "server0")
+        await asyncio.sleep(5)
+        await call(cluster, Drain("node0", True), Done)
+        await asyncio.sleep(14)
+        assert not await drained(cluster)
+        await asyncio.sleep(30)
+        assert await drained(cluster) == ["node0"]
+        assert await step_of(restart(cluster, history), history, 60) == 2
 
     play(script, SHAPE)
 

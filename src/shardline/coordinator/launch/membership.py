@@ -82,8 +82,7 @@ class Membership:
         self.restores_done = max(self.restores_done, member.restores_done)
         self.rolled_back = max(self.rolled_back, member.rolled_back)
         if member.has_hung_up:  # its restore may raise for that very trouble, and it cannot say so
-            begun = max(member.restores_begun, member.last_pin.number + 1 if member.last_pin else 0)
-            self.restores_done, self._hung_up_at[member.rank] = max(self.restores_done, begun), now
+            self.restores_done, self._hung_up_at[member.rank] = max(self.restores_done, _restores_begun(member)), now
         if member.is_returning and not member.left:
             self.returning[member.rank] = member.restores_done + 1
         else:
@@ -225,10 +224,17 @@ class Membership:
         are_done = all(self._is_gone(each) or each.is_closing or each.restores_done > number for each in everyone)
         return len(everyone) == launch.world_size and are_done
 
+    def has_hung_up_in_a_restore(self) -> bool:
+        """Whether some rank could not say how its restore has ended. It may have used a leave to return."""
+        return any(each.has_hung_up and _restores_begun(each) > each.restores_done for each in self.members.values())
+
     def _is_gone(self, member: LaunchMember) -> bool:
         if member.has_hung_up:
             return (self._last_look or 0) - self._hung_up_at[member.rank] > _HUNG_UP_SECONDS
         return member.left
+
+    def have_all_left_for_good(self, world_size: int) -> bool:
+        return len(self.departed) == world_size and not any(each.has_hung_up for each in self.members.values())
 
     def has_lost_a_host(self, now: float) -> bool:
         """Whether the job has ended, and the host of some rank that never said so is silent."""
@@ -253,6 +259,10 @@ class Membership:
             _agree(max, (each.keep_daily for each in everyone)),
         )
         return Intent(resumed, self.may_overwrite(), any(each.is_import for each in everyone), retention)
+
+
+def _restores_begun(member: LaunchMember) -> int:
+    return max(member.restores_begun, member.last_pin.number + 1 if member.last_pin else 0)
 
 
 def _mark(member: LaunchMember) -> bytes:

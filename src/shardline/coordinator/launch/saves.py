@@ -390,7 +390,8 @@ class Saves:
 
     def _note_stalled(self) -> None:
         stalled, opened, save = set[SaveId](), self.record.open, self.opened()
-        if opened and save and (save.lost_ranks(clock.now(), _STALLED_SECONDS) or self.is_parked(save)):
+        is_waiting = save is not None and save.state in (StateOnLeader.STAGED, StateOnLeader.UPLOADING)
+        if opened and save and is_waiting and (save.lost_ranks(clock.now(), _STALLED_SECONDS) or self.is_parked(save)):
             stalled.add(SaveId(self._launch.run, opened.serial))
         self._context.registry.stalled_saves -= self._stalled
         self._context.registry.stalled_saves |= stalled
@@ -551,6 +552,7 @@ class Saves:
             return None
 
         save.move(StateOnLeader.COMMITTING)
+        self._note_stalled()  # from now on, no drain may take a node that the commit counts on
         save.committing = self._context.background.spawn(run())
         save.committing.add_done_callback(lambda _: self.wake())
 
@@ -674,11 +676,14 @@ class Saves:
         return self.membership.restores_done >= record.restores and is_known
 
     def _has_restore_ended(self) -> bool:
+        return self._have_ranks_finished() and not self.membership.has_hung_up_in_a_restore()
+
+    def _have_ranks_finished(self) -> bool:
         return self.membership.have_finished_restore(self.record.restores - 1, self.record)
 
     def _is_restore_over(self) -> bool:
         """Whether to wait no longer for any rank to say how the launch's last restore has ended."""
-        return self._has_restore_ended() or self._hastened == self.record.restores or self._has_lost_a_host()
+        return self._have_ranks_finished() or self._hastened == self.record.restores or self._has_lost_a_host()
 
     def _has_lost_a_host(self) -> bool:
         """A new leader knows nothing of the ranks whose host was lost before it came."""

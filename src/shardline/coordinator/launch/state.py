@@ -241,9 +241,10 @@ class LaunchState:
         launch, token = self._launch, self._id.token
         unsaved = self.saves.unsaved() if has_ended else None
         is_writer = launch is not None and not launch.read_only and not self._why_fenced()
+        is_certain = launch and (not has_ended or self._membership.have_all_left_for_good(launch.world_size))
         if (
             launch
-            and (is_writer or (launch.read_only and len(self._membership.departed) == launch.world_size))
+            and (is_writer or (launch.read_only and is_certain))
             and (launch.has_ended, launch.unsaved) != (has_ended, unsaved)
             and launch.roster is not None
         ):
@@ -297,7 +298,8 @@ class LaunchState:
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
                 # A job that was killed in the middle of a rollback has gone back. One whose restore raised has not.
                 has_ended = not are_gone and self._membership.restores_done > max(spent)
-                rolled_back = self._membership.rolled_back if has_ended else None
+                is_known = has_ended and not self._membership.has_hung_up_in_a_restore()
+                rolled_back = self._membership.rolled_back if is_known else None
                 await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent, rolled_back))
 
     async def _note_closed_ranks(self) -> None:
