@@ -54,7 +54,9 @@ def _get_consent(plan: Recovered, yes: bool) -> None:
         raise RefusedError(
             "Nothing was changed. Either these checkpoints or the records that replace them come from a clone of the "
             "store, or only the nodes that are ignored know of their commits. Stop any node of a clone, or else all "
-            "nodes but those that are ignored, and run `shardline recover` again. Or agree to delete them with --yes."
+            "nodes but those that are ignored, and run `shardline recover` again. If most disks come from a backup, "
+            "the newer checkpoints may be unreadable: set the other disks aside, start their nodes on empty ones, and "
+            "run it again. Or agree to delete these checkpoints with --yes."
         )
 
 

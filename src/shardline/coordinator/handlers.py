@@ -192,8 +192,9 @@ class Handlers:
             case operator_api.Drain(node, is_draining):
                 if is_draining and (reason := self._registry.why_saves_are_refused()):
                     raise RefusedError(f"No node can be drained yet. {reason}")
+                nodes = self._registry.nodes.values()
                 await self._records.update_store(
-                    self._guarded(request, None, lambda store: set_draining(store, node, is_draining))
+                    self._guarded(request, None, lambda store: set_draining(store, node, is_draining, nodes))
                 )
             case operator_api.AnnounceMaintenance(domain, seconds):
                 await self._context.maintenance.announce(domain, seconds, partial(self._guarded, request, None))

@@ -14,6 +14,7 @@ from shardline.coordinator.election.connectivity import Connectivity
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.election.transfer import Connections, LeadershipTransfer
 from shardline.coordinator.nodes.health import count_domains
+from shardline.coordinator.nodes.registry import fetch_record_copies
 from shardline.coordinator.records import lineage, quorum, recovery
 from shardline.coordinator.records.pieces import RECORD_BYTES_MAX
 from shardline.coordinator.records.store import STUCK_SECONDS
@@ -21,11 +22,12 @@ from shardline.coordinator.status import problems
 from shardline.coordinator.upkeep.garbage import GarbageCollector
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.errors import CatalogLostError, ShardlineError, UnavailableError
+from shardline.format.records import RecordCopy
 from shardline.limits import LEADER_CUT_OFF_SECONDS, SILENT_NODE_SECONDS
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api
 from shardline.protocol.messages import Done, Message
-from shardline.protocol.node_api import DropRecordCopies, GetRecordCopies, RecordCopies
+from shardline.protocol.node_api import DropRecordCopies
 from shardline.rpc.client import Client
 from shardline.rpc.config import named
 from shardline.rpc.metrics import Metric
@@ -273,11 +275,10 @@ class Leader:
         """Get the nodes' record copies. Refused nodes are asked too, since a foreign one may have a real one's name."""
 
         async def ask(name: str, address: str) -> recovery.RecordHolder:
-            reply = await self._client.call(named(name, address), GetRecordCopies(), RecordCopies)
-            return recovery.RecordHolder(
-                name, address, {record_copy.key: record_copy for record_copy in reply.record_copies}
-            )
+            copies = await fetch_record_copies(self._client, named(name, address))
+            return recovery.RecordHolder(name, address, {each.key: seen.setdefault(each, each) for each in copies})
 
+        seen: dict[RecordCopy, RecordCopy] = {}  # most nodes have the same, which must not take memory for each
         holders = []
         for refused in self._admission.refused_with_record_copies():
             with contextlib.suppress(ShardlineError):

@@ -148,8 +148,8 @@ class Node:
             case api.Ping(padding) if padding:
                 await connection.send(Done(), memoryview(padding))
                 return None
-            case api.GetRecordCopies():
-                return api.RecordCopies(list(self._disk.record_copies.values()))
+            case api.GetRecordCopies(batch):
+                return api.batch_of(list(self._disk.record_copies.values()), batch)
             case api.GetOrigin():
                 return api.OriginReply(self._disk.origin(), self._tenure)
             case api.PollNode(leader=leader):

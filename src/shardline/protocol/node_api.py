@@ -1,16 +1,18 @@
 """What a storage node can be asked."""
 
 import hashlib
+from collections.abc import Iterable
 from typing import Annotated, ClassVar, Literal
 
 import msgspec
 
 from shardline.format.records import Natural, RecordCopy, SaveId, Term
 from shardline.format.segments import Segment
-from shardline.limits import EXTENT_BLOCKS
+from shardline.limits import EXTENT_BLOCKS, MESSAGE_BYTES_MAX
 from shardline.protocol.messages import Message
 
 Extent = Annotated[tuple[int, ...], msgspec.Meta(min_length=1, max_length=EXTENT_BLOCKS)]
+RECORD_BATCH_BYTES = MESSAGE_BYTES_MAX // 4
 _KEY_ROUNDS = 512
 
 
@@ -116,11 +118,35 @@ class DropDuplicates(Message):
 
 
 class GetRecordCopies(Message):
-    pass
+    batch: Natural = 0
 
 
 class RecordCopies(Message):
     record_copies: list[RecordCopy]
+    batches: int = 1
+    digest: bytes = b""
+    """Of the keys and versions in all batches. Batches belong together only if they have the same."""
+
+
+def in_batches(record_copies: Iterable[RecordCopy]) -> list[list[RecordCopy]]:
+    """Cut the copies, in order, into at least one list. Each fits in a message, as all together may not."""
+    batches: list[list[RecordCopy]] = [[]]
+    size = 0
+    for record_copy in record_copies:
+        size += (own := len(msgspec.msgpack.encode(record_copy)))
+        if size > RECORD_BATCH_BYTES and batches[-1]:
+            batches.append([])
+            size = own
+        batches[-1].append(record_copy)
+    return batches
+
+
+def batch_of(record_copies: Iterable[RecordCopy], number: int) -> RecordCopies:
+    batches = in_batches(ordered := sorted(record_copies, key=lambda each: each.key))
+    versions = msgspec.msgpack.encode([(each.key, each.version, each.term_id) for each in ordered])
+    return RecordCopies(
+        batches[number] if number < len(batches) else [], len(batches), hashlib.sha256(versions).digest()
+    )
 
 
 class Ping(Message):

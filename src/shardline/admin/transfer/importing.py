@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shardline.admin.agentless import AgentlessLaunch
-from shardline.errors import InvalidInputError, NotSavedError, RefusedError
+from shardline.errors import InvalidInputError, NotSavedError, RefusedError, UnavailableError
 from shardline.format.records import Attempt, SaveId, SaveOutcome
 from shardline.format.segments import Segment
 from shardline.format.tables import pack_layout
@@ -22,6 +22,7 @@ from shardline.plan.layout import sizes_of
 from shardline.plan.save import segment_starts
 from shardline.protocol.coordinator_api import HostSave, LaunchView, ListSteps, Steps, UploadResult
 from shardline.rpc.client import LeaderClient
+from shardline.runtime import clock
 from shardline.runtime.tasks import in_thread, run_all
 from shardline.storage.writer import SegmentWriter, Written, coding_buffers
 from shardline.worker.staging import pack_plain
@@ -100,6 +101,7 @@ class Importer:
             advance(size)
 
         async def until(condition: Callable[[LaunchView], object]) -> LaunchView:
+            deadline = clock.now() + (seconds := max(_SILENCE_SECONDS, leader.patience))
             while True:
                 agentless.news.layouts = dict.fromkeys(agentless.unknown_layouts, self._layout)
                 view = await agentless.exchange()
@@ -112,6 +114,12 @@ class Importer:
                         raise (RefusedError if outcome.is_refused else NotSavedError)(outcome.reason)
                 if condition(view):
                     return view
+                if clock.now() > deadline:
+                    then = "It may yet be committed, so look at `shardline ls`" if save.report else "Nothing was saved"
+                    raise UnavailableError(
+                        f"The store has got no further with step {step} in {seconds:g} s. {then}. "
+                        "`shardline status` says what the store waits for."
+                    )
 
         async with agentless.joined():
             agentless.news.saves = [save]

@@ -49,6 +49,7 @@ from shardline.protocol.node_api import (
     PollNode,
     PutRecordCopies,
     RecordCopies,
+    in_batches,
 )
 from shardline.rpc.client import Client
 from shardline.runtime import clock
@@ -399,9 +400,7 @@ class NodeRegistry:
         except RefusedError:
             if admission.may_start_over(node.name, node.address, origin):
                 with contextlib.suppress(DiskError):  # it stays refused, and the next poll tries again
-                    if admission.can_spare(
-                        (await self._client.call(node.named_address, GetRecordCopies(), RecordCopies)).record_copies
-                    ):
+                    if admission.can_spare(await fetch_record_copies(self._client, node.named_address)):
                         await self._client.call(
                             node.named_address, DropRecordCopies(admission.unknown_terms(origin)), Done
                         )
@@ -481,9 +480,10 @@ class NodeRegistry:
                 continue
             versions = {record_copy.key: record_copy.version for record_copy in lacking}
             run_keys = [key for key in self.record_copies if key != STORE_KEY] if STORE_KEY in versions else []
-            request = PutRecordCopies(lacking, run_keys)
             try:
-                await self._client.call(node.named_address, request, Done, silence_seconds=TRANSFER_SECONDS)
+                for batch in in_batches(lacking):
+                    request = PutRecordCopies(batch, run_keys)
+                    await self._client.call(node.named_address, request, Done, silence_seconds=TRANSFER_SECONDS)
             except ShardlineError as error:
                 if node.takes_record_copies:
                     log.warning("%s did not take a record copy: %s", node.name, error)
@@ -496,6 +496,17 @@ class NodeRegistry:
                 node.record_versions.update(versions)
                 node.acknowledged_keys.update(versions)
             self.changed.fire()
+
+
+async def fetch_record_copies(client: Client, address: str) -> list[RecordCopy]:
+    """Return all that the node held at one moment."""
+    first = await client.call(address, GetRecordCopies(), RecordCopies)
+    for batch in range(1, first.batches):
+        reply = await client.call(address, GetRecordCopies(batch), RecordCopies)
+        if reply.digest != first.digest:
+            raise UnavailableError(f"the record copies of {address} changed while they were read")
+        first.record_copies += reply.record_copies
+    return first.record_copies
 
 
 async def consult(

@@ -92,7 +92,8 @@ def plan(catalog: CopiesByKey, holders: Sequence[RecordHolder], is_catalog_forei
     superseded = dict.fromkeys(
         record_copy for record_copy in (*catalog.values(), *held) if record_copy != newest[record_copy.key]
     )
-    deletions = {each for old in superseded for each in _deletions(old, newest, catalog, believed)}
+    backups = {each for key in {old.key for old in superseded} for each in _from_a_backup(newest[key], believed)}
+    deletions = {each for old in superseded for each in _deletions(old, newest, catalog, believed, backups)}
     store = _store_of(newest[STORE_KEY]) if STORE_KEY in newest else None
     left_out = [each for each in holders if each not in believed]
     heard = believed + [each for each in left_out if store and _adds_nothing(each, store, newest)]
@@ -282,15 +283,33 @@ def _have_diverged(one: RecordCopy, other: RecordCopy) -> bool:
 
 
 def _deletions(
-    old: RecordCopy, newest: CopiesByKey, catalog: CopiesByKey, believed: Collection[RecordHolder]
+    old: RecordCopy,
+    newest: CopiesByKey,
+    catalog: CopiesByKey,
+    believed: Collection[RecordHolder],
+    backups: Collection[RecordCopy],
 ) -> Iterator[Deletion]:
     """The checkpoints of an older record that recovery gives up, but not those that the store itself had retired."""
     if old.key == STORE_KEY:
         return
     new = newest[old.key]
     is_ancestor = (STORE_KEY not in newest or _is_of(newest[STORE_KEY], old)) and not _have_diverged(old, new)
-    if not (is_ancestor and _is_corroborated(new, old, catalog, believed)):
+    if not (is_ancestor and _is_corroborated(new, old, catalog, believed)) or old in backups:
         yield from _checkpoints_beyond(old, new)
+
+
+def _from_a_backup(new: RecordCopy, believed: Collection[RecordHolder]) -> list[RecordCopy]:
+    """The copies of a run's record from before its latest save began, if most nodes have such a one.
+
+    Those disks may have been put back to a backup. They then lack that save, and their older steps are all that can
+    still be read. After a mere loss of the catalog, nodes lag by less than a whole save.
+    """
+    if new.key == STORE_KEY or not (checkpoints := _run_of(new).checkpoints):
+        return []
+    copies = [each.record_copies[new.key] for each in believed if new.key in each.record_copies]
+    serial = max(each.serial for each in checkpoints)
+    stale = [each for each in copies if 0 < each.next_serial <= serial]
+    return stale if lineage.is_majority(len(stale), len(copies)) else []
 
 
 def _is_corroborated(

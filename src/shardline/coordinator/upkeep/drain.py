@@ -13,7 +13,7 @@ from functools import partial
 import numpy as np
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
-from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.nodes.health import NodeState, count_domains
 from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records import rules
@@ -27,7 +27,7 @@ from shardline.storage.placement import choose_code
 log = logging.getLogger(__name__)
 
 
-def set_draining(store: Store, name: str, is_draining: bool) -> None:
+def set_draining(store: Store, name: str, is_draining: bool, nodes: Collection[NodeState]) -> None:
     if name in store.drained and not is_draining:
         raise RefusedError(f"{name} is drained already. To bring it back, start it with another --name.")
     if name in store.drained or (name in store.nodes and (name in store.draining) == is_draining):
@@ -43,7 +43,19 @@ def set_draining(store: Store, name: str, is_draining: bool) -> None:
         raise RefusedError(
             f"With {then} failure domains, new saves would have less redundancy. Add a node in a new domain first."
         )
+    _require_live_domains([node for node in nodes if node.name in in_service], name)
     store.draining.append(name)
+
+
+def _require_live_domains(in_service: Collection[NodeState], name: str) -> None:
+    """Refuse a drain that would stop saves, since the other domains that it counts on are down."""
+    live = [node for node in in_service if node.is_writable]
+    if count_domains(node for node in live if node.name != name) < WITNESSES_MIN <= count_domains(live):
+        down = ", ".join(sorted(node.name for node in in_service if not node.is_writable))
+        raise RefusedError(
+            f"Without {name}, saves would stop, since they cannot use {down}. Mend that, or add a node in a new "
+            "domain first."
+        )
 
 
 class Drainer:
