@@ -55,7 +55,10 @@ class StartDecision(Enum):
     AWAIT_FRESHER = "waiting: a member with a fresher log goes first"
     AWAIT_MAJORITY = "waiting: etcd cannot start on our directory. Make room if its disk is full. We keep trying"
     AWAIT_ABDICATION = "waiting: a leader without a majority has yet to step down"
-    AWAIT_DATA = "waiting: the members that have any data are too few for a majority"
+    AWAIT_DATA = (
+        "waiting: the members that have any data are too few for a majority. If no disk can be brought back, stop "
+        "all members, start them on empty directories, and run `shardline recover`"
+    )
 
 
 def decide(name: str, me: WaitingMember, others: Mapping[str, Sighting]) -> StartDecision:
