@@ -13,10 +13,14 @@ Rank 1 connected again and reported its rollback, and the snapshot was committed
 
 **Cost.** None.
 
-## What is left
+## A worker that stays away
 
-A worker now [says that it hangs up](bug-reconnect-drops-the-pin.md). If even that message cannot be sent, the snapshot still commits if the worker dies then, or takes longer to connect again than the whole commit takes. It normally connects within 13 ms. That is the test's expected failure.
-An agent that is merely stuck does not bring this about: it has just read the worker's request, so the socket has room for the news. The send itself must fail, as it can for lack of kernel memory.
+A worker [says that it hangs up](bug-reconnect-drops-the-pin.md). If even that message could not be sent, as for lack of kernel memory, the snapshot still committed when the worker took longer to connect again than the commit took.
 
-The leader could keep the leave in force for every rank that has gone without a word. That was rejected without a trial, since it would lose the snapshot in a much likelier case: an outage makes the restore raise on one rank, and the launcher kills the rest.
-The exact fix is for the worker to ask again until its news is in the socket. It was not tried.
+**Fix.** The restore returns only once its news is in the socket of the connection that brought the leave. Otherwise the worker asks again, and raises if the snapshot has been committed meanwhile.
+That alone was not enough: an agent that was cut off from the leader answered the second request from its old view, which still showed the leave. So for a worker that left while it asked, the agent answers only from a view that it asked for after the leader had the new request.
+
+**Tests.** `tests/integration/restore/test_returning.py`, with real processes, and `test_a_worker_that_cannot_send_its_news_never_returns_from_a_restore_whose_snapshot_commits` in `test_raised_restores.py`, which fails without either half.
+They replace the expected failure of the first test. That dropped the message inside the agent after the worker had sent it, which a socket does not do, and which no worker could notice. Now the send itself fails, the worker stays away for up to 30 s, and the demand is the same: never both a return and a commit.
+
+**Cost.** One more small message to the agent in such a restore. If the connection fails at that moment, the restore takes up to two of the agent's polls longer, about 3 s, and raises if no agent or leader can be reached.

@@ -98,6 +98,7 @@ class Worker:
         self._answers: asyncio.Queue[tuple[api.Answer, SharedMemory | None, _AgentEnd]] = asyncio.Queue()
         self._calls = 0
         self.last_asked_to_return = -1
+        self.away_seconds = 0.0
         self._question: api.Ask | None = None
         self._news = Notifier()
         process.on_death.append(lambda: self._link.to_agent.put_nowait(None) if self._link else None)
@@ -149,7 +150,11 @@ class Worker:
                 raise NotFoundError(f"The run has no committed step {step}.")
             if self.protocol.must_ask_to_return(pin):
                 self.last_asked_to_return = number
-                await self._ask(api.MayReturn, Done)
+                while True:  # as in `AgentClient.ask_to_return`
+                    link = self._link
+                    await self._ask(api.MayReturn, Done)
+                    if link is self._link and self._send(self.protocol.news_of_return(), None):
+                        break
             point = pin.point
         finally:
             self.protocol.end_restore(point)
@@ -206,7 +211,8 @@ class Worker:
                     self.on_news()
                     self._news.fire()
             self._link = None
-            await asyncio.sleep(self._cluster.random.uniform(0.01, 0.8))  # so the ranks find a new agent one by one
+            # The ranks find a new agent one by one.
+            await asyncio.sleep(self._cluster.random.uniform(0.01, 0.8) + self.away_seconds)
 
     def _connect(self) -> _AgentEnd:
         (process, agent), channel = self._cluster.agent(self._process.machine), _AgentEnd()

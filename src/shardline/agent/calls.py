@@ -105,10 +105,11 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
 
 async def may_return(launch: HostLaunch, worker: Worker, call: Call) -> None:
     def is_answered() -> bool:
-        view = launch.view
+        view = launch.view if is_view_current() else None
         return view is not None and (max(view.returning, view.overtaken) > number or bool(view.fenced))
 
     number = worker.member.restores_done
+    is_view_current = launch.report_status_for_a_view() if worker.may_have_lost_leave else lambda: True
     if not is_answered():
         is_asked = any(other.member.is_returning for other in launch.present())
         worker.member.is_returning = True
@@ -117,6 +118,7 @@ async def may_return(launch: HostLaunch, worker: Worker, call: Call) -> None:
         why = "The store has yet to record that this restore discards the launch's snapshots. See `shardline status`."
         call.still_waiting(_passing_trouble(launch) or UnavailableError(why))
     _require_not_overtaken(launch, number)
+    worker.member.is_returning, worker.may_have_lost_leave = True, False  # even if another rank's request was enough
     call.answer(Done())
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from shardline.agent.context import AgentContext
@@ -59,6 +60,8 @@ class Worker:
     """The restore that it waits to have resolved."""
     last_resolved: int = -1
     last_read: int = -1
+    may_have_lost_leave: bool = False
+    """It left while it asked to return, so the leader may have voided a leave that our view still shows."""
     calls: TaskScope = field(default_factory=TaskScope)
     """The tasks that owe it an answer."""
 
@@ -87,7 +90,7 @@ class HostLaunch:
         self._reach = NodeReach(context.client)
         self._partner = ""
         self._last_commit_at = clock.now()
-        self._refusals_told = self._statuses_sent = 0
+        self._refusals_told = self._statuses_sent = self._statuses_told = self._statuses_in_view = 0
         self._forgotten_until = -1, 0
         self._must_repeat_refusals = False
         self._told = HostStatusReply(session=0, epoch=0)
@@ -156,7 +159,9 @@ class HostLaunch:
         await self.saves.close()
 
     def add(self, member: LaunchMember, channel: WorkerChannel) -> Worker:
+        before = self.workers.get(member.nonce)
         self.workers[member.nonce] = worker = Worker(member, channel)
+        worker.may_have_lost_leave = before is not None and (before.member.is_returning or before.may_have_lost_leave)
         self.report_status(urgently=len(self.workers) == member.world_size)
         return worker
 
@@ -193,6 +198,12 @@ class HostLaunch:
         if urgently:
             self._has_urgent_news.set()
 
+    def report_status_for_a_view(self) -> Callable[[], bool]:
+        """Return a test of whether the view was asked for after the leader had this status."""
+        sent = self._statuses_sent
+        self.report_status(urgently=True)
+        return lambda: self._statuses_in_view > sent
+
     async def _report_status_forever(self) -> None:
         while True:
             await self._has_news.wait()
@@ -222,7 +233,7 @@ class HostLaunch:
         self._asks_who_is_absent = False
         before, status_reply = self._told, await self._context.leader.call(host_status, HostStatusReply)
         self._told, self.trouble, self.absent = status_reply, None, status_reply.absent or self.absent
-        self.run_has_checkpoints = status_reply.run_has_checkpoints
+        self.run_has_checkpoints, self._statuses_told = status_reply.run_has_checkpoints, host_status.number
         # A new session has heard none of the earlier refusals.
         self._must_repeat_refusals = (
             status_reply.session != before.session and host_status.old_refusals < self._refusals_told
@@ -289,7 +300,9 @@ class HostLaunch:
                 watch.uploaded = old.upload.serial, self.saves.bytes_uploaded(old.upload)
             asked_at, time_counts, is_stranded = clock.now(), False, False
             try:
+                told = self._statuses_told
                 watched = await self._context.leader.call(watch, Watched, held_seconds=hold)
+                self._statuses_in_view = told
                 self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
                 answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
                 is_stranded, received_at = watched.is_stranded, clock.now()

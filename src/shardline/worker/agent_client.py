@@ -5,6 +5,7 @@ One thread listens on the socket. It receives outcomes and replaces an agent tha
 
 import atexit
 import contextlib
+import math
 import os
 import queue
 import select
@@ -75,6 +76,7 @@ class AgentClient:
         self._closed = Latch()
         self._channel: Channel[api.FromAgent] | None = None
         self._answers: queue.SimpleQueue[_Received] = queue.SimpleQueue()
+        self._has_hung_up = False
         self._calls = 0
         self._held_back: deque[SaveOutcome] = deque(maxlen=_HELD_BACK_MAX)
         self._last_loss = ""
@@ -166,6 +168,29 @@ class AgentClient:
     def ask_for(self, make: Callable[[int], api.Ask], kind: type[C], timeout: float) -> C:
         return next(content for content, _ in self.ask(make, timeout) if isinstance(content, kind))
 
+    def ask_to_return(self, timeout: float) -> None:
+        """Get leave for the restore to return, and use it on the connection that it came by.
+
+        If that connection ends first, the store may take this rank for dead and void the leave. So it asks again.
+        """
+
+        def tell(channel: Channel[api.FromAgent] | None) -> bool:
+            if channel is None or channel is not self._channel:
+                return False
+            self.send(self.protocol.news_of_return())
+            if channel.outbox:  # it must not get there later, when the restore may have raised
+                self._hang_up()
+            return not self._has_hung_up
+
+        deadline = math.inf
+        while time.monotonic() < deadline:
+            channel = self._channel
+            self.ask_for(api.MayReturn, Done, timeout)
+            if self.locked(partial(tell, channel)):
+                return
+            deadline = min(deadline, time.monotonic() + timeout)
+        raise UnavailableError(f"The connection to the agent keeps failing: {self._last_loss}")
+
     def close(self) -> None:
         self._closed.set()
         _open.discard(self)
@@ -218,6 +243,7 @@ class AgentClient:
 
     def _hang_up(self) -> None:
         if self._channel:
+            self._has_hung_up = True
             with contextlib.suppress(OSError):
                 if not self._closed.is_set:  # this needs no descriptor, and goes past the outbox
                     self._channel.socket.send(_HANGING_UP, socket.MSG_NOSIGNAL)
@@ -263,7 +289,7 @@ class AgentClient:
 
     def _converse(self, channel: Channel[api.FromAgent]) -> None:
         with self.lock:
-            self._channel = channel
+            self._channel, self._has_hung_up = channel, False
             self._held_back.clear()
             self.protocol.repeat()
             if self._ask:

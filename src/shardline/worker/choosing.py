@@ -14,7 +14,6 @@ from shardline.errors import NotFoundError
 from shardline.format.records import GivenPin, Pin
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
-from shardline.protocol.messages import Done
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.pinned import Description, Pinned
 
@@ -70,7 +69,7 @@ class Chooser:
             pin = pin or self._resolve(step, rewind, check)
             yield self._pinned(pin, expect)
             if self._link.protocol.must_ask_to_return(pin):
-                self._link.ask_for(api.MayReturn, Done, self._timeout)
+                self._link.ask_to_return(self._timeout)
             point = pin.point
         finally:
             self._link.locked(partial(self._link.protocol.end_restore, point, threading.current_thread()))

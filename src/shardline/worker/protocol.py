@@ -189,6 +189,10 @@ class WorkerProtocol:
         """
         return self._began_with_a_snapshot and not pin.is_rewind
 
+    def news_of_return(self) -> api.RestoreDone:
+        """What `end_restore` will send if the restore returns. It does no harm for the agent to hear that twice."""
+        return api.RestoreDone(self.member.restores_done + 1, self.member.restores_done + 1)
+
     def end_restore(self, point: ResumePoint | None, thread: Thread | None = None) -> None:
         """The point is None if the restore raises. `close` then still commits the newest snapshot, or says why not."""
         self.continuity.note_restore(self.member.restores_done, point, thread)

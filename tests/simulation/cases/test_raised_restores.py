@@ -271,18 +271,8 @@ def test_a_rollback_returns_on_full_disks() -> None:
     play(script, SHAPE)
 
 
-@pytest.mark.parametrize(
-    "is_back",
-    [
-        "during the upload",
-        pytest.param(
-            "after the commit",
-            marks=pytest.mark.xfail(strict=True, raises=LookupError, reason="A worker that hangs up looks dead."),
-        ),
-    ],
-)
 def test_a_restore_that_returns_while_its_worker_has_hung_up_discards_the_snapshot(
-    is_back: str, monkeypatch: pytest.MonkeyPatch
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         async def raise_on_rank_0(self: SimulatedWorker, make: Callable[[int], api.Ask], *arguments: Any) -> Any:
@@ -300,8 +290,7 @@ def test_a_restore_that_returns_while_its_worker_has_hung_up_discards_the_snapsh
             if not (isinstance(message, api.RestoreDone) and message.rolled_back):
                 hear(self, message, memory)
                 return
-            if is_back == "during the upload":
-                begin_outage(cluster, "hosts cut off from the nodes")
+            begin_outage(cluster, "hosts cut off from the nodes")
             self._worker.member.left = True
             self._launch.report_status(urgently=True)
             asyncio.get_running_loop().call_later(1, call_again)
@@ -319,5 +308,53 @@ def test_a_restore_that_returns_while_its_worker_has_hung_up_discards_the_snapsh
         await asyncio.sleep(60)
         if any(each.attempt.is_snapshot for each in history.commits):
             raise LookupError("The snapshot is committed, though the restore has returned on rank 1.")
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+@pytest.mark.parametrize("away_seconds", [0, 1, 30])
+def test_a_worker_that_cannot_send_its_news_never_returns_from_a_restore_whose_snapshot_commits(
+    away_seconds: float, is_cut_off: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """With `is_cut_off`, its agent tells the leader that it has left, and then hears no more."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        async def raise_on_rank_0(self: SimulatedWorker, make: Callable[[int], api.Ask], *arguments: Any) -> Any:
+            if isinstance(make(0), api.Read) and self.protocol.member.rank == 0:
+                raise UnavailableError("This rank's restore fails.")
+            return await ask(self, make, *arguments)
+
+        def send_or_hang_up(self: SimulatedWorker, message: Any, memory: Any) -> bool:
+            if isinstance(message, api.RestoreDone) and message.rolled_back and self._link and not has_failed:
+                has_failed.append(True)
+                link, self._link, self.away_seconds = self._link, None, away_seconds
+                link.to_agent.put_nowait(None)
+            return send(self, message, memory)
+
+        def take_news(self: HostLaunch, old: Any, view: Any) -> None:
+            if is_cut_off and has_failed and any(each.member.rank == 1 for each in self.workers.values()):
+                cluster.network.cuts.append(({"host1"}, set(cluster.coordinators)))
+                self.view = old
+            else:
+                take(self, old, view)
+
+        has_failed: list[bool] = []
+        ask, send, take = SimulatedWorker._ask, SimulatedWorker._send, HostLaunch._take_news
+        monkeypatch.setattr(SimulatedWorker, "_send", send_or_hang_up)
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 2, timeout=90, ignores_errors=True, uses_all_hosts=True))
+        await outcomes(job, 2)
+        monkeypatch.setattr(SimulatedWorker, "_ask", raise_on_rank_0)
+        with monkeypatch.context() as patch:
+            patch.setattr(HostLaunch, "_take_news", take_news)
+            await asyncio.sleep(60)
+        heal(cluster)
+        await asyncio.sleep(20)
+        assert has_failed and all(each.has_raised or each.ended < cluster.loop.now for each in history.restores)
+        job.kill()
+        await asyncio.sleep(60)
+        has_returned = not all(each.has_raised for each in history.restores)
+        assert has_returned != any(each.attempt.is_snapshot for each in history.commits)
 
     play(script, SHAPE)
