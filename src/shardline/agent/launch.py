@@ -234,6 +234,8 @@ class HostLaunch:
             self.workers[nonce].refusal = failure
         if status_reply.unknown_layouts or self._must_repeat_refusals or is_leader_silent:
             self.report_status(urgently=True)
+        elif status_reply.must_repeat:
+            self.report_status(urgently=False)
 
     def _note_trouble(self, error: Exception) -> None:
         """Saves wait out an outage. An internal error would only repeat until their deadline, so it ends them now."""

@@ -71,7 +71,10 @@ def test_a_late_rank_gets_no_other_step_if_a_rollback_has_undone_the_pin(
     cluster.loop.run(script())
 
 
-def test_a_late_rank_gets_no_other_step_if_the_pin_is_undone_and_the_rank_that_had_it_is_gone() -> None:
+@pytest.mark.parametrize("restarted", [(), ("node0",), ("node0", "node1", "node2")])
+def test_a_late_rank_gets_no_other_step_if_the_pin_is_undone_and_the_rank_that_had_it_is_gone(
+    restarted: tuple[str, ...],
+) -> None:
     async def script() -> None:
         cluster.start_servers()
         cluster.hosts = ["host1"]
@@ -87,6 +90,7 @@ def test_a_late_rank_gets_no_other_step_if_the_pin_is_undone_and_the_rank_that_h
         cluster.kill("coordinator0")
         cluster.etcd.keys = keys
         set_full(cluster, False)
+        restart(cluster, *restarted)
         cluster.start("coordinator0")
         assert await reader.changed.until(lambda: reader.is_over, 100)
         first, late = (each.version and each.version.step for each in history.restores)
@@ -98,10 +102,20 @@ def test_a_late_rank_gets_no_other_step_if_the_pin_is_undone_and_the_rank_that_h
     cluster.loop.run(script())
 
 
+def restart(cluster: Cluster, *names: str) -> None:
+    for name in names:
+        cluster.kill(name)
+    for name in names:
+        cluster.start(name)
+
+
 async def lose_a_host_and_the_leader(
-    cluster: Cluster, history: History, restore: Action, commits: bool, leaders: int = 1
+    cluster: Cluster, history: History, restore: Action, commits: bool, leaders: int = 1, nodes_vouch: bool = False
 ) -> Job:
-    """Rank 1 of a reader makes this restore, after step 1 and a change of leader. Rank 0 has fallen silent by then."""
+    """Rank 1 of a reader makes this restore, after step 1 and a change of leader. Rank 0 has fallen silent by then.
+
+    Unless `nodes_vouch`, a node restarts with the leader, and so nothing shows that no pin was undone.
+    """
     cluster.start_servers()
     cluster.hosts = ["host1"]
     saves = [Action("save"), *[Action("save", 17)] * commits]
@@ -111,8 +125,7 @@ async def lose_a_host_and_the_leader(
     await asyncio.sleep(3)
     cluster.network.cuts += [({"host0"}, {"coordinator0"}), ({"coordinator0"}, {"host0"})]
     for _ in range(leaders):
-        cluster.kill("coordinator0")
-        cluster.start("coordinator0")
+        restart(cluster, "coordinator0", *([] if nodes_vouch else ["node0"]))
         await asyncio.sleep(20)
     return reader
 
@@ -175,7 +188,8 @@ def test_their_minute_counts_from_the_request_however_long_ago_the_leader_change
     cluster.loop.run(script())
 
 
-def test_no_leader_waits_for_a_rank_that_has_closed() -> None:
+@pytest.mark.parametrize("seconds_before", [8, 1.1, 0.9, 0.5, 0.1])
+def test_no_leader_waits_for_a_rank_that_has_closed(seconds_before: float) -> None:
     async def script() -> None:
         cluster.start_servers()
         cluster.hosts = ["host1"]
@@ -184,18 +198,33 @@ def test_no_leader_waits_for_a_rank_that_has_closed() -> None:
         actions = [Action("restore"), Action("restore", ends=0, only_by=0), Action("restore", 25)]
         program = Program(actions, 2, read_only=True, uses_all_hosts=True, is_in_lockstep=False)
         reader = Job(cluster, history, MODEL, program)
-        await asyncio.sleep(10)
-        cluster.kill("coordinator0")
-        cluster.start("coordinator0")
-        assert await reader.changed.until(lambda: reader.is_over, 20) and not reader.errors
+        while sum(each.version is not None for each in history.restores) < 2:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(seconds_before)
+        restart(cluster, "coordinator0", "node0")
+        assert await reader.changed.until(lambda: reader.is_over, 30 - seconds_before) and not reader.errors
         assert [each.version and each.version.step for each in history.restores] == [1, 1, 2]
 
     cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
     cluster.loop.run(script())
 
 
+@pytest.mark.parametrize("leaders", [1, 2])
+def test_a_rank_gets_the_latest_step_after_a_plain_change_of_leader_though_its_fellow_is_silent_for_good(
+    leaders: int,
+) -> None:
+    async def script() -> None:
+        restore = Action("restore", 5 + 20 * leaders, only_by=1)
+        reader = await lose_a_host_and_the_leader(cluster, history, restore, True, leaders, nodes_vouch=True)
+        assert await reader.changed.until(lambda: reader.action == 1 or reader.errors, 5)
+        assert not reader.errors and [each.version and each.version.step for each in history.restores] == [2]
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
+    cluster.loop.run(script())
+
+
 @pytest.mark.xfail(strict=True, raises=LookupError, reason="The silent rank may have had a pin that a rollback undid.")
-def test_a_rank_gets_the_latest_step_after_a_plain_change_of_leader_though_its_fellow_is_silent_for_good() -> None:
+def test_it_also_does_if_a_node_has_restarted_with_the_leader() -> None:
     async def script() -> None:
         reader = await lose_a_host_and_the_leader(cluster, history, Action("restore", 25, only_by=1), commits=True)
         assert await reader.changed.until(lambda: reader.action == 1 or reader.errors, 100)
@@ -219,6 +248,34 @@ def test_a_late_rank_gets_no_other_step_if_the_undone_pin_was_made_beside_a_stuc
         await asyncio.sleep(35)
         keys = dict(cluster.etcd.keys)
         await asyncio.sleep(10)
+        cluster.power_off("host0")
+        cluster.kill("coordinator0")
+        cluster.etcd.keys = keys
+        set_full(cluster, False)
+        cluster.start("coordinator0")
+        assert await reader.changed.until(lambda: reader.is_over, 150)
+        assert await latest_step_at(cluster, "coordinator0") == 2
+        assert [each.version and each.version.step for each in history.restores] in ([1, 1], [1, None])
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
+    cluster.loop.run(script())
+
+
+def test_a_late_rank_gets_no_other_step_if_the_undone_pin_was_handed_out_by_the_successor_of_its_maker() -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        cluster.hosts = ["host1"]
+        await outcomes(Job(cluster, history, MODEL, Program([Action("save"), Action("save", 27)], 1)), 1)
+        cluster.hosts = ["host0", "host1"]
+        actions = [Action("restore", 5, only_by=0), Action("restore", 35, only_by=1)]
+        reader = Job(cluster, history, MODEL, Program(actions, 2, read_only=True, uses_all_hosts=True))
+        await asyncio.sleep(3)
+        set_full(cluster, True)
+        keys = dict(cluster.etcd.keys)
+        while not any(b"run." in key and value != keys.get(key) for key, value in cluster.etcd.keys.items()):
+            await asyncio.sleep(0.001)
+        restart(cluster, "coordinator0")
+        await asyncio.sleep(15)
         cluster.power_off("host0")
         cluster.kill("coordinator0")
         cluster.etcd.keys = keys

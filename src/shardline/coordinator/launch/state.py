@@ -149,6 +149,9 @@ class LaunchState:
                 status_reply.admitted.append(member.nonce)
             elif launch and host_status.asks_who_is_absent:
                 status_reply.absent = self._absent(launch)
+        if launch and self._must_record_closed_ranks(launch):
+            closed = {member.rank for member in members if member.has_closed and member.epoch}
+            status_reply.must_repeat = bool(closed) and not closed <= rules.closed_ranks(launch)
         if launch and not fenced:
             status_reply.unknown_layouts = self.saves.hear(host_status)
         if host_status.restores:
@@ -288,6 +291,7 @@ class LaunchState:
             except _TooSoonError:
                 self._asked_restores[number], self._rescue = asked, rescue
                 break
+            await self._secure_pin(is_refusal=bool(refusal))
         if launch := self._launch:
             are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
@@ -300,6 +304,16 @@ class LaunchState:
                 rolled_back = self._membership.rolled_back if has_ended else None
                 await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent, rolled_back))
 
+    async def _secure_pin(self, is_refusal: bool) -> None:
+        """The view waits for this, so that no rank has an answer which another leader could overlook."""
+        while (launch := self._launch) and launch.world_size > 1:
+            with contextlib.suppress(UnavailableError):
+                await self._records.secure_pins([self._id.run])
+                if not is_refusal:  # a leader that has just begun on a copy of the catalog would not have seen the pin
+                    await self._confirm_with_nodes()
+                return
+            await asyncio.sleep(_TICK_SECONDS)
+
     async def _note_closed_ranks(self) -> None:
         launch, closed = self._launch, self._membership.closed
         if len(closed) != self._closed_count:
@@ -307,20 +321,25 @@ class LaunchState:
         if launch is None or launch.roster is None or clock.now() < self._note_closed_at:
             return
         self._note_closed_at = math.inf
-        # The writer's own commits put no restore in doubt.
-        if launch.epoch != self._records.run(self._id.run).writer_epoch and self._has_workers():
+        if self._must_record_closed_ranks(launch):
             note = partial(
                 rules.note_closed, token=launch.token, ranks=set(closed), given=self._membership.given_pins()
             )
             with contextlib.suppress(RefusedError):  # the record is full
                 await self._records.update(self._id.run, note)
 
+    def _must_record_closed_ranks(self, launch: Launch) -> bool:
+        """Whether other ranks may go on restoring. The writer's own commits put no restore in doubt."""
+        is_over = launch.has_ended or len(self._membership.departed) == launch.world_size
+        return not is_over and launch.epoch != self._records.run(self._id.run).writer_epoch
+
     def _is_whole(self) -> bool:
-        """Whether this leader has heard every rank that may know of a pin which the record lacks."""
+        """Whether no rank that this leader has yet to hear can know of a pin which the record lacks."""
         launch, membership = self._launch, self._membership
-        if launch and launch.closed and membership.digest is None:
-            return len(membership.members.keys() | rules.closed_ranks(launch)) == launch.world_size
-        return membership.digest is not None
+        if launch is None or membership.digest is not None:
+            return membership.digest is not None
+        is_heard = len(membership.members.keys() | rules.closed_ranks(launch)) == launch.world_size
+        return is_heard or self._records.has_every_pin_since(launch.muster.term)
 
     async def _let_restores_return(self) -> None:
         launch, wanted = self._launch, max(self._membership.returning.values(), default=0)
