@@ -37,7 +37,7 @@ from shardline.errors import (
 )
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, RecordCopy, SaveId
 from shardline.format.segments import Segment
-from shardline.limits import NODE_POLL_SECONDS, TRANSFER_SECONDS
+from shardline.limits import CONTROL_SECONDS, NODE_POLL_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import NodeHeartbeat, NodeRow, NodeSet, Placement, Use
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import (
@@ -49,6 +49,7 @@ from shardline.protocol.node_api import (
     PollNode,
     PutRecordCopies,
     RecordCopies,
+    in_batches,
 )
 from shardline.rpc.client import Client
 from shardline.runtime import clock
@@ -76,6 +77,9 @@ class NodeRegistry:
         """Tells this leader's polls from another's."""
         self.term = 0
         """The number that this leader's term has, or will have."""
+        self.has_term_begun = False
+        self.vouch_from = 0
+        """For `PollNode.vouch_from`."""
         self.stalled_saves: set[SaveId] = set()
         """The open saves that have long been waiting for silent hosts. Upkeep does not wait for those."""
         self.is_store_busy = False
@@ -350,6 +354,7 @@ class NodeRegistry:
             confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
             saves = [*wanted, *confirming]
             request = PollNode(node.cursor, uploading, saves, self.is_store_busy, self.claim, node.versions_mark)
+            request.term, request.vouch_from = self.term if self.has_term_begun else 0, self.vouch_from
             try:
                 asked = clock.now()
                 node_report = await self._call_for_report(node, request)
@@ -399,9 +404,7 @@ class NodeRegistry:
         except RefusedError:
             if admission.may_start_over(node.name, node.address, origin):
                 with contextlib.suppress(DiskError):  # it stays refused, and the next poll tries again
-                    if admission.can_spare(
-                        (await self._client.call(node.named_address, GetRecordCopies(), RecordCopies)).record_copies
-                    ):
+                    if admission.can_spare(await fetch_record_copies(self._client, node.named_address)):
                         await self._client.call(
                             node.named_address, DropRecordCopies(admission.unknown_terms(origin)), Done
                         )
@@ -455,11 +458,14 @@ class NodeRegistry:
             while _has_more(node) and not self._paging.locked():
                 async with self._paging:
                     await self.poll(node)
+            slept_at = clock.now()
             if self._is_large:  # vary the pause, or all answers would come together and delay other requests
                 node.poll_seconds = _POLL_SECONDS_LARGE
                 await asyncio.sleep(_POLL_SECONDS_LARGE * clock.random().uniform(0.75, 1.25))
             else:
                 await asyncio.sleep(NODE_POLL_SECONDS)
+            if clock.now() - slept_at > CONTROL_SECONDS:  # we were paused, and must not disturb a successor's nodes
+                await asyncio.sleep(2 * NODE_POLL_SECONDS)  # meanwhile the catalog shows whether there is one
 
     async def _keep_informed(self, node: NodeState) -> None:
         while True:
@@ -481,9 +487,10 @@ class NodeRegistry:
                 continue
             versions = {record_copy.key: record_copy.version for record_copy in lacking}
             run_keys = [key for key in self.record_copies if key != STORE_KEY] if STORE_KEY in versions else []
-            request = PutRecordCopies(lacking, run_keys)
             try:
-                await self._client.call(node.named_address, request, Done, silence_seconds=TRANSFER_SECONDS)
+                for batch in in_batches(lacking):
+                    request = PutRecordCopies(batch, run_keys)
+                    await self._client.call(node.named_address, request, Done, silence_seconds=TRANSFER_SECONDS)
             except ShardlineError as error:
                 if node.takes_record_copies:
                     log.warning("%s did not take a record copy: %s", node.name, error)
@@ -496,6 +503,17 @@ class NodeRegistry:
                 node.record_versions.update(versions)
                 node.acknowledged_keys.update(versions)
             self.changed.fire()
+
+
+async def fetch_record_copies(client: Client, address: str) -> list[RecordCopy]:
+    """Return all that the node held at one moment."""
+    first = await client.call(address, GetRecordCopies(), RecordCopies)
+    for batch in range(1, first.batches):
+        reply = await client.call(address, GetRecordCopies(batch), RecordCopies)
+        if reply.digest != first.digest:
+            raise UnavailableError(f"the record copies of {address} changed while they were read")
+        first.record_copies += reply.record_copies
+    return first.record_copies
 
 
 async def consult(

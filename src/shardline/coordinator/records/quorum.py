@@ -12,7 +12,9 @@ has the whole argument.
 
 import math
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
+from itertools import islice
 
 from shardline.coordinator.nodes.health import NodeState, count_domains
 from shardline.coordinator.records.lineage import is_majority
@@ -69,6 +71,24 @@ def is_witnessed_as_far_as_possible(record_copy: RecordCopy, store: Store, nodes
     return _is_all_that_can_be(store, _holders(record_copy, nodes), willing)
 
 
+def is_rollback_noticed(record_copy: RecordCopy, store: Store, term: Term, nodes: Nodes) -> bool:
+    """Whether every later leader would find out if its catalog lacked this version."""
+    return is_commit_witnessed(record_copy, store, nodes) and not could_outvote(store, term, nodes)
+
+
+def vouched_from(store: Store, term: Term, nodes: Nodes) -> float:
+    """The term since which no pin has missed the witnesses. This takes them all, since only one need have been told."""
+    reports = ((node.name, node.node_report) for node in nodes if node.node_report)
+    terms = {name: each.vouches_from for name, each in reports if each.last_term >= term.number}
+    return max((terms.get(name, math.inf) for quorum in store.quorums for name in quorum.witnesses), default=math.inf)
+
+
+def has_stopped_vouching(quorums: Iterable[Quorum], before: int, nodes: Nodes) -> bool:
+    """Whether some witness of each quorum no longer vouches for the terms before this one."""
+    told = {node.name for node in nodes if node.node_report and node.node_report.vouches_from >= before}
+    return all(told & quorum.witnesses.keys() for quorum in quorums)
+
+
 def meets_every_witness(store: Store, heard: Nodes) -> bool:
     """Whether a new leader has heard from a witness of every commit.
 
@@ -105,14 +125,13 @@ def next_quorums(
     asked = [node for node in nodes if node.up and node.asked_at >= held_at]
     if former and not excludes_a_rival(store, asked, [node for node in asked if node.is_undisturbed], nodes):
         return current, former
+    if any(node.may_serve_last_leader for node in nodes):
+        return current, None
     ready = [node for node in _ready(record_copies[STORE_KEY], nodes) if node not in hesitant]
     wanted = quorum_of(_choose(members, current, ready))
     if wanted == current or not (wanted.witnesses and _can_replace(current, ready) and _can_replace(wanted, ready)):
         return current, None
-    has_all_record_copies = all(
-        _count(wanted, _holders(record_copy, nodes)) >= wanted.needed for record_copy in record_copies.values()
-    )
-    return (wanted, current) if has_all_record_copies else (current, None)
+    return (wanted, current) if _has_all(wanted, record_copies.values(), nodes) else (current, None)
 
 
 def is_change_held(store: Store, store_copy: RecordCopy, nodes: Nodes) -> bool:
@@ -168,13 +187,11 @@ def has_displaced(store: Store, agreeing: Nodes, nodes: Nodes) -> bool:
         return True
     silent.difference_update(agreeing := set(agreeing))
     held = sorted((node for node in nodes if node.has_stored_term or node in agreeing), key=lambda n: n.held_since)
-
-    def is_displaced(quorum: Quorum) -> bool:
-        last = bisect_left(range(1, len(held) + 1), True, key=lambda count: _can_replace(quorum, held[:count]))
-        since = held[last].held_since if last < len(held) else math.inf
-        return _count(quorum, (node for node in silent if node.asked_at < since)) <= quorum.silent_max
-
-    return all(map(is_displaced, store.quorums))
+    quorum = store.quorum  # the earlier leader needs it too, since we make no other until this is final
+    last = bisect_left(range(1, len(held) + 1), True, key=lambda count: _can_replace(quorum, held[:count]))
+    if last == len(held):  # we commit nothing, so it is enough that we would see a commit of theirs
+        return _count(quorum, silent) < quorum.needed
+    return _count(quorum, (node for node in silent if node.asked_at < held[last].held_since)) <= quorum.silent_max
 
 
 def may_have_a_rival(store: Store, nodes: Nodes) -> bool:
@@ -262,6 +279,20 @@ def _holders(record_copy: RecordCopy, nodes: Nodes) -> list[NodeState]:
 
 def _able(nodes: Nodes) -> list[NodeState]:
     return [node for node in nodes if node.can_witness]
+
+
+def _has_all(quorum: Quorum, record_copies: Iterable[RecordCopy], nodes: Nodes) -> bool:
+    """It asks no more nodes than it must, since 512 nodes and 10,000 runs would stall the leader for seconds."""
+    domains = defaultdict[str, list[NodeState]](list)
+    for node in nodes:
+        if node.name in quorum.witnesses:
+            domains[quorum.witnesses[node.name]].append(node)
+
+    def is_held(record_copy: RecordCopy) -> bool:
+        holding = (domain for domain in domains.values() if any(node.holds(record_copy) for node in domain))
+        return len(list(islice(holding, quorum.needed))) == quorum.needed
+
+    return all(map(is_held, record_copies))
 
 
 def _ready(store_copy: RecordCopy, nodes: Nodes) -> list[NodeState]:
