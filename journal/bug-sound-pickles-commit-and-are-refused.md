@@ -18,4 +18,4 @@ The checks against hostile pickles caused this, and their authors listed it as a
 **Tests.** The last four in `tests/integration/security/test_extra_state.py`, `test_sound_pickles.py` beside it, `test_extra_state_that_a_load_would_refuse_is_not_saved` in `tests/trainers/test_megatron.py`, and the last in `test_torchtitan_loader.py`.
 The older tests of hostile extra state saved it with the engine imported, which is now refused. They now hide the engine during that save, so they still test the restore, with the same assertions.
 
-**Cost.** In a process with Transformer Engine, each save unpickles each layer's extra state, which takes about 0.5 ms for the stand-in's. A loader's state takes 0.1 to 0.4 ms more for each thousand items.
+**Cost.** A save of a `state_dict()`, or through `StorageWriter`, cannot see whose extra state a pickle is. It refuses what a restore of the same form would refuse, though a restore that got the module itself might accept it. In a process with Transformer Engine, each save unpickles each layer's extra state, which takes about 0.5 ms for the stand-in's. A loader's state takes 0.1 to 0.4 ms more for each thousand items.

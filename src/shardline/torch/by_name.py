@@ -90,7 +90,10 @@ class Naming:
     def of(cls, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> "Naming":
         naming = cls._latest.get(optimizer)
         if naming is None or not naming._is_current(optimizer, tensors):
-            naming = cls._latest[optimizer] = cls(optimizer, tensors)
+            older, naming = naming, cls(optimizer, tensors)
+            if older and "_order" in vars(older) and older._has_parameters_of(optimizer):
+                naming._order = older._order  # The search can take seconds.
+            cls._latest[optimizer] = naming
         return naming
 
     def stored(self, state: Mapping[str, Any]) -> Mapping[str, Any]:
@@ -113,13 +116,18 @@ class Naming:
         return order_in_model(list(chain.from_iterable(self._parameters)))
 
     def _is_current(self, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> bool:
-        if len(optimizer.param_groups) != len(self._parameters) or list(tensors) != self._entries:
+        if not self._has_parameters_of(optimizer) or list(tensors) != self._entries:
             return False
         # The same names may stand for other tensors now, as when a student and its teacher have changed places.
         for name, parameter in zip(self._names, chain.from_iterable(self._parameters), strict=True):
             entry = tensors.get(name, parameter)
             if entry is not parameter and identity_of(entry) != identity_of(parameter):
                 return False
+        return True
+
+    def _has_parameters_of(self, optimizer: torch.optim.Optimizer) -> bool:
+        if len(optimizer.param_groups) != len(self._parameters):
+            return False
         pairs = zip(optimizer.param_groups, self._parameters, strict=True)
         return all(len(now["params"]) == len(old) and all(map(operator.is_, now["params"], old)) for now, old in pairs)
 

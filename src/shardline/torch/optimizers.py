@@ -62,6 +62,8 @@ def forget_first_step(name: str, state: Any, optimizer: object, saved: Sequence[
             *getattr(optimizer, "defaults", ()),
         }
         groups = state["param_groups"]
+        # An empty dict is saved under no name.
+        kept |= {str(key) for each in groups for key in each if isinstance(each[key], Mapping) and not each[key]}
         state["param_groups"] = [
             {key: each[key] for key in each if str(key).partition(".")[0] in kept} for each in groups
         ]

@@ -100,3 +100,9 @@ def resume_without_a_group(store: str, run: str) -> None:
 def test_ranks_with_no_process_group_divide_the_keys_too(healthy: Cluster) -> None:
     on_ranks(healthy, 1, save_all, run := secrets.token_hex(8))
     on_ranks(healthy, 2, resume_without_a_group, run)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They do not compare on an unchanged world size.")
+def test_as_many_ranks_as_before_divide_the_keys_too(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, save_all, run := secrets.token_hex(8))
+    on_ranks(healthy, 2, resume_on_two, run, {})

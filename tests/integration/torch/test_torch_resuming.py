@@ -573,3 +573,21 @@ def test_parameters_may_move_in_an_optimizer_that_has_no_state(ckpt: Checkpointe
     old, new = stepped_alone("ab", 0), stepped_alone("ba", 0)
     ckpt.commit(1, {"optimizer": old[1]})
     assert ckpt.restore({"optimizer": new[1]}) == 1
+
+
+def test_an_optimizer_s_model_is_searched_for_once_though_the_state_gains_names(ckpt: Checkpointer) -> None:
+    held = stepped_alone("ab")
+    with mock.patch("shardline.torch.by_name.names_in_model", return_value=("a", "b")) as search:
+        for step in (1, 2):
+            ckpt.commit(step, {"optimizer": held[1], f"loose {step}": ONES})
+    assert search.call_count == 1
+
+
+def test_a_rollback_keeps_an_option_that_is_an_empty_dict(ckpt: Checkpointer) -> None:
+    model = nn.Linear(2, 2)
+    optimizer = torch.optim.SGD([{"params": model.parameters(), "notes": {}}], momentum=0.9)
+    ckpt.commit(0, state := {"model": model, "optimizer": optimizer})
+    model(torch.ones(2)).sum().backward()
+    optimizer.step()
+    ckpt.restore(state)
+    assert optimizer.param_groups[0]["notes"] == {}
