@@ -52,10 +52,10 @@ The last rule found a lost snapshot in an old record, which the earlier judge ha
 
 Much of it is time in which faults do follow each other without a gap. Only another workload could lower that. The last column is too strict: it blames an error in an older record that met a real outage.
 
-A server's `InternalError` is excused only if it names a lack of memory or descriptors, and [that fault](kinds-of-fault.md) was in force during the call.
+A server's `InternalError` is excused only if it names a lack of memory or descriptors, and [that fault](kinds-of-fault.md) was in force on a coordinator during the call.
 
 Three stories of `test_history_excuses.py` changed. The two about a cut of one second now have a restore that waits for another launch, since any other is no longer excused after 30 s.
-In "old rot and another node that is away" the restore now raises 15 s after the kill, and not 1 s. The test of the share expects 9 s where it had 20, and 20 for the wait.
+In "old rot and another node that is away" the restore now raises 15 s after the kill, and not 1 s. The test of the share expects 9 s where it had 20, and 20 for the wait. [A second reader](replaced-tests.md#the-changes-since-12cfd57) has checked these edits.
 
 ## The simulator
 

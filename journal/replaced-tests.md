@@ -478,3 +478,52 @@ A reader who had written none of them checked these, up to 595cfb8. Verdicts com
 | `test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_the_runs` | As strict. Its timing has changed, but only so that no poll mends the disk before the test looks. |
 | `test_restore_partitions.py`, `test_exits.py`, and the tests that lost an `xfail` mark | Stricter. The first keeps its seed and adds five. |
 | The stand-ins in `test_slow_leader.py`, `test_meanwhile.py`, `test_drain_verb.py` and `test_late_rewind.py` | As strict. |
+
+## The changes since 12cfd57
+
+A reader who had written none of them checked these. Verdicts compare with 12cfd57, and come from reading unless they name a run. Each test that was mended passes, so none of the looser forms hid a bug.
+
+### The fault checks after 12cfd57
+
+| Check | Verdict |
+|---|---|
+| The history checker's excuse for an outage in a join or a restore | Stricter nearly everywhere, but **looser at its end, and mended.** The gap of 5 s also counted after the last fault had healed, so a long fault excused an error for 25 or 40 s, and not 20 or 35. The earlier rule must now hold too, and a story shows that. |
+| Its excuses for a command, for a wait for another launch, and for a rewind without witnesses | As strict, and stricter for standbys. The last also holds for a coordinator with no memory or descriptors, which only `--hardships` brings about. |
+| Its new excuse "server's shortage" | It was added after a run had failed. The error is the documented one, and it hides no wrong answer. But it was **wider than that run needed, and is narrowed:** one node's shortage also excused a restore, which must go around a node. Now only a coordinator's does. |
+| Its claim on a snapshot behind a restore that raised | Stricter. Any later restore used to lift the claim. |
+| Its new kinds of fault | As strict. Without the option, the kinds, their weights and the draws are the same. |
+| Three stories and the test of the share in `test_history_excuses.py` | As strict. The narrower rule forced them, and the old bounds are still tested on the wait for another launch. |
+| The simulator's fixed amount of free memory | As strict. It hides one more limit of the real machine, so that seeds replay. `test_strict_overcommit.py` has that limit. |
+| The planted `no-witnesses-awaited` and `former-quorum-let-go-early` | The same bugs, on lines that have changed. The first now also skips the polls that rule out a rival, but its hunt still asks for an unwitnessed commit. |
+
+Four records of real runs were judged again with both narrowings, and none has a new violation.
+
+### Other tests after 12cfd57
+
+| Test | Verdict |
+|---|---|
+| The checks that came to use `bytes_held_on`, in `test_stranded.py`, `test_after_trouble.py` and `test_snapshots_mended.py` | Forced, since a parked snapshot keeps its launch. Those that ask for memory to be held are stricter. The four that ask for it back were **looser, and are mended:** they would have passed with a launch or a part that stayed for no reason. `has_freed_all` allows only parked parts, with no arena. No wait has changed. |
+| `carry` in `test_extra_state.py` | **Looser, and mended.** It hid Transformer Engine from every save, so a save that refused a sound state would have passed. Now only a state that the restore must refuse is saved in that way, as in `test_megatron.py`. |
+| `test_neither_leader_gives_an_older_step_…`, which replaces an expected failure | Stricter about answers, since it asks both leaders, with the job on either side. **Looser about time, and accepted:** the successor must commit only once the partition has healed. One of the two leaders must wait, and [another case rules out the old one](bug-a-new-leader-does-not-displace-the-old-one.md). |
+| `test_failing_leaders.py` (07d0e41) | It dropped the two cases in which large packets are lost both ways. Both pass, and **are back.** |
+| `test_nor_does_it_go_back_to_the_step_of_a_rewind_that_was_undone` (11167d4) | The dropped assertion was wrong, since the list still names the removed step. **It now asks that no remaining step is abandoned.** |
+| `test_silent_readers.py` | As strict. A reader's end is recorded in another way, and the counts are the same. |
+| `test_more_ranks_divide_the_keys_that_one_has_saved` | Stricter. The case that was expected to fail must pass. |
+| The tests that lost an `xfail` mark: the jumping clock, two empty etcds, the term that no disk could store, the held snapshot on hosts that lack memory, the padding of declared replicas, and the write through NumPy | As strict or stricter. Each keeps its scene and its assertions, and the first two have more. |
+| The tests of retention, quorums, domains and the adapters | Only additions. No benchmark has changed. |
+
+### The last changes before 12cfd57
+
+These had had no second reader.
+
+| Test or check | Verdict |
+|---|---|
+| The narrowings of 700c3cc and a7506df | Stricter. Each only adds a condition, a line or a story. The soak's 20 MB for holes stays as loose as the section above says. |
+| `test_the_only_leader_lists_its_steps_though_many_nodes_have_died_at_once` | **Looser, and mended.** Its five cases had moved from one coordinator to two. They now run with both. |
+| `test_it_needs_an_operator_for_that_if_the_few_that_are_left_were_restarted` | It has two coordinators, since a lone one now serves there. What that costs has an expected failure beside it. |
+| `test_readers_of_one_rank_mix_no_tries_though_one_rank_has_often_evaluated` | **Looser, and accepted.** A snapshot may end as "staged", which depends on a race that no rank can wait for. The job must then be told, and the test now also asks that the step is not committed. The promises did not name that outcome, and now do. |
+| `test_honest_arrays_come_back_as_they_were` | Stricter. It compares with what was saved, and not with what Python's unpickler makes of it. |
+| `test_keys_that_look_like_positions_are_saved_with_a_mark` | Stricter. It still finds the mark, and asks that `describe` hides it. |
+| The check that FSDP's tensors are known after `gc.freeze()` | It went when that fix was undone (1253a0f), and is back since 8d68513. One of two expected failures for frozen modules went too, and the other shows the same bug. |
+| The tests that lost an `xfail` mark with the fixes to pickles, padding, silent evaluators and cached plans | As strict, with the same bodies. |
+| `test_record_format.py`, `test_stored_records.py`, `test_etcd_member.py` and the stand-in in `test_meanwhile.py` | As strict. Format 4 had not been released. |

@@ -162,8 +162,9 @@ class Excuses:
         return self.allow("rewind with too few witnesses", NO_WITNESSES in text and are_away)
 
     def shortage(self, text: str, began: float, ended: float) -> bool:
-        """Whether a server may have met what this `InternalError` names, during the call."""
-        kinds = (each.fault.kind for each in self._spells if each.fault.at < ended and began < each.ended)
+        """Whether a coordinator may have met what this `InternalError` names. A call must go around a node that has."""
+        spells = (each for each in self._spells if each.fault.at < ended and began < each.ended)
+        kinds = (each.fault.kind for each in spells if not each.spares_all_but_nodes)
         return self.allow(
             "server's shortage", any(words in text for each in kinds for words in _SHORTAGES.get(each, ()))
         )
@@ -193,7 +194,9 @@ class Excuses:
         return _stop_a_patient_call([each for each in suspects if each.is_felt_at(ended)], damage, ended)
 
     def _was_held_up(self, began: float, ended: float) -> bool:
-        """Whether faults held the call up at some moment of its last timeout, and never left it alone for long."""
+        """Whether faults are still felt as the call ends, and never left it alone for long in its last timeout."""
+        if not self._was_disturbed(began, ended):
+            return False
         suspects, damage = self._suspects(began, ended)
         first = max(began, ended - _TIMEOUT_SECONDS)
         moments = (ended - n * _TICK_SECONDS for n in range(int((ended - first) / _TICK_SECONDS), -1, -1))

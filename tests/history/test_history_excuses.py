@@ -96,6 +96,7 @@ STORIES = {
     "a transfer that a cut has silenced": ("", waiting(*passed("partition", "a"), after=30)),
     "a cut long ago": ("errors", waiting(*passed("partition", "a"), after=36)),
     "a long cut": ("", cut(15, after=30)),
+    "a long cut that has been over for longer": ("errors", cut(15, after=37)),
     "a short cut": ("errors", cut(1, after=15)),
     "a fault in only the last seconds of a wait": (
         "errors",
@@ -105,6 +106,7 @@ STORIES = {
     "a server with no memory": ("", short(fault("no memory", "coordinator-0"))),
     "one that has memory again": ("errors", short(*passed("no memory", "coordinator-0"))),
     "one that names another cause": ("errors", short(fault("no memory", "coordinator-0"), text="KeyError")),
+    "a node with no memory": ("errors", short(fault("no memory", "node-0"))),
     "signals": ("errors", silent(fault("signals", "a", "worker-of-a"))),
     "a paused leader": ("", led(fault("pause", "coordinator-0")).ask().fail("UnavailableError")),
     "a paused standby": ("errors", led(fault("pause", "coordinator-1")).ask().fail("UnavailableError")),

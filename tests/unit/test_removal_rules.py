@@ -66,6 +66,7 @@ def test_nor_does_it_go_back_to_the_step_of_a_rewind_that_was_undone() -> None:
     rules.set_kept(run, 2, True)
     rules.remove_checkpoints(run, [3], gives_up=True)
     assert run.checkpoints[-1].step == 2 and rules.is_protected(run, 2)
+    assert not any(each.serial in run.abandoned for each in run.checkpoints)
 
 
 def test_the_latest_is_not_given_up_under_a_running_job_but_an_older_step_is() -> None:

@@ -39,9 +39,13 @@ def state_of(layer: torch.nn.Module, road: str) -> dict[str, Any]:
     return {"model": model if road == "module" else PerRank(model) if road == "per rank" else model.state_dict()}
 
 
-def carry(cluster: Cluster, saved: torch.nn.Module, fresh: torch.nn.Module, road: str = "module") -> None:
+def carry(
+    cluster: Cluster, saved: torch.nn.Module, fresh: torch.nn.Module, road: str = "module", is_sound: bool = False
+) -> None:
+    """A sound state must also pass the save's check. Any other gets past that, so that the restore meets it."""
+    hiding = contextlib.nullcontext() if is_sound else standin_engine.hidden()
     run, host, state = secrets.token_hex(8), cluster.host("host-0"), state_of(fresh, road)
-    with Checkpointer(cluster.store, run, host=host) as ckpt, standin_engine.hidden():
+    with Checkpointer(cluster.store, run, host=host) as ckpt, hiding:
         assert ckpt.save(1, state_of(saved, road)).wait(PATIENCE).status == "committed"
     if road == "dcp":
         dcp.load(state, storage_reader=StorageReader(cluster.store, run, host=host), no_dist=True)
@@ -62,7 +66,7 @@ def blank_for(extra: Any, road: str) -> Linear:
 @ROADS
 @FORMS
 def test_a_sound_state_comes_back(healthy: Cluster, road: str, form: str) -> None:
-    carry(healthy, Linear(extra := packed(fp8_state(), form)), fresh := blank_for(extra, road), road)
+    carry(healthy, Linear(extra := packed(fp8_state(), form)), fresh := blank_for(extra, road), road, is_sound=True)
     assert repr(fresh.loaded) == repr(fp8_state())
 
 
@@ -83,7 +87,7 @@ def test_code_within_a_tensors_bytes_is_refused(healthy: Cluster, tmp_path: Path
 
 
 def test_only_a_member_of_an_enum_is_looked_up_by_name(healthy: Cluster) -> None:
-    carry(healthy, Linear(packed(Call(getattr, (Format, "E4M3")))), fresh := Linear())
+    carry(healthy, Linear(packed(Call(getattr, (Format, "E4M3")))), fresh := Linear(), is_sound=True)
     assert fresh.loaded is Format.E4M3
     for owner in (Format, DelayedScaling):
         with pytest.raises(InvalidInputError, match="attribute"):
@@ -95,7 +99,7 @@ def test_a_recipes_own_function_comes_back_once_it_is_declared_safe(healthy: Clu
     with pytest.raises(InvalidInputError, match="add_safe_globals"):
         carry(healthy, saved, Linear())
     with torch.serialization.safe_globals([blank_for]):
-        carry(healthy, saved, Linear())
+        carry(healthy, saved, Linear(), is_sound=True)
 
 
 def test_megatron_s_own_recipe_comes_back(healthy: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -146,7 +150,7 @@ class Other(torch.nn.Module):
 )
 def test_other_modules_get_their_state_as_it_is(healthy: Cluster, data: bytes, dtype: torch.dtype, road: str) -> None:
     extra = torch.frombuffer(bytearray(data), dtype=dtype)
-    carry(healthy, Other(extra), fresh := Other(torch.zeros_like(extra)), road)
+    carry(healthy, Other(extra), fresh := Other(torch.zeros_like(extra)), road, is_sound=True)
     assert fresh.extra.numpy().tobytes() == data
 
 

@@ -14,7 +14,7 @@ from simulation.history import History
 from simulation.outages import end_outage
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
-from simulation.snapshot_checks import bytes_held_on, launches_on
+from simulation.snapshot_checks import has_freed_all, launches_on
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -54,7 +54,7 @@ def test_a_snapshot_with_a_damaged_mirror_is_kept_while_the_host_of_that_part_ma
             await Drill(cluster, history, MODEL).run([])  # its check of memory took the damaged mirror for a copy
             monkeypatch.setattr(memory, "available_bytes", lambda: 0)
             await asyncio.sleep(575)  # the host may only be cut off, so the other keeps its part until memory is short
-            assert not bytes_held_on(cluster, "host0", MODEL.run)
+            assert has_freed_all(cluster, "host0", MODEL.run)
 
     play(script, SHAPE)
 

@@ -23,7 +23,8 @@ async def commit_within(cluster: Cluster, history: History, seconds: float) -> N
     job.kill()
 
 
-def test_if_its_path_to_etcd_drops_large_packets(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("direction", ["both ways", "outwards"])
+def test_if_its_path_to_etcd_drops_large_packets(direction: str, monkeypatch: pytest.MonkeyPatch) -> None:
     async def script() -> None:
         cluster.start_servers()
         leader, standby = await first_commit(cluster, history)
@@ -34,6 +35,8 @@ def test_if_its_path_to_etcd_drops_large_packets(monkeypatch: pytest.MonkeyPatch
             if http._machine == leader and len(body or b"") > 1500:
                 http._time_out()
             request(http, verb, path, body, headers)
+            if http._machine == leader and direction == "both ways" and len(http.read()) > 1500:
+                http._time_out()
 
         monkeypatch.setattr(etcd._Http, "request", request_if_small)
         await commit_within(cluster, history, 150)
@@ -43,7 +46,8 @@ def test_if_its_path_to_etcd_drops_large_packets(monkeypatch: pytest.MonkeyPatch
     cluster.loop.run(script())
 
 
-def test_if_its_path_to_the_nodes_does(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("direction", ["both ways", "outwards"])
+def test_if_its_path_to_the_nodes_does(direction: str, monkeypatch: pytest.MonkeyPatch) -> None:
     async def script() -> None:
         cluster.start_servers()
         leader, standby = await first_commit(cluster, history)
@@ -51,7 +55,8 @@ def test_if_its_path_to_the_nodes_does(monkeypatch: pytest.MonkeyPatch) -> None:
         def transmit_if_small(pipe: Pipe) -> None:
             """The model is tiny, so any payload stands for a large packet."""
             is_out = pipe.here == leader and pipe.there in servers
-            if is_out and any(each and (each[1] or len(each[0]) > 1500) for each in pipe.unsent):
+            is_in = direction == "both ways" and pipe.there == leader and pipe.here in servers
+            if (is_out or is_in) and any(each and (each[1] or len(each[0]) > 1500) for each in pipe.unsent):
                 cluster.network.stalled[pipe] = None
             else:
                 transmit(pipe)

@@ -24,7 +24,7 @@ from simulation.faults import next_message, rot_snapshot
 from simulation.history import History
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
-from simulation.snapshot_checks import bytes_held_on, launches_on
+from simulation.snapshot_checks import has_freed_all, launches_on
 
 
 def test_an_agent_and_its_replacement_do_not_count_as_two_hosts() -> None:
@@ -232,7 +232,7 @@ def test_hosts_give_back_the_memory_of_a_snapshot_that_no_host_can_complete(monk
         assert any(launch.saves.parts() for launch in launches_on(cluster, "host1"))
         monkeypatch.setattr(memory, "available_bytes", lambda: 0)
         await asyncio.sleep(630)
-        assert not bytes_held_on(cluster, "host1", MODEL.run)
+        assert has_freed_all(cluster, "host1", MODEL.run)
 
     play(script, Shape(domains=3, hosts=2))
 

@@ -153,7 +153,8 @@ def test_nor_does_it_commit_on_those_nodes() -> None:
 
 
 @pytest.mark.parametrize(
-    ("domains", "dead", "coordinators"), [(2, 1, 2), (3, 1, 2), (4, 2, 2), (6, 3, 2), (6, 4, 2), (3, 2, 1), (6, 5, 1)]
+    ("domains", "dead", "coordinators"),
+    [*((*each, count) for each in [(2, 1), (3, 1), (4, 2), (6, 3), (6, 4)] for count in (1, 2)), (3, 2, 1), (6, 5, 1)],
 )
 def test_the_only_leader_lists_its_steps_though_many_nodes_have_died_at_once(
     domains: int, dead: int, coordinators: int

@@ -20,7 +20,7 @@ from simulation.history import History
 from simulation.outages import begin_outage
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
-from simulation.snapshot_checks import bytes_held_on, launches_on
+from simulation.snapshot_checks import bytes_held_on, has_freed_all, launches_on
 
 SHAPE = Shape(domains=3, hosts=3)
 
@@ -59,7 +59,7 @@ def test_it_is_freed_once_the_host_lacks_memory_but_not_before_ten_minutes(monke
         await asyncio.sleep(570)
         assert has_a_snapshot(cluster)
         await asyncio.sleep(45)
-        assert not has_a_snapshot(cluster)
+        assert has_freed_all(cluster, "host0", MODEL.run)
 
     play(script, SHAPE)
 
@@ -72,7 +72,7 @@ def test_it_is_freed_for_another_run_that_may_not_fit_beside_it(monkeypatch: pyt
         assert has_a_snapshot(cluster)
         Job(cluster, history, Model("other"), Program([Action("save", after_seconds=5)], 1))
         await asyncio.sleep(3)
-        assert not has_a_snapshot(cluster)
+        assert has_freed_all(cluster, "host0", MODEL.run)
 
     play(script, SHAPE)
 
