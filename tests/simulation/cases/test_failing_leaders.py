@@ -24,7 +24,10 @@ async def commit_within(cluster: Cluster, history: History, seconds: float) -> N
 
 
 @pytest.mark.parametrize("standby_lacks_a_node", [False, True])
-def test_if_its_path_to_etcd_drops_large_packets(standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("direction", ["both ways", "outwards"])
+def test_if_its_path_to_etcd_drops_large_packets(
+    direction: str, standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
     async def script() -> None:
         cluster.start_servers()
         leader, standby = await first_commit(cluster, history)
@@ -35,6 +38,8 @@ def test_if_its_path_to_etcd_drops_large_packets(standby_lacks_a_node: bool, mon
             if http._machine == leader and len(body or b"") > 1500:
                 http._time_out()
             request(http, verb, path, body, headers)
+            if http._machine == leader and direction == "both ways" and len(http.read()) > 1500:
+                http._time_out()
 
         if standby_lacks_a_node:
             cut(cluster, [standby], ["server5"])
@@ -46,7 +51,8 @@ def test_if_its_path_to_etcd_drops_large_packets(standby_lacks_a_node: bool, mon
     cluster.loop.run(script())
 
 
-def test_if_its_path_to_the_nodes_does(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("direction", ["both ways", "outwards"])
+def test_if_its_path_to_the_nodes_does(direction: str, monkeypatch: pytest.MonkeyPatch) -> None:
     async def script() -> None:
         cluster.start_servers()
         leader, standby = await first_commit(cluster, history)
@@ -54,7 +60,8 @@ def test_if_its_path_to_the_nodes_does(monkeypatch: pytest.MonkeyPatch) -> None:
         def transmit_if_small(pipe: Pipe) -> None:
             """The model is tiny, so any payload stands for a large packet."""
             is_out = pipe.here == leader and pipe.there in servers
-            if is_out and any(each and (each[1] or len(each[0]) > 1500) for each in pipe.unsent):
+            is_in = direction == "both ways" and pipe.there == leader and pipe.here in servers
+            if (is_out or is_in) and any(each and (each[1] or len(each[0]) > 1500) for each in pipe.unsent):
                 cluster.network.stalled[pipe] = None
             else:
                 transmit(pipe)
