@@ -22,8 +22,14 @@ though a job that lacks memory still gets it at once. Protocol: `HostSave` gains
 
 The snapshot is still lost if the hosts need their memory and the nodes do not have their parts. The restart warns. It takes the outage of ten minutes, the lack of memory, and one more of these:
 
-- Some disk lacks the room for two more saves. No fix is possible: a host that is cut off looks like one that is lost for any length of time, so a store that never freed such parts would in the end save nothing else.
+- Some disk lacks the room for two more saves, or is full. No fix is possible: a host that is cut off looks like one that is lost for any length of time, so a store that never freed such parts would in the end save nothing else.
   The expected failure is `test_it_outlasts_a_lack_of_both_memory_and_disk`.
-- A job needs the memory before the upload has ended, or the commit then fails, as after the loss of a node.
+- A job needs the memory before the upload has ended. The expected failure is `test_it_outlasts_a_job_that_needs_the_memory_in_mid_upload`.
+- The commit fails. Parked parts are not repaired or moved, so it is enough that a node which had some is lost or drained, if they then could not survive the loss of another domain.
+  The expected failure is `test_it_outlasts_a_node_that_had_some_of_its_parts`. No fix was tried.
 - The leader changed after the hosts were cut off and before the upload began. The new one cannot plan the upload without the silent hosts' layouts. A later change is harmless if the new leader hears a host that has parked within 10 s.
-  To close those, the catalog would have to keep the plan, which was not tried.
+  The expected failure is `test_it_outlasts_a_change_of_leader_before_its_upload`.
+
+One fix was tried: `Saves.is_parked` held as soon as a dead job's snapshot was stranded, without a host's request. The tests of the job and of the leader then passed, and so did the rest of `test_parking.py`, `test_stranded.py` and `test_snapshots_mended.py`.
+It was not kept. Every dead job that has lost a part for good would leave an open commit with no deadline, and most of a checkpoint on the disks, where now only one does whose hosts lack memory. Parking had also just caused two bugs.
+Nor would it help if the leader fails in the same moment as the hosts are cut off. For that, the catalog would have to keep the plan, which was not tried.

@@ -36,3 +36,12 @@ def test_nor_do_jobs_that_never_save() -> None:
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The record keeps only 64 silent readers.")
 def test_a_silent_reader_outlasts_any_number_that_are_silent_too() -> None:
     assert rules.find_launch(join_readers(70, do_the_others_close=False), "0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The record keeps only 64 silent jobs that never saved.")
+def test_a_silent_job_that_has_yet_to_save_outlasts_any_number_of_later_ones() -> None:
+    run = Run("run")
+    for number in range(70):
+        rules.begin_launch(run, str(number), 1, False, ())
+        rules.complete_launch(run, str(number), 1)
+    assert rules.find_launch(run, "0")

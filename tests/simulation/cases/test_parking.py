@@ -8,9 +8,10 @@ from typing import Any
 import pytest
 
 from shardline.agent.save import memory
+from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch import commit
 from shardline.errors import NotSavedError
-from shardline.limits import MIB
+from shardline.limits import MIB, RESERVED_BYTES
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Drain
 from simulation.cases.test_drain import add_spare, drained
@@ -19,6 +20,7 @@ from simulation.cases.test_outages import change_leader, cut_off, flush, restart
 from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Cluster, Shape
+from simulation.disk import Drive
 from simulation.history import History
 from simulation.outages import begin_outage
 from simulation.programs import Action, Job, Model, Program
@@ -208,6 +210,33 @@ def test_it_gives_way_when_the_disks_are_needed(monkeypatch: pytest.MonkeyPatch)
     play(script, SHAPE)
 
 
+def test_it_gives_way_when_a_larger_run_finds_no_room_for_its_first_save(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        before = cluster.drives["node0"].root.size()
+        await lack_memory(cluster, monkeypatch)
+        for drive in cluster.drives.values():
+            drive.capacity = drive.root.size() + RESERVED_BYTES + 6 * before
+        await asyncio.sleep(20)
+        assert is_parked(cluster)
+        cluster.hosts = ["host0"]
+        job = Job(cluster, history, Model("other", (1024, 1024)), Program([Action("save")], 1))
+        await asyncio.sleep(60)
+        assert job.outcomes != ["committed"] and not is_parked(cluster)
+        for drive in cluster.drives.values():
+            drive.capacity = None
+        heal(cluster)
+
+    play(script, SHAPE)
+
+
+async def require_the_snapshot(cluster: Cluster, history: History) -> None:
+    heal(cluster)
+    if (step := await step_of(new := restart(cluster, history), history, 400)) != 2:
+        assert step == 1 and warnings_of(cluster, new)
+        raise NotSavedError(f"The restart has resumed from step {step}.")
+
+
 @pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Neither the hosts nor the nodes have room for it.")
 def test_it_outlasts_a_lack_of_both_memory_and_disk(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
@@ -217,5 +246,59 @@ def test_it_outlasts_a_lack_of_both_memory_and_disk(monkeypatch: pytest.MonkeyPa
         heal(cluster)
         if (step := await step_of(restart(cluster, history), history, 60)) != 2:
             raise NotSavedError(f"The restart has resumed from step {step}.")
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A new leader lacks the silent hosts' layouts.")
+def test_it_outlasts_a_change_of_leader_before_its_upload(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await asyncio.sleep(30)
+        change_leader(cluster)
+        await lack_memory(cluster, monkeypatch)
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A job that lacks memory does not wait for the upload.")
+def test_it_outlasts_a_job_that_needs_the_memory_in_mid_upload(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def upload_slowly(*arguments: Any) -> Any:
+            await asyncio.sleep(30)
+            return await upload(*arguments)
+
+        def available_bytes() -> int:
+            return memory._RESERVE_BYTES + (3 if bytes_held_on(cluster, "host0", MODEL.run) else 64) * MIB
+
+        await strand(cluster, history, mirror=False)
+        await asyncio.sleep(650)
+        upload, cluster.hosts = Uploader.upload, ["host0"]
+        monkeypatch.setattr(Uploader, "upload", upload_slowly)
+        monkeypatch.setattr(memory, "available_bytes", available_bytes)
+        job = Job(cluster, history, Model("other", (512, 512)), Program([Action("snapshot", after_seconds=5)], 1))
+        assert await outcomes(job, 1) == ["held"]
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Parked parts are not repaired, so the commit fails.")
+@pytest.mark.parametrize("node_is", ["lost", "drained"])
+def test_it_outlasts_a_node_that_had_some_of_its_parts(node_is: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await lack_memory(cluster, monkeypatch)
+        add_spare(cluster, "server0")
+        await asyncio.sleep(5)
+        if node_is == "lost":
+            cluster.kill("node0")
+            cluster.drives["node0"] = Drive()
+            cluster.start("node0")
+        else:
+            await call(cluster, Drain("node0", True), Done)
+        await asyncio.sleep(60)
+        await require_the_snapshot(cluster, history)
 
     play(script, SHAPE)

@@ -350,12 +350,16 @@ class Saves:
     def is_parked(self, save: LeaderSave) -> bool:
         """Whether the nodes should keep the parts that some hosts can upload now, until the other hosts return.
 
-        Those may never return, so it gives way when the disks are needed for other saves.
+        Those may never return, so it gives way when the disks are needed for other saves. The headroom knows nothing
+        of a run that has yet to commit or has grown, so a disk that has refused a fragment counts too.
         """
         if not (save.parking_agents and save.may_be_parked and save.is_sound):
             return False
         registry = self._context.registry
-        return not any(is_short_of_room(node, registry.headroom) for node in registry.staying())
+        return not any(
+            is_short_of_room(node, registry.headroom) or (node.disk_fault and node.disk_fault.kind == "full")
+            for node in registry.staying()
+        )
 
     def statuses(self) -> list[SnapshotStatus]:
         """An outcome waits for the release of the older snapshots, since a rank that hears it needs a free arena."""
