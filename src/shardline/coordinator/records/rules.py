@@ -428,6 +428,10 @@ def closed_ranks(launch: Launch) -> set[int]:
     return {8 * index + bit for index, byte in enumerate(launch.closed) for bit in range(8) if byte >> bit & 1}
 
 
+def has_shared_pins(run: Run) -> bool:
+    return any(launch.pins and launch.world_size > 1 for launch in run.launches)
+
+
 def note_closed(run: Run, token: str, ranks: Iterable[int], given: Iterable[GivenPin]) -> None:
     """These ranks restore no more, so once the record has their last pins, no later leader needs to hear them."""
     put_back_pins(run, token, given)
@@ -467,11 +471,10 @@ def rewind(run: Run, step: int, overwrite: bool) -> None:
 
 
 def is_fenced_by_a_rewind(before: Run, run: Run) -> bool:
-    """Whether a launch's rewind has just fenced one that could otherwise still commit."""
+    """Whether a launch's rewind has just fenced another. Even one that has ended may only be cut off."""
     rewound = {each.epoch: each.rewound for each in before.launches}
     return any(each.rewound > rewound.get(each.epoch, 0) for each in run.launches) and any(
-        why_fenced(run, each) and (may_have_staged_work(before, each) or has_left_unsaved(before, each))
-        for each in before.launches
+        why_fenced(run, each) and not why_fenced(before, each) for each in before.launches
     )
 
 
