@@ -302,3 +302,21 @@ def test_it_outlasts_a_node_that_had_some_of_its_parts(node_is: str, monkeypatch
         await require_the_snapshot(cluster, history)
 
     play(script, SHAPE)
+
+
+@pytest.mark.parametrize(
+    "seconds",
+    [45, pytest.param(200, marks=pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Its commit gives up."))],
+)
+def test_it_outlasts_a_node_that_returns_later_than_the_hosts(seconds: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await lack_memory(cluster, monkeypatch)
+        heal(cluster)
+        cluster.kill("node0")
+        add_spare(cluster, "server0")
+        await asyncio.sleep(seconds)
+        cluster.start("node0")
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)

@@ -19,6 +19,8 @@ from shardline.runtime.tasks import maybe_in_thread
 
 _CONFIRM_SECONDS = 10.0
 """Long enough for a node to restart."""
+_CONFIRM_PARKED_SECONDS = 120.0
+"""A parked snapshot may get no second try. If it does, that must still come before a restart gives it up."""
 _CONFIRM_PAUSE_SECONDS = 0.5
 _NAMES_MAX = 16
 
@@ -43,7 +45,8 @@ async def commit(
     manifest = await context.manifest_store.store(stored_as, Manifest(segments, plan.page_index, keepers, timeline))
 
     # A node may have lost its disk since it acknowledged its fragments.
-    await _require_redundancy(context, stored_as, [*segments, *manifest])
+    seconds = _CONFIRM_PARKED_SECONDS if save.parking_agents else _CONFIRM_SECONDS
+    await _require_redundancy(context, stored_as, [*segments, *manifest], seconds)
 
     checkpoint = Checkpoint(
         stored_as.serial,
@@ -92,10 +95,10 @@ def _learn_from_timeline(context: LeaderContext, barrier: SaveBarrier) -> bytes:
     return pack_timeline(timeline) if timeline.hosts else b""
 
 
-async def _require_redundancy(context: LeaderContext, save: SaveId, segments: list[Segment]) -> None:
+async def _require_redundancy(context: LeaderContext, save: SaveId, segments: list[Segment], seconds: float) -> None:
     registry, give_up = context.registry, math.inf
     while not await registry.confirm(save, segments):
-        if clock.now() > (give_up := min(give_up, clock.now() + _CONFIRM_SECONDS)):
+        if clock.now() > (give_up := min(give_up, clock.now() + seconds)):
             down = ", ".join(sorted(name for name, node in registry.nodes.items() if not node.up)[:_NAMES_MAX])
             raise DataLossError(
                 "Storage nodes were lost during the save, and it could not survive the loss of another failure "
