@@ -6,6 +6,7 @@ from typing import Any
 from unittest import mock
 
 import pytest
+import torch
 import torch.distributed as dist
 from harness import Cluster
 from torch_ranks import on_ranks
@@ -61,6 +62,21 @@ def test_more_ranks_divide_the_keys_that_one_has_saved(healthy: Cluster, options
     on_ranks(healthy, 2, resume_on_two, run, options)
 
 
+def resume_with_other_forms(store: str, run: str) -> None:
+    own = str(dist.get_rank())
+    with Checkpointer(store, run) as ckpt, ckpt.pin() as pinned:
+        assert pinned
+        ckpt.fill(pinned, {"grown": module_with({"0": 0})})
+        module = module_with({own: torch.empty(0), f"new {own}": 5})
+        ckpt.fill(pinned, {"divided": module}, missing="skip")
+    assert module.extra == {own: int(own) + 1, f"new {own}": 5}
+
+
+def test_divided_keys_may_have_other_forms_and_new_neighbours_in_a_second_fill(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, save_all, run := secrets.token_hex(8))
+    on_ranks(healthy, 2, resume_with_other_forms, run)
+
+
 def resume_one_after_the_other(store: str, run: str) -> Any:
     with Checkpointer(store, run) as ckpt, mock.patch("shardline.torch.checkpointer._COMPARING_SECONDS_MAX", 0.5):
         for turn in range(2):
@@ -84,3 +100,9 @@ def resume_without_a_group(store: str, run: str) -> None:
 def test_ranks_with_no_process_group_divide_the_keys_too(healthy: Cluster) -> None:
     on_ranks(healthy, 1, save_all, run := secrets.token_hex(8))
     on_ranks(healthy, 2, resume_without_a_group, run)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They do not compare on an unchanged world size.")
+def test_as_many_ranks_as_before_divide_the_keys_too(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, save_all, run := secrets.token_hex(8))
+    on_ranks(healthy, 2, resume_on_two, run, {})
