@@ -23,12 +23,28 @@ async def commit_within(cluster: Cluster, history: History, seconds: float) -> N
     job.kill()
 
 
+class TakesTheLeadBack(Exception):
+    pass
+
+
 @pytest.mark.parametrize("standby_lacks_a_node", [False, True])
 @pytest.mark.parametrize("direction", ["both ways", "outwards"])
 def test_if_its_path_to_etcd_drops_large_packets(
     direction: str, standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def script() -> None:
+    assert keeps_the_lead(30, direction, standby_lacks_a_node, monkeypatch)
+
+
+@pytest.mark.xfail(strict=True, raises=TakesTheLeadBack, reason="It is held off for only ten minutes.")
+def test_a_better_connected_one_that_still_cannot_use_etcd_never_gets_the_lead_back(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    if not keeps_the_lead(700, "outwards", True, monkeypatch):
+        raise TakesTheLeadBack
+
+
+def keeps_the_lead(seconds: float, direction: str, standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch) -> bool:
+    async def script() -> bool:
         cluster.start_servers()
         leader, standby = await first_commit(cluster, history)
         for _ in range(5):
@@ -45,10 +61,10 @@ def test_if_its_path_to_etcd_drops_large_packets(
             cut(cluster, [standby], ["server5"])
         monkeypatch.setattr(etcd._Http, "request", request_if_small)
         await commit_within(cluster, history, 150)
-        assert await watch_leaders(cluster, 30) == [standby]
+        return await watch_leaders(cluster, seconds) == [standby]
 
     cluster, history, request = Cluster(Loop(0), Shape(domains=6, coordinators=2)), History(), etcd._Http.request
-    cluster.loop.run(script())
+    return cluster.loop.run(script())
 
 
 @pytest.mark.parametrize("direction", ["both ways", "outwards"])
