@@ -11,3 +11,4 @@
 **Cost.** A record can be 64 launches longer while none of them saves.
 
 **What stays open.** Such a job is still forgotten after 64 later launches that are not read-only and never save. That is the bound which silent readers have, and the same known issue.
+The expected failure is `test_a_silent_job_that_has_yet_to_save_outlasts_any_number_of_later_ones` in `tests/unit/test_silent_readers.py`.
