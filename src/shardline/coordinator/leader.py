@@ -42,6 +42,7 @@ _FIRST_POLLS_SECONDS = 1.0
 _ONE_DOMAIN_SECONDS = 3.0
 """How long the leader of a blank catalog waits for a second failure domain. It then begins, but refuses saves."""
 _ALONE_POLLS = 2
+_STARTING_NODES_SECONDS = 4.0
 _SILENT_VOTERS_SECONDS = 10.0
 _LOOK_SECONDS = 0.1
 _NODES_CHECKED_PER_SECOND = 1024
@@ -86,6 +87,7 @@ class Leader:
         """The error that ended this term before it served, if one did."""
         self._began = clock.now()
         self._is_loaded = self._is_serving = self._is_lost = False
+        self._could_recover_at = math.inf
         self._starting = asyncio.Lock()
         self._ended = asyncio.Event()
 
@@ -229,6 +231,8 @@ class Leader:
             left_out = [f"{node.name} at {node.address}" for node in plan.left_out]
             if plan.changes and not (self._is_lost or self._records.is_blank):
                 self._require_cause_to_change(plan, request.force)
+            if not request.force:
+                self._wait_for_starting_nodes(plan)
             if request.is_dry_run or not set(plan.deletions) <= set(request.consent):
                 return operator_api.Recovered(plan.runs, False, plan.deletions, left_out)
             try:
@@ -240,6 +244,14 @@ class Leader:
             for deletion in plan.deletions:
                 log.warning("An operator agreed to delete step %d of run %r", deletion.step, deletion.run)
             return operator_api.Recovered(plan.runs, True, plan.deletions, left_out)
+
+    def _wait_for_starting_nodes(self, plan: recovery.RecoveryPlan) -> None:
+        """A witness that comes just too late may have a write that the others lack, and would stop the store again."""
+        self._could_recover_at = min(self._could_recover_at, clock.now())
+        heard = {each.name for each in (*plan.believed, *plan.left_out)}
+        silent = sorted(plan.store.quorum.witnesses.keys() - heard) if plan.store else []
+        if silent and clock.now() < self._could_recover_at + _STARTING_NODES_SECONDS:
+            raise UnavailableError(f"waiting a few seconds for {', '.join(silent)}, which may be starting")
 
     def _require_cause_to_change(self, plan: recovery.RecoveryPlan, force: bool) -> None:
         """While most nodes are down, one node of a clone can look like the continuation of an intact catalog.
