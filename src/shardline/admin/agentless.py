@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator, Coroutine
 from typing import Any, TypeVar
 
-from shardline.errors import ShardlineError
+from shardline.errors import ShardlineError, UnavailableError
 from shardline.format.records import check_run_name
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -24,6 +24,7 @@ from shardline.runtime.tasks import cancel_all
 T = TypeVar("T")
 
 _HOLD_SECONDS = 0.2
+_JOIN_SECONDS = 600.0
 
 
 class AgentlessLaunch:
@@ -75,7 +76,13 @@ class AgentlessLaunch:
 
     @contextlib.asynccontextmanager
     async def joined(self) -> AsyncIterator[None]:
+        deadline = clock.now() + (seconds := max(_JOIN_SECONDS, self._leader.patience))
         while not self.news.epoch:
+            if clock.now() > deadline:
+                raise UnavailableError(
+                    f"The store has got no further with admitting this command in {seconds:g} s. Nothing was changed. "
+                    "`shardline status` says what the store waits for."
+                )
             await self.exchange()
         try:
             yield

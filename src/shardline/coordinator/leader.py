@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 import math
 from collections.abc import Collection, Coroutine, Iterator
@@ -22,7 +23,7 @@ from shardline.coordinator.status import problems
 from shardline.coordinator.upkeep.garbage import GarbageCollector
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.errors import CatalogLostError, ShardlineError, UnavailableError
-from shardline.format.records import RecordCopy
+from shardline.format.records import RecordCopy, SaveId
 from shardline.limits import LEADER_CUT_OFF_SECONDS, SILENT_NODE_SECONDS
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api
@@ -78,6 +79,7 @@ class Leader:
         self._admission = context.registry.admission
         self._admission.is_listed_by = lambda node_report: reach.was_called_by(node_report.process_id)
         self._repair = Repair(client, context.records, context.registry, context.manifest_store)
+        self._manifest_store = context.manifest_store
         self._collector = GarbageCollector(client, context.registry, context.manifest_store)
         self._handlers = handlers.Handlers(context, self._repair, settings.address, settings.pin_seconds)
         self._reach = reach
@@ -229,6 +231,9 @@ class Leader:
             left_out = [f"{node.name} at {node.address}" for node in plan.left_out]
             if plan.changes and not (self._is_lost or self._records.is_blank):
                 self._require_cause_to_change(plan, request.force)
+            for run, latest, deletions in plan.retirements:
+                if not await self._manifest_store.is_readable(SaveId(run, latest.serial), latest):
+                    plan = dataclasses.replace(plan, deletions=sorted({*plan.deletions, *deletions}))
             if request.is_dry_run or not set(plan.deletions) <= set(request.consent):
                 return operator_api.Recovered(plan.runs, False, plan.deletions, left_out)
             try:

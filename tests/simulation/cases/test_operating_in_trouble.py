@@ -6,18 +6,22 @@ from typing import Any
 import msgspec
 import pytest
 
+from shardline.admin.transfer.importing import Importer, Incoming
 from shardline.errors import RefusedError, UnavailableError
 from shardline.format.records import STORE_KEY
 from shardline.protocol import node_api
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Deletion, Drain, Recover, Recovered
+from shardline.rpc.client import Client, LeaderClient
+from shardline.worker.state import Box
 from simulation.cases.test_cases import MODEL, finish
 from simulation.cases.test_catalog_copies import commit, latest_step_at
 from simulation.cases.test_imports import begin_import
 from simulation.cases.test_kept import call, ls
 from simulation.cases.test_stuck_commits import fill_disks_in_the_next_commit, set_full
-from simulation.cluster import ROOT, Cluster, Shape
+from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.disk import Folder
+from simulation.faults import next_message
 from simulation.history import History
 from simulation.loop import Loop
 from simulation.network import Pipe
@@ -27,16 +31,25 @@ from simulation.scenario import play
 
 @pytest.mark.parametrize("catalog", ["lost", "from the backup"])
 @pytest.mark.parametrize("current", [1, 2])
+@pytest.mark.parametrize("is_saving", [False, True])
 def test_recover_asks_before_it_retires_the_steps_of_a_backup_that_most_disks_come_from(
-    current: int, catalog: str
+    is_saving: bool, current: int, catalog: str
 ) -> None:
     async def script() -> None:
         cluster.start_servers()
         await commit(cluster, history)
         await asyncio.sleep(2)
+        saves = [Action("save")] * (1 if is_saving else 4)
+        job = Job(cluster, history, MODEL, Program([Action("restore"), *saves], 1, keep_last=1))
+        if is_saving:  # the backup has the record that opens the save, and none of its data
+            assert await next_message(cluster, "PutFragment", 60)
+            cluster.network.cuts.append((set(cluster.hosts), set(cluster.nodes.values())))
+            await asyncio.sleep(0.5)
         backup = {name: drive.root.after_power_cut() for name, drive in sorted(cluster.drives.items())[current:]}
         keys = dict(cluster.etcd.keys)
-        await finish(Job(cluster, history, MODEL, Program([Action("restore"), *[Action("save")] * 4], 1)))
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        await finish(job)
         await asyncio.sleep(2)
         for name in ("coordinator0", *cluster.nodes):
             cluster.kill(name)
@@ -74,6 +87,12 @@ def test_a_drain_that_would_leave_one_live_domain_is_refused() -> None:
     play(script, Shape(domains=3))
 
 
+def import_step_2(cluster: Cluster) -> asyncio.Task[None]:
+    importer = Importer([Incoming(Box("w", "uint8", (3,), (0,), (3,), 1), lambda: [b"new"])])
+    leader = LeaderClient(Client(TOKEN), cluster.store, patience=30)
+    return cluster.new_process("second", "laptop").spawn(importer.run(leader, "run", 2, lambda _: None))
+
+
 def test_an_import_whose_commit_is_stuck_ends_and_says_that_it_may_yet_commit() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         progress: list[int] = []
@@ -81,13 +100,31 @@ def test_an_import_whose_commit_is_stuck_ends_and_says_that_it_may_yet_commit() 
         while not progress:
             await asyncio.sleep(0.0001)
         await fill_disks_in_the_next_commit(cluster)
-        assert not (await asyncio.wait([importing], timeout=590))[0]
+        await asyncio.sleep(20)
+        second = import_step_2(cluster)
+        assert not (await asyncio.wait([importing], timeout=570))[0]
         with pytest.raises(UnavailableError, match="may yet"):
             await asyncio.wait_for(importing, 300)
+        with pytest.raises(UnavailableError, match="got no further"):
+            await asyncio.wait_for(second, 60)
         set_full(cluster, False)
         await asyncio.sleep(20)
         assert await ls(cluster) == [1]
 
+    play(script, Shape(domains=3))
+
+
+def test_an_import_that_is_never_admitted_ends(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def call_unadmitted(self: LeaderClient, request: Any, *arguments: Any) -> Any:
+        reply = await call_leader(self, request, *arguments)
+        return msgspec.structs.replace(reply, admitted=[]) if hasattr(reply, "admitted") else reply
+
+    async def script(cluster: Cluster, history: History) -> None:
+        with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="admitting"):
+            patch.setattr(LeaderClient, "call", call_unadmitted)
+            await asyncio.wait_for(import_step_2(cluster), 700)
+
+    call_leader = LeaderClient.call
     play(script, Shape(domains=3))
 
 

@@ -16,7 +16,7 @@ from shardline.coordinator.nodes.health import domain_sizes
 from shardline.coordinator.nodes.registry import NodeRegistry, consult
 from shardline.coordinator.records import rules
 from shardline.coordinator.records.store import Records
-from shardline.errors import PinExpiredError
+from shardline.errors import PinExpiredError, ShardlineError
 from shardline.format.manifest import Manifest, pack_manifest, unpack_head, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment, spans_of
@@ -119,6 +119,18 @@ class ManifestStore:
             if summary.fragment_map is None or summary.version != version or summary.fragment_map.is_outdated(nodes):
                 summary.fragment_map, summary.version = await consult(nodes, save, segments, lambda each: each), version
             return summary.fragment_map
+
+    async def is_readable(self, save: SaveId, checkpoint: Checkpoint) -> bool:
+        """Whether the nodes that are up list enough of a checkpoint, which the catalog need not know."""
+        try:
+            if checkpoint.head_size:
+                segments = unpack_head(await self._read(save, checkpoint, checkpoint.head_size))
+            else:
+                size = sum(segment.size for segment in checkpoint.manifest)
+                segments = unpack_manifest(await self._read(save, checkpoint, size)).segments
+        except ShardlineError:
+            return False
+        return await consult(self._registry.up(), save, (*checkpoint.manifest, *segments), FragmentMap.tolerance) >= 0
 
     async def locate(self, save: SaveId, numbers: Sequence[int]) -> list[Placement]:
         """Say where these data segments are. Hundreds of hosts ask for a few each, so all are looked up and cached."""

@@ -14,7 +14,7 @@ import msgspec
 
 from shardline.coordinator.records import lineage
 from shardline.errors import RefusedError
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, RecordCopy, Run, Store
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Checkpoint, RecordCopy, Run, Store
 from shardline.protocol.operator_api import Deletion
 
 CopiesByKey = Mapping[str, RecordCopy]
@@ -32,6 +32,18 @@ class RecordHolder(NamedTuple):
         return _store_of(self.record_copies[STORE_KEY]).nodes if STORE_KEY in self.record_copies else {}
 
 
+class Retirement(NamedTuple):
+    """Steps that a run's newest record has retired, though most nodes still list them.
+
+    Those nodes may only lag. But if their disks come from a backup, these steps may be all that can still be read. So
+    they count as deletions unless the latest checkpoint can be read.
+    """
+
+    run: str
+    latest: Checkpoint
+    deletions: list[Deletion]
+
+
 @dataclass(frozen=True)
 class RecoveryPlan:
     store: Store | None
@@ -43,6 +55,7 @@ class RecoveryPlan:
     left_out: list[RecordHolder]
     heard: list[RecordHolder]
     """The nodes that count as having answered: those believed, and those left out that know of no further commit."""
+    retirements: Sequence[Retirement] = ()
 
     @property
     def runs(self) -> list[str]:
@@ -92,14 +105,15 @@ def plan(catalog: CopiesByKey, holders: Sequence[RecordHolder], is_catalog_forei
     superseded = dict.fromkeys(
         record_copy for record_copy in (*catalog.values(), *held) if record_copy != newest[record_copy.key]
     )
-    backups = {each for key in {old.key for old in superseded} for each in _from_a_backup(newest[key], believed)}
-    deletions = {each for old in superseded for each in _deletions(old, newest, catalog, believed, backups)}
+    outdated = sorted({old.key for old in superseded})
+    retirements = [each for key in outdated for each in _retirements(newest[key], believed)]
+    deletions = {each for old in superseded for each in _deletions(old, newest, catalog, believed)}
     store = _store_of(newest[STORE_KEY]) if STORE_KEY in newest else None
     left_out = [each for each in holders if each not in believed]
     heard = believed + [each for each in left_out if store and _adds_nothing(each, store, newest)]
     if force and store:  # otherwise the nodes that were heard must include a witness of every commit
         deletions.update(each for holder in left_out for each in _known_only_to(holder, newest))
-    return RecoveryPlan(store, changes, sorted(deletions), believed, left_out, heard)
+    return RecoveryPlan(store, changes, sorted(deletions), believed, left_out, heard, retirements)
 
 
 def lists_nothing_new(record_copy: RecordCopy, known: CopiesByKey) -> bool:
@@ -287,29 +301,25 @@ def _deletions(
     newest: CopiesByKey,
     catalog: CopiesByKey,
     believed: Collection[RecordHolder],
-    backups: Collection[RecordCopy],
 ) -> Iterator[Deletion]:
     """The checkpoints of an older record that recovery gives up, but not those that the store itself had retired."""
     if old.key == STORE_KEY:
         return
     new = newest[old.key]
     is_ancestor = (STORE_KEY not in newest or _is_of(newest[STORE_KEY], old)) and not _have_diverged(old, new)
-    if not (is_ancestor and _is_corroborated(new, old, catalog, believed)) or old in backups:
+    if not (is_ancestor and _is_corroborated(new, old, catalog, believed)):
         yield from _checkpoints_beyond(old, new)
 
 
-def _from_a_backup(new: RecordCopy, believed: Collection[RecordHolder]) -> list[RecordCopy]:
-    """The copies of a run's record from before its latest save began, if most nodes have such a one.
-
-    Those disks may have been put back to a backup. They then lack that save, and their older steps are all that can
-    still be read. After a mere loss of the catalog, nodes lag by less than a whole save.
-    """
-    if new.key == STORE_KEY or not (checkpoints := _run_of(new).checkpoints):
-        return []
+def _retirements(new: RecordCopy, believed: Collection[RecordHolder]) -> Iterator[Retirement]:
+    if new.key == STORE_KEY or not (run := _run_of(new)).checkpoints:
+        return
     copies = [each.record_copies[new.key] for each in believed if new.key in each.record_copies]
-    serial = max(each.serial for each in checkpoints)
-    stale = [each for each in copies if 0 < each.next_serial <= serial]
-    return stale if lineage.is_majority(len(stale), len(copies)) else []
+    listed = Counter[Deletion]()
+    for old, count in Counter(copies).items():
+        listed.update(dict.fromkeys(_checkpoints_beyond(old, new), count))
+    if deletions := [each for each, count in listed.items() if lineage.is_majority(count, len(copies))]:
+        yield Retirement(run.name, run.checkpoints[-1], deletions)
 
 
 def _is_corroborated(
