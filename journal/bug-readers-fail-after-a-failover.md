@@ -16,22 +16,21 @@
 
 **Cause.** The leader could not tell a plain change of leader from a rollback that had undone a pin. And an agent forgot a closed rank once the leader had heard of it, a second before the record did.
 
-**Fix.** An agent now repeats its status until the record says that its ranks have closed (`HostStatusReply.must_repeat`). For all other ranks, the nodes *vouch* that no pin was undone:
+**Fix.** An agent now repeats its status until the record says that its ranks have closed (`HostStatusReply.must_repeat`). That covers the case that the check saw.
 
-1. No rank of a launch of several hears of a pin before `Records.secure_pins` has returned. Either the pin is witnessed as a commit is, so that its rollback would be noticed, or at least one witness has been told that a pin of this term is not. The node keeps that in memory, so it works on a full disk. A new leader does the same for the pins that it inherits.
-2. Polls name the leader's term. A node vouches only for an unbroken row of terms that have polled its present process, and of which none has told it so. A restart therefore makes it vouch for less, and never for more.
-3. If *every* witness vouches for all terms since the launch's muster, the record lacks no pin, and that counts as a new muster. Otherwise the leader waits for the ranks as before.
-4. A witness that leaves the quorum may be the only one that was told. So another is first told to stop vouching for earlier terms.
-5. The leader holds a second roll call after it has written the pin, since a leader that began on a copy of the catalog just before would not have seen it.
+**Test.** `test_no_leader_waits_for_a_rank_that_has_closed` in `tests/simulation/cases/test_one_answer.py`.
 
-**Test.** In `tests/simulation/cases/test_one_answer.py`, `test_a_rank_gets_the_latest_step_after_a_plain_change_of_leader_though_its_fellow_is_silent_for_good` and `test_no_leader_waits_for_a_rank_that_has_closed` fail without the fix. The tests of undone pins fail without rule 1 or 2. Rules 4 and 5, and the inherited pins of rule 1, rest on the argument alone.
-The tests of the minute's wait now restart a node with the leader, since nothing waits otherwise. What they assert is the same.
-
-**Cost.** `PollNode` and `NodeReport` have two new fields each, and `HostStatusReply` one. No record has changed. A restore of several ranks takes one more round trip to the nodes, and needs one witness that answers. On full disks, the first of a term takes half a second longer.
-An agent keeps a reader's launch for about a second longer if its ranks close before the others.
+**Cost.** `HostStatusReply` has a new field. An agent keeps a reader's launch for about a second longer if its ranks close before the others.
 
 ## What is open
 
-The fellows of a rank that was killed or is silent still wait and raise if the witnesses cannot vouch. That is so if one of them is down, or has restarted or left the quorum in a later term than the launch's last restore, or if a pin of any run has missed the witnesses since the term of that restore began.
-Restores must work with a single witness, so that one may be all that knew of an undone pin. Tolerating its loss would mean refusing those restores. Different steps in one restore are worse than an error after which a new launch works, so the rule stays.
-Each new leader still begins the minute anew. The expected failure is `test_it_also_does_if_a_node_has_restarted_with_the_leader`.
+The fellows of a rank that was killed or is silent still wait and raise. That rank may have had a pin that a rollback has undone, and no trace of that is in reach. Each new leader begins the minute anew. The same file has the expected failure.
+
+**A fix was built, and undone.** In b3cfa558 no rank heard of a pin until it was witnessed, or until one witness had been told in memory that it was not. If all witnesses had run without a break and knew of no such pin, a new leader waited for nobody. The expected failure then passed.
+A tester of that fix showed three new bugs on real processes, none of which 12cfd57 had:
+
+- Two ranks of one restore got different steps after two rollbacks, since the nodes knew terms only by their numbers (`older_backup_first_gives_ranks_different_steps`).
+- The store stopped for good if two of six nodes died and the network was then out for 5 s (`blip_after_two_deaths_stops_the_store`).
+- On full disks and slow links, an inherited pin ended every term (`inherited_pin_ends_every_term`).
+
+Each had a likely cure. But that second kind of witness was in the way of every restore, every term's start and every change of the witnesses, and three of its five rules had no test. The old bug is a loud error in a launch that has already lost a rank, so it is the smaller harm.

@@ -12,4 +12,4 @@
 
 Having the nodes or the other hosts remember the pin in memory would have served the test, but a restart of those would have brought the bug back.
 
-**Cost.** `LaunchMember` has a new field of about 20 bytes, and a launch's record one of about 12. After a change of leader, a launch that has lost a host waits up to 10 s for a restore. If another job has committed since, or the restore is a rewind, it waits for a minute and raises `PinExpiredError`, even if no rollback has happened. [Ranks that have closed](bug-readers-fail-after-a-failover.md) are not waited for, and nor is any rank if the witnesses vouch that no pin has missed them.
+**Cost.** `LaunchMember` has a new field of about 20 bytes, and a launch's record one of about 12. After a change of leader, a launch that has lost a host waits up to 10 s for a restore. If another job has committed since, or the restore is a rewind, it waits for a minute and raises `PinExpiredError`, even if no rollback has happened. [Ranks that have closed](bug-readers-fail-after-a-failover.md) are not waited for.

@@ -15,7 +15,7 @@ from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.election.transfer import Connections, LeadershipTransfer
 from shardline.coordinator.nodes.health import count_domains
 from shardline.coordinator.nodes.registry import fetch_record_copies
-from shardline.coordinator.records import lineage, quorum, recovery, rules
+from shardline.coordinator.records import lineage, quorum, recovery
 from shardline.coordinator.records.pieces import RECORD_BYTES_MAX
 from shardline.coordinator.records.store import STUCK_SECONDS
 from shardline.coordinator.status import problems
@@ -209,7 +209,6 @@ class Leader:
     async def _begin(self) -> None:
         await self._records.begin_term()
         await self._records.displace_last_leader()
-        await self._records.secure_pins(name for name, run in self._records.runs.items() if rules.has_shared_pins(run))
         self._handlers.resume_launches()
         self._spawn_vital(self._repair.run())
         self._spawn_vital(self._collector.run())

@@ -72,7 +72,6 @@ class Node:
         self._coordinators: list[str] = []
         self._process_id = clock.new_id()
         self._last_leader, self._tenure = b"", api.Tenure(self._process_id)
-        self._last_term = self._vouches_from = 0
         self._marks = count(self._process_id // 2 + 1)
         self._reported: tuple[int, dict[str, int]] = next(self._marks), {}
         """The versions of the record copies at the last poll, and their mark. Polls run on several threads."""
@@ -157,10 +156,6 @@ class Node:
                 if leader and leader != self._last_leader:
                     self._last_leader = leader
                     self._tenure = api.Tenure(self._process_id, self._tenure.changes_of_leader + 1)
-                if request.term > self._last_term + 1:  # this process has missed a term
-                    self._vouches_from = max(self._vouches_from, request.term)
-                self._last_term = max(self._last_term, request.term)
-                self._vouches_from = max(self._vouches_from, request.vouch_from)
                 self._rebuilder.throttle.set_busy(request.is_store_busy)
                 return await self._poll(request)
         return Done()
@@ -289,8 +284,6 @@ class Node:
             tenure=self._tenure,
             versions_mark=mark,
             lists_changes=lists_changes,
-            last_term=self._last_term,
-            vouches_from=self._vouches_from,
         )
 
     async def _send_heartbeats(self, coordinator: str, coordinators: list[str], address: str) -> None:

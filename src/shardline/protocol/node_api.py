@@ -180,10 +180,6 @@ class PollNode(Message):
     """The caller's claim to lead, which is new in each term."""
     versions_mark: int = 0
     """From the last report that the caller has taken in."""
-    term: int = 0
-    """The number of the caller's term, once that has begun."""
-    vouch_from: int = 0
-    """The node must no longer vouch for the pins of terms before this one."""
 
 
 class SaveListing(msgspec.Struct, array_like=True, gc=False):
@@ -274,8 +270,4 @@ class NodeReport(Message):
     """Names the versions of all its record copies, as they are now."""
     lists_changes: bool = False
     """Whether `record_versions` builds on the poll's `versions_mark`."""
-    last_term: int = 0
-    """The highest that a poll has named to this process."""
-    vouches_from: int = 0
-    """Each leader from this term to `last_term` has polled it, and none told of a pin that missed the witnesses."""
     tenure: Tenure = Tenure()

@@ -292,7 +292,6 @@ class LaunchState:
             except _TooSoonError:
                 self._asked_restores[number], self._rescue = asked, rescue
                 break
-            await self._secure_pin(is_refusal=bool(refusal))
         if launch := self._launch:
             are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
@@ -305,16 +304,6 @@ class LaunchState:
                 is_known = has_ended and not self._membership.has_hung_up_in_a_restore()
                 rolled_back = self._membership.rolled_back if is_known else None
                 await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent, rolled_back))
-
-    async def _secure_pin(self, is_refusal: bool) -> None:
-        """The view waits for this, so that no rank has an answer which another leader could overlook."""
-        while (launch := self._launch) and launch.world_size > 1:
-            with contextlib.suppress(UnavailableError):
-                await self._records.secure_pins([self._id.run])
-                if not is_refusal:  # a leader that has just begun on a copy of the catalog would not have seen the pin
-                    await self._confirm_with_nodes()
-                return
-            await asyncio.sleep(_TICK_SECONDS)
 
     async def _note_closed_ranks(self) -> None:
         launch, closed = self._launch, self._membership.closed
@@ -336,12 +325,11 @@ class LaunchState:
         return not is_over and launch.epoch != self._records.run(self._id.run).writer_epoch
 
     def _is_whole(self) -> bool:
-        """Whether no rank that this leader has yet to hear can know of a pin which the record lacks."""
+        """Whether this leader has heard every rank that may know of a pin which the record lacks."""
         launch, membership = self._launch, self._membership
-        if launch is None or membership.digest is not None:
-            return membership.digest is not None
-        is_heard = len(membership.members.keys() | rules.closed_ranks(launch)) == launch.world_size
-        return is_heard or self._records.has_every_pin_since(launch.muster.term)
+        if launch and launch.closed and membership.digest is None:
+            return len(membership.members.keys() | rules.closed_ranks(launch)) == launch.world_size
+        return membership.digest is not None
 
     async def _let_restores_return(self) -> None:
         launch, wanted = self._launch, max(self._membership.returning.values(), default=0)

@@ -77,9 +77,6 @@ class NodeRegistry:
         """Tells this leader's polls from another's."""
         self.term = 0
         """The number that this leader's term has, or will have."""
-        self.has_term_begun = False
-        self.vouch_from = 0
-        """For `PollNode.vouch_from`."""
         self.stalled_saves: set[SaveId] = set()
         """The open saves that have long been waiting for silent hosts. Upkeep does not wait for those."""
         self.is_store_busy = False
@@ -354,7 +351,6 @@ class NodeRegistry:
             confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
             saves = [*wanted, *confirming]
             request = PollNode(node.cursor, uploading, saves, self.is_store_busy, self.claim, node.versions_mark)
-            request.term, request.vouch_from = self.term if self.has_term_begun else 0, self.vouch_from
             try:
                 asked = clock.now()
                 node_report = await self._call_for_report(node, request)

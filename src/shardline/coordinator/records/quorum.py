@@ -71,24 +71,6 @@ def is_witnessed_as_far_as_possible(record_copy: RecordCopy, store: Store, nodes
     return _is_all_that_can_be(store, _holders(record_copy, nodes), willing)
 
 
-def is_rollback_noticed(record_copy: RecordCopy, store: Store, term: Term, nodes: Nodes) -> bool:
-    """Whether every later leader would find out if its catalog lacked this version."""
-    return is_commit_witnessed(record_copy, store, nodes) and not could_outvote(store, term, nodes)
-
-
-def vouched_from(store: Store, term: Term, nodes: Nodes) -> float:
-    """The term since which no pin has missed the witnesses. This takes them all, since only one need have been told."""
-    reports = ((node.name, node.node_report) for node in nodes if node.node_report)
-    terms = {name: each.vouches_from for name, each in reports if each.last_term >= term.number}
-    return max((terms.get(name, math.inf) for quorum in store.quorums for name in quorum.witnesses), default=math.inf)
-
-
-def has_stopped_vouching(quorums: Iterable[Quorum], before: int, nodes: Nodes) -> bool:
-    """Whether some witness of each quorum no longer vouches for the terms before this one."""
-    told = {node.name for node in nodes if node.node_report and node.node_report.vouches_from >= before}
-    return all(told & quorum.witnesses.keys() for quorum in quorums)
-
-
 def meets_every_witness(store: Store, heard: Nodes) -> bool:
     """Whether a new leader has heard from a witness of every commit.
 

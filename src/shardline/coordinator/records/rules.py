@@ -428,10 +428,6 @@ def closed_ranks(launch: Launch) -> set[int]:
     return {8 * index + bit for index, byte in enumerate(launch.closed) for bit in range(8) if byte >> bit & 1}
 
 
-def has_shared_pins(run: Run) -> bool:
-    return any(launch.pins and launch.world_size > 1 for launch in run.launches)
-
-
 def note_closed(run: Run, token: str, ranks: Iterable[int], given: Iterable[GivenPin]) -> None:
     """These ranks restore no more, so once the record has their last pins, no later leader needs to hear them."""
     put_back_pins(run, token, given)

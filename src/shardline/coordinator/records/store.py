@@ -29,7 +29,7 @@ from shardline.coordinator.records.pieces import StoredRecords
 from shardline.coordinator.status import problems
 from shardline.errors import RefusedError, UnavailableError, VersionError
 from shardline.format import READABLE_RECORD_FORMATS, RECORD_FORMAT
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, Quorum, RecordCopy, Run, Store, Term
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, RecordCopy, Run, Store, Term
 from shardline.limits import CONTROL_SECONDS
 from shardline.protocol.operator_api import Problem
 from shardline.runtime import clock
@@ -116,36 +116,6 @@ class Records:
         if record_copy and name in self.stuck and record_copy.commit_term != self._term:
             return self.term  # an earlier term may have settled it, in a write that a rollback has undone
         return max(record_copy.commit_term.number, record_copy.settling_term) if record_copy else 0
-
-    def has_every_pin_since(self, term: int) -> bool:
-        """Whether the nodes show that no rollback has undone a pin which ranks were given in that term or later."""
-        since = max(quorum.vouched_from(self.store, self._term, self._nodes), self._registry.vouch_from)
-        return since <= term and not any(map(self.is_behind, self._nodes))
-
-    async def secure_pins(self, names: Iterable[str]) -> None:
-        """Call this before ranks hear of these runs' pins. No later leader then trusts a catalog that lacks them.
-
-        Restores must work on full disks, so it is enough if one witness remembers that a pin has missed the witnesses.
-        Raise `UnavailableError` if none answers.
-        """
-        copies = [self._record_copies[RUN_KEY_PREFIX + name] for name in names]
-
-        def are_witnessed() -> bool:
-            return all(quorum.is_rollback_noticed(each, self._newest_store, self._term, self._nodes) for each in copies)
-
-        patience = _LAST_WITNESS_SECONDS if self._registry.vouch_from <= self.term else 0
-        if not await self._registry.changed.until(are_witnessed, patience):
-            await self._stop_vouching(self.term + 1, self._newest_store.quorums)
-
-    async def _stop_vouching(self, before: int, quorums: list[Quorum]) -> None:
-        def is_told() -> bool:
-            return quorum.has_stopped_vouching(quorums, self._registry.vouch_from, self._nodes)
-
-        self._registry.vouch_from = max(self._registry.vouch_from, before)
-        if not is_told():
-            self._registry.poll_soon()
-            if not await self._registry.changed.until(is_told, CONTROL_SECONDS):
-                raise UnavailableError("none of the storage nodes that are witnesses answers")
 
     def commit_bytes(self, name: str) -> int:
         """About how large the write of the run's next commit is. It holds the run twice, unlike other writes."""
@@ -274,7 +244,6 @@ class Records:
         for record_copy in self._record_copies.values():
             self._registry.replicate(record_copy)
         await self.add_nodes(node for node in self._registry.nodes.values() if node.up)
-        self._registry.has_term_begun = True
         for record_copy in self.unsettled_commits():
             if record_copy.key.removeprefix(RUN_KEY_PREFIX) not in self.stuck:
                 self._apply(await self._allow_deletions(record_copy))
@@ -311,8 +280,6 @@ class Records:
                 if (names := store.quorum.witnesses.keys()) != self.store.quorum.witnesses.keys():
                     others = ", ".join(sorted(store.nodes.keys() - names)) or "none"
                     log.info("%d nodes are witnesses now. Left out: %s", len(names), others)
-                if self.store.quorum.witnesses.keys() - names:  # one that leaves may be the only one that was told
-                    await self._stop_vouching(self.term, [store.quorum])
                 self._newest_store = store
                 await self._record(self._next_record_copy(STORE_KEY, msgspec.msgpack.encode(store)))
 
@@ -435,7 +402,6 @@ class Records:
                 former_quorum=None,
                 maintenance=None,
             )
-            self._registry.vouch_from = self._next_term_number()
             await self.begin_term()
 
     def _require_most_nodes(self, plan: recovery.RecoveryPlan, nodes_expected: int, force: bool) -> None:
