@@ -7,6 +7,7 @@ To use Shardline in your own program, copy `ShardlineStrategy` and the way in wh
 
 import argparse
 import os
+from pathlib import Path
 from typing import Any
 
 import lightning
@@ -21,6 +22,8 @@ from shardline.torch import Checkpointer
 TOKENS, WIDTH, BATCH = 97, 30, 24
 LATEST = "shardline"
 """The `ckpt_path` that stands for the run's latest step."""
+MARK = ".newest"
+"""Ends the name of an empty file, which says that the file beside it is newer than any step saved under its path."""
 
 
 class ShardlineStrategy(ModelParallelStrategy):
@@ -34,13 +37,17 @@ class ShardlineStrategy(ModelParallelStrategy):
         self.ckpt = ckpt
         self.step_of_path: dict[str, int | None] = {}
         """None stands for a path that has a file of its own."""
+        self.saved_paths: set[str] = set()
 
     def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object = None) -> None:
+        self.saved_paths.add(str(filepath))
         if "optimizer_states" not in checkpoint:
             # No job can resume from `save_weights_only`, so that goes to its path and leaves the run's steps alone.
             self.step_of_path[str(filepath)] = None
             checkpoint["state_dict"] = super().lightning_module_state_dict()
             super().save_checkpoint(checkpoint, filepath, storage_options)
+            if os.path.exists(filepath):
+                Path(f"{filepath}{MARK}").touch()
             return
         # Lightning never asks whether a save was skipped, and this one may be the job's last. Once all ranks have
         # waited for the save before it, it is not skipped.
@@ -48,15 +55,19 @@ class ShardlineStrategy(ModelParallelStrategy):
         self.step_of_path[str(filepath)] = checkpoint["global_step"]
         checkpoint["step_of_path"] = self.step_of_path  # The callbacks still name these paths after a restart.
         self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
+        Path(f"{filepath}{MARK}").unlink(missing_ok=True)
 
     def load_checkpoint(self, checkpoint_path: object, weights_only: bool | None = None) -> Any:
         """Load the run's latest step, or the step that was saved under the path, as for "best", or a real file."""
         self.ckpt.wait()  # A restore does not wait for its own job's save.
         if (path := str(checkpoint_path)) != LATEST:
-            if path not in self.step_of_path:  # The store knows better than an older file at the path.
+            if os.path.exists(path + MARK) and os.path.exists(path):
+                return self.load_file(path, weights_only)
+            if path not in self.saved_paths:  # Another job may have saved a step under it, also since the last load.
                 latest: Any = {"rest": ({},)}
                 self.ckpt.restore(latest)
-                self.step_of_path = latest["rest"][0].get("step_of_path", {}) | self.step_of_path
+                if path in (steps := latest["rest"][0].get("step_of_path", {})):
+                    self.step_of_path[path] = steps[path]
             if self.step_of_path.get(path) is None:
                 return self.load_file(path, weights_only)
         self.ckpt.restore(state := self.state_with(None), self.step_of_path.get(path))
@@ -76,6 +87,7 @@ class ShardlineStrategy(ModelParallelStrategy):
 
     def remove_checkpoint(self, filepath: Any) -> None:
         self.step_of_path.pop(str(filepath), None)
+        Path(f"{filepath}{MARK}").unlink(missing_ok=True)
         super().remove_checkpoint(filepath)
 
     def lightning_module_state_dict(self) -> dict[str, Any]:

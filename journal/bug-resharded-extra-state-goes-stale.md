@@ -11,6 +11,6 @@ A tester found that a first version refused own values that had grown, and misse
 
 **Still open.** Without a process group of the Checkpointer's size, each rank gets all. So it does if no rank has one of the saved keys, which would otherwise be lost, and so does a rank that holds no key. The ranks do not compare on an unchanged world size, where every ordinary restart or rollback could then wait. Save such values as `Keyed`.
 
-**Tests.** All but the first two in `tests/integration/torch/test_extra_state_of_ranks.py`. The last two are expected to fail.
+**Tests.** `test_more_ranks_divide_the_keys_that_one_has_saved` and the four after it, in `tests/integration/torch/test_extra_state_of_ranks.py`. The last two of those are expected to fail.
 
 **Cost.** In such a restore, a rank whose extra state lacks some saved keys waits for all the others to get as far. After a minute, or `timeout` if that is less, it warns and takes all the keys. If the process that serves that store is paused, PyTorch's own timeout holds. A few small keys stay in the store. A dict that every rank begins with a key of its own, and later fills with the others', is taken for divided, as under DCP.

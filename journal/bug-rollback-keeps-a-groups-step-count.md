@@ -6,8 +6,8 @@ A tester of the clients found this.
 
 **Cause.** An option that the checkpoint lacks is kept, since a program may have added it. An optimizer that goes by position was refused for it.
 
-**Fix.** If the saved optimizer had no state and the present one has some, the options that are neither saved nor among the optimizer's defaults are dropped, as `load_state_dict` drops them.
+**Fix.** If the saved optimizer had no state and the present one has some, a group's `step` is dropped, unless it was saved or is among the optimizer's defaults.
 
 **Tests.** `test_a_rollback_takes_back_what_the_first_step_added_to_a_group` and the test after it, in `tests/integration/torch/test_torch_resuming.py`.
 
-**Cost.** Such a rollback also drops an option that the program or a scheduler has added since that save. In any other restore by name, an option that was not saved still stays.
+**Cost.** Any other option that was not saved still stays in a restore by name. A first version dropped them all, which [was a bug](bug-rollback-drops-a-groups-options.md).

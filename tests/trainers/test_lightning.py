@@ -51,7 +51,8 @@ def test_a_checkpoint_of_only_the_weights_goes_to_its_path_and_replaces_no_step(
     with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
         output_of(launcher)
     assert healthy.steps(run) == [2]
-    (folder,) = (tmp_path / "weights").iterdir()
+    folder, mark = sorted((tmp_path / "weights").iterdir())
+    assert mark.name == f"{folder.name}.newest"
     assert "state_dict.net.0.weight" in FileSystemReader(folder).read_metadata().state_dict_metadata
     assert list(losses(healthy, run, ranks=1, steps=4, save_every=2)) == [3, 4]
 
@@ -147,3 +148,35 @@ def test_a_step_comes_before_an_older_file_at_its_path(
         with torchrun(healthy, 1, program, ROOT / "examples", "min", *options) as launcher:
             output = output_of(launcher)
     assert "loaded 3" in output
+
+
+IN_TURNS = """
+import sys
+sys.path.insert(0, sys.argv.pop(1))
+import copy, lightning, train_lightning
+
+class Trainer(lightning.Trainer):
+    def fit(self, *arguments, **options):
+        super().fit(*arguments, **options)
+        reader, loaded = copy.copy(self.strategy), []  # It knows only what another job would.
+        reader.step_of_path, reader.saved_paths = {}, set()
+        for step in (1, 2, 3, 4):
+            self.fit_loop.epoch_loop.automatic_optimization.optim_progress.optimizer.step.total.completed = step
+            self.save_checkpoint("model.ckpt", weights_only=step == 3)
+            reader.optimizers = [] if step == 3 else self.optimizers
+            loaded.append(reader.load_checkpoint("model.ckpt", False)["global_step"])
+        print("loaded", loaded)
+
+lightning.Trainer = Trainer
+train_lightning.main()
+"""
+
+
+def test_a_path_stands_for_what_was_last_saved_under_it_by_any_job(
+    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    (program := tmp_path / "program.py").write_text(IN_TURNS)
+    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
+    with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
+        assert "loaded [1, 2, 3, 4]" in output_of(launcher)

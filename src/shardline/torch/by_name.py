@@ -17,7 +17,7 @@ from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import chain
 from typing import Any, NamedTuple
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, ref
 
 import torch
 
@@ -33,7 +33,7 @@ from shardline.torch.optimizers import (
     refuse_reordered,
 )
 from shardline.torch.outlines import LONE_ARRAY
-from shardline.torch.searching import names_in_model
+from shardline.torch.searching import find_model, names_in
 from shardline.torch.tensors import identity_of
 from shardline.torch.values import is_equal
 
@@ -91,15 +91,17 @@ class Naming:
         naming = cls._latest.get(optimizer)
         if naming is None or not naming._is_current(optimizer, tensors):
             older, naming = naming, cls(optimizer, tensors)
-            if older and "_order" in vars(older) and older._has_parameters_of(optimizer):
-                naming._order = older._order  # The search can take seconds.
+            if older and "_model" in vars(older) and older._has_parameters_of(optimizer):
+                naming._model = older._model  # The search can take seconds.
             cls._latest[optimizer] = naming
         return naming
 
     def stored(self, state: Mapping[str, Any]) -> Mapping[str, Any]:
         """Return the `state_dict()` as it is saved: by name, or by position if the model is not in the state."""
         if not self._has_names:
-            return {**state, **self._order} if state["state"] else state
+            if not state["state"]:
+                return state
+            return {**state, **order_in_model(list(chain.from_iterable(self._parameters)), self._model)}
         others = dict(state["state"])
         pairs = zip(self._names, numbers_of(state), strict=True)
         stored = {**state, "state": {name: others.pop(number) for name, number in pairs if number in others}}
@@ -112,8 +114,8 @@ class Naming:
         return stored
 
     @cached_property
-    def _order(self) -> dict[str, tuple[str, ...]]:
-        return order_in_model(list(chain.from_iterable(self._parameters)))
+    def _model(self) -> ref[torch.nn.Module] | None:
+        return find_model(list(chain.from_iterable(self._parameters)))
 
     def _is_current(self, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> bool:
         if not self._has_parameters_of(optimizer) or list(tensors) != self._entries:
@@ -132,12 +134,15 @@ class Naming:
         return all(len(now["params"]) == len(old) and all(map(operator.is_, now["params"], old)) for now, old in pairs)
 
 
-def order_in_model(parameters: list[torch.Tensor]) -> dict[str, tuple[str, ...]]:
+def order_in_model(parameters: list[torch.Tensor], model: ref[torch.nn.Module] | None) -> dict[str, tuple[str, ...]]:
     """Return the entry to save in an optimizer whose model is in the process, but not in the state.
 
     Its key depends on the names but not on their order, so a restore finds it unless some have been renamed.
     """
-    return {outline_key(names): names} if (names := names_in_model(parameters)) else {}
+    module = model() if model else None
+    known = {} if module is None else names_in(module)
+    names = tuple(known.get(id(each), "") for each in parameters)
+    return {outline_key(names): names} if known and all(names) else {}
 
 
 def saved_group_keys(name: str, saved: Sequence[Tensor]) -> list[str]:

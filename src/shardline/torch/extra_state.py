@@ -78,8 +78,9 @@ def names_of_other_modules(name: str, owner: object) -> set[str]:
     """Return the names of the extra state of those modules that have nothing of Transformer Engine's in them."""
     if not has_engine() or not isinstance(owner, torch.nn.Module):
         return set()
+    left_out = "", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"  # A `state_dict()` does not name wrappers.
     return {
-        ".".join(filter(None, (name, path, "_extra_state")))
+        ".".join(each for each in (name, *path.split("."), "_extra_state") if each not in left_out)
         for path, module in owner.named_modules(remove_duplicate=False)
         if not any(kind.__module__.startswith(_ENGINE) for each in module.modules() for kind in type(each).__mro__)
     }

@@ -50,23 +50,15 @@ def parameter_order(optimizer: torch.optim.Optimizer, tensors: Mapping[str, torc
 
 
 def forget_first_step(name: str, state: Any, optimizer: object, saved: Sequence[Tensor]) -> None:
-    """In a rollback to before the first step, drop the options that were not saved, such as FusedAdam's `step`.
+    """In a rollback to before the first step, drop a count of steps that the groups have gained, as FusedAdam's do.
 
-    Otherwise such an option is taken to be new in the program, and stays.
+    Any other option that was not saved is taken to be new in the program, and stays.
     """
-    if state["state"] and not any(each.name.startswith(f"{name}.state.") for each in saved):
+    if state["state"] and "step" not in getattr(optimizer, "defaults", ()):
         paths = (each.name.removeprefix(f"{name}.").split(".") for each in saved)
-        kept = {path[2] for path in paths if len(path) > 2} | {
-            "params",
-            "param_names",
-            *getattr(optimizer, "defaults", ()),
-        }
-        groups = state["param_groups"]
-        # An empty dict is saved under no name.
-        kept |= {str(key) for each in groups for key in each if isinstance(each[key], Mapping) and not each[key]}
-        state["param_groups"] = [
-            {key: each[key] for key in each if str(key).partition(".")[0] in kept} for each in groups
-        ]
+        if not any(path[0] == "state" or path[2:3] == ["step"] for path in paths):
+            groups = state["param_groups"]
+            state["param_groups"] = [{key: each[key] for key in each if key != "step"} for each in groups]
 
 
 def shape_by_position(name: str, state: Any, optimizer: torch.optim.Optimizer, saved: Sequence[Tensor]) -> None:

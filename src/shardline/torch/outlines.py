@@ -33,14 +33,16 @@ class Regrown(dict[str, Any]):
 
     kept: Any = None
     """The branch as it was, if the entries that only it has are to stay."""
-    own: set[str] | None = None
-    """The leaves that this rank holds, if the others are other ranks'."""
+    own: set[str]
+    """The leaves and branches that this rank holds, if it has only some."""
+    is_divided = False
+    """Whether the others are other ranks'."""
 
     def branch(self) -> Any:
         """Call this when the leaves are filled."""
         (key,) = filter(is_outline, self)
         branch = _map_leaves(self[key][0], self._leaf, in_outline=True)
-        if self.own is not None:
+        if self.is_divided:
             _keep_only(branch, {each for path in self.own for each in _beginnings(path)})
         _add_absent(branch, self.kept)
         return branch
@@ -78,11 +80,11 @@ def outline_of(branch: Any) -> tuple[str, tuple[Any]] | None:
         return None
     outline = (_map_leaves(branch, lambda _, leaf: isinstance(leaf, np.ndarray)),)
     try:
-        packed = pack_value(outline)
+        pack_value(outline)
     except (TypeError, ValueError):  # A key, or the factory of a defaultdict, is not plain.
         return None
-    # With no leaves, only the form itself can keep the outlines of different ranks apart.
-    return outline_key([packed.hex()] if branch and not leaves else leaves), outline
+    # With no leaves, only the names of the empty dicts can keep the outlines of different ranks apart.
+    return outline_key(dict(branches_of("{}", branch)) if branch and not leaves else leaves), outline
 
 
 def regrown(
@@ -110,8 +112,11 @@ def has_saved_leaves(name: str, held: Any, saved: Sequence[Tensor]) -> bool:
     return {f"{name}.{path}" for path, _ in _leaves_of(held)} == {e.name for e in saved if not is_outline(e.name)}
 
 
-def paths_in(held: Any) -> set[str]:
-    return {path for path, _ in _leaves_of(held) if path}
+def places_in(held: Any, saved: set[str]) -> set[str]:
+    """Return the saved paths for which the branch has a place. A leaf may have become a branch, or the reverse."""
+    leaves = {path for path, _ in _leaves_of(held)}
+    taken = {each for path in leaves for each in _beginnings(path)}
+    return {path for path in saved if path in taken or not leaves.isdisjoint(_beginnings(path))}
 
 
 def branches_of(name: str, held: Any) -> Iterator[tuple[str, Any]]:

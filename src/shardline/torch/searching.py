@@ -7,7 +7,9 @@ import contextlib
 import gc
 from collections.abc import Callable, Iterator
 from itertools import chain, compress, repeat, starmap, tee
+from operator import itemgetter
 from typing import Any
+from weakref import ref
 
 import torch
 
@@ -35,13 +37,24 @@ def is_owner(kind: type) -> bool:
     return issubclass(kind, torch.nn.Module | torch.optim.Optimizer)
 
 
-def names_in_model(parameters: list[torch.Tensor]) -> tuple[str, ...]:
-    """Return their names in the smallest module that has them all, or none if there is no such module."""
+def find_model(parameters: list[torch.Tensor]) -> ref[torch.nn.Module] | None:
+    """Return the smallest module that has them all, or None if there is no such module."""
     wanted, candidates = set(map(id, parameters)), []
     for module in find_all(lambda kind: issubclass(kind, torch.nn.Module)) if len(wanted) > 1 else ():
-        with contextlib.suppress(Exception):  # It may be half built, or in use on another thread.
-            names = {id(each): name for name, each in sorted(module.named_parameters(remove_duplicate=False))}
-            if wanted <= names.keys():
-                found = tuple(names[id(each)] for each in parameters)
-                candidates.append((len(names), sum(map(len, found)), found))
-    return min(candidates)[-1] if candidates else ()
+        if wanted <= (names := names_in(module)).keys():
+            found = tuple(names[id(each)] for each in parameters)
+            candidates.append(((len(names), sum(map(len, found)), found), module))
+    return ref(min(candidates, key=itemgetter(0))[1]) if candidates else None
+
+
+def names_in(model: torch.nn.Module) -> dict[int, str]:
+    """Return each parameter's name by its `id`. A module is visited only once, since a child may hold its parent."""
+    with contextlib.suppress(Exception):  # It may be half built, or in use on another thread.
+        pairs = (
+            (f"{path}.{key}".removeprefix("."), id(each))
+            for path, module in model.named_modules()
+            for key, each in module._parameters.items()
+            if each is not None
+        )
+        return {identity: name for name, identity in sorted(pairs)}
+    return {}

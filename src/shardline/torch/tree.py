@@ -58,11 +58,12 @@ from shardline.torch.outlines import (
     is_replaceable,
     order_of,
     outline_of,
-    paths_in,
+    places_in,
     regrown,
     reorder,
     room_for,
 )
+from shardline.torch.searching import find_model
 from shardline.torch.tensors import Sharder, data_of, name_of
 from shardline.torch.values import from_plain, to_plain
 from shardline.torch.wholes import may_be_whole, settle_whole
@@ -258,9 +259,8 @@ class Template(Tree):
 
     def divide(self, names: Container[str]) -> None:
         """Of the extra state with these names, the rank is to get only the keys that it has."""
-        for name, (paths, _) in self.parts.items():
-            if name in names:
-                self._stand_ins[name].own = paths
+        for name in self.parts:
+            self._stand_ins[name].is_divided = name in names
 
     def settle(self, missing: Collection[str] = ()) -> None:
         """The entries that were `missing` from the checkpoint keep their values."""
@@ -315,7 +315,8 @@ class Template(Tree):
             self._stand_ins[name] = grown
             self._stood_in_for.update(branches_of(name, value))
             all_paths = set(filterfalse(is_outline, (each.name.removeprefix(f"{name}.") for each in saved)))
-            if (paths := paths_in(value) & all_paths) and paths != all_paths:
+            if (paths := places_in(value, all_paths)) and paths != all_paths:
+                grown.own = paths | {path[1:] for path, _ in branches_of("", value)}
                 self.parts[name] = paths, len(all_paths)
 
     def _was_saved_whole(self, name: str) -> bool:
@@ -376,7 +377,7 @@ class Template(Tree):
             if PARAMETER_ORDER in keys:
                 orders[PARAMETER_ORDER] = parameter_order(optimizer, tensors)
             elif any(is_outline(key) and "." not in key for key in keys):
-                orders |= order_in_model(parameters_of(optimizer))
+                orders |= order_in_model(parameters := parameters_of(optimizer), find_model(parameters))
             for key in orders.keys() & keys:
                 self._orders[f"{name}.{key}"] = orders[key]
                 self._add(f"{name}.{key}", None)

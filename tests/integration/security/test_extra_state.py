@@ -17,6 +17,7 @@ import torch
 import torch.distributed.checkpoint as dcp
 from harness import PATIENCE, Cluster
 from standin_engine import DelayedScaling, Format, Linear, Touch, fp8_state, packed
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 from integration.security.test_forged_arrays import Call
 from shardline import InvalidInputError, NotFoundError, PerRank
@@ -152,6 +153,15 @@ def test_other_modules_get_their_state_as_it_is(healthy: Cluster, data: bytes, d
     extra = torch.frombuffer(bytearray(data), dtype=dtype)
     carry(healthy, Other(extra), fresh := Other(torch.zeros_like(extra)), road, is_sound=True)
     assert fresh.extra.numpy().tobytes() == data
+
+
+def test_so_does_one_under_activation_checkpointing(healthy: Cluster) -> None:
+    extra = torch.frombuffer(bytearray(pickle.dumps(print)), dtype=torch.uint8)
+    saved, fresh = Other(extra), Other(torch.zeros_like(extra))
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0")) as ckpt:
+        ckpt.commit(1, {"m": torch.nn.Sequential(checkpoint_wrapper(torch.nn.Sequential(saved)))})
+        ckpt.restore({"m": torch.nn.Sequential(checkpoint_wrapper(torch.nn.Sequential(fresh)))})
+    assert torch.equal(fresh.extra, extra)
 
 
 def save(cluster: Cluster, run: str, layer: torch.nn.Module, road: str) -> None:

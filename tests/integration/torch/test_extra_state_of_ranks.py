@@ -12,6 +12,7 @@ from harness import Cluster
 from torch_ranks import on_ranks
 
 from integration.torch.test_torch_resuming import Logging
+from shardline import NotFoundError
 from shardline.torch import Checkpointer
 
 
@@ -106,3 +107,73 @@ def test_ranks_with_no_process_group_divide_the_keys_too(healthy: Cluster) -> No
 def test_as_many_ranks_as_before_divide_the_keys_too(healthy: Cluster) -> None:
     on_ranks(healthy, 2, save_all, run := secrets.token_hex(8))
     on_ranks(healthy, 2, resume_on_two, run, {})
+
+
+def round_trip(store: str, run: str, saved: list[Any], fresh: list[Any]) -> Any:
+    """Each list has an extra state for each rank, and is empty if that half is left out."""
+    with Checkpointer(store, run) as ckpt:
+        if saved:
+            ckpt.commit(1, {"m": module_with(saved[ckpt.rank]), "w": torch.ones(1)})
+        if not fresh:
+            return None
+        try:
+            ckpt.restore({"m": (module := module_with(fresh[ckpt.rank]))})
+        except NotFoundError:
+            return "refused"
+    return module.extra
+
+
+def test_ranks_may_build_the_same_empty_dicts_in_any_order(healthy: Cluster) -> None:
+    saved: list[Any] = [{"a": {}, "b": {}}, {"b": {}, "a": {}}]
+    assert on_ranks(healthy, 2, round_trip, secrets.token_hex(8), saved, [{}, {"a": {"seen": 5}}]) == saved
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing says which rank has saved which form.")
+def test_different_empty_dicts_come_back_into_other_forms(healthy: Cluster) -> None:
+    saved: list[Any] = [{"a": {}}, {"b": {}}]
+    assert on_ranks(healthy, 2, round_trip, secrets.token_hex(8), saved, [{}, {"b": {"seen": 5}}]) == saved
+
+
+def test_a_divided_key_may_have_become_a_branch_or_a_leaf(healthy: Cluster) -> None:
+    saved = {"0": {"loss": 1}, "1": None, "best": {"loss": 3}, "notes": {"0": 4}}
+    on_ranks(healthy, 1, round_trip, run := secrets.token_hex(8), [saved], [])
+    fresh = [{"0": None, "best": {"loss": 0}, "notes": {"0": 0}}, {"1": {"loss": 0}, "best": None, "notes": {}}]
+    assert on_ranks(healthy, 2, round_trip, run, [], fresh) == [
+        {"0": {"loss": 1}, "best": {"loss": 3}, "notes": {"0": 4}},
+        {"1": None, "best": {"loss": 3}, "notes": {}},
+    ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first rank's dict may as well have grown.")
+def test_a_rank_keeps_to_its_keys_beside_one_that_holds_them_all(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, round_trip, run := secrets.token_hex(8), [whole := {"0": 1, "1": 2}], [])
+    assert on_ranks(healthy, 2, round_trip, run, [], [{"0": 0}, {"0": 0, "1": 0}]) == [{"0": 1}, whole]
+
+
+def fill_once_more_on_one_rank(store: str, run: str) -> Any:
+    with Checkpointer(store, run) as ckpt, ckpt.pin() as pinned:
+        assert pinned
+        if ckpt.rank == 0:
+            ckpt.fill(pinned, {"w": torch.zeros(1)})
+        ckpt.fill(pinned, {"m": (module := module_with({str(ckpt.rank): 0}))})
+    return module.extra
+
+
+def test_one_rank_may_fill_other_entries_first(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, round_trip, run := secrets.token_hex(8), [{"0": 1, "1": 2}], [])
+    assert on_ranks(healthy, 2, fill_once_more_on_one_rank, run) == [{"0": 1}, {"1": 2}]
+
+
+def fill_on_two_ranks_of_three(store: str, run: str) -> Any:
+    with Checkpointer(store, run) as ckpt, mock.patch("shardline.torch.checkpointer._COMPARING_SECONDS_MAX", 0.5):
+        module = module_with({str(ckpt.rank): 0})
+        with ckpt.pin() as pinned:
+            assert pinned
+            ckpt.fill(pinned, {"m": module} if ckpt.rank < 2 else {"w": torch.zeros(1)})
+    return module.extra
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The others wait for the third rank in vain.")
+def test_a_rank_may_fill_only_other_entries(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, round_trip, run := secrets.token_hex(8), [{"0": 1, "1": 2}], [])
+    assert on_ranks(healthy, 3, fill_on_two_ranks_of_three, run)[:2] == [{"0": 1}, {"1": 2}]

@@ -577,7 +577,7 @@ def test_parameters_may_move_in_an_optimizer_that_has_no_state(ckpt: Checkpointe
 
 def test_an_optimizer_s_model_is_searched_for_once_though_the_state_gains_names(ckpt: Checkpointer) -> None:
     held = stepped_alone("ab")
-    with mock.patch("shardline.torch.by_name.names_in_model", return_value=("a", "b")) as search:
+    with mock.patch("shardline.torch.searching.find_all", return_value=[held[0]]) as search:
         for step in (1, 2):
             ckpt.commit(step, {"optimizer": held[1], f"loose {step}": ONES})
     assert search.call_count == 1
@@ -591,3 +591,46 @@ def test_a_rollback_keeps_an_option_that_is_an_empty_dict(ckpt: Checkpointer) ->
     optimizer.step()
     ckpt.restore(state)
     assert optimizer.param_groups[0]["notes"] == {}
+
+
+def test_a_rollback_to_before_the_first_step_keeps_the_options_of_a_scheduler_and_the_program(
+    ckpt: Checkpointer,
+) -> None:
+    model = nn.Linear(2, 2)
+    optimizer = torch.optim.SGD([{"params": model.parameters(), "notes": {}}], momentum=0.9)
+    ckpt.commit(0, state := {"model": model, "optimizer": optimizer})
+    model(torch.ones(2)).sum().backward()
+    optimizer.step()
+    optimizer.param_groups[0].update(options := {"initial_lr": 0.1, "lr_scale": 2, "notes": {"clipped": 1}})
+    ckpt.restore(state)
+    assert optimizer.param_groups[0].keys() >= options.keys()
+
+
+def test_an_optimizer_s_names_follow_layers_that_change_places_between_saves(ckpt: Checkpointer) -> None:
+    model, optimizer = stepped_alone("ab")
+    ckpt.commit(1, state := {"optimizer": optimizer})
+    model["a"], model["b"] = model["b"], model["a"]
+    ckpt.commit(2, state)
+    assert ckpt.restore(state) == 2
+
+
+def test_the_search_for_an_optimizer_s_model_does_not_go_round_a_circle(ckpt: Checkpointer) -> None:
+    model, optimizer = stepped_alone("ab")
+    model["a"].parent = model
+    try:
+        with mock.patch.object(model, "named_modules", wraps=model.named_modules) as walk:
+            ckpt.commit(1, {"optimizer": optimizer})
+    finally:
+        del model["a"].parent
+    assert walk.call_count < 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like an option that the program has added.")
+def test_a_rollback_takes_back_a_count_of_another_name(ckpt: Checkpointer) -> None:
+    optimizer = torch.optim.SGD((model := nn.Linear(2, 2)).parameters(), momentum=0.9)
+    optimizer.register_step_post_hook(lambda *_: optimizer.param_groups[0].update(count=1))
+    ckpt.commit(0, state := {"optimizer": optimizer, "model": model})
+    model(torch.ones(2)).sum().backward()
+    optimizer.step()
+    ckpt.restore(state)
+    assert "count" not in optimizer.param_groups[0]

@@ -150,3 +150,14 @@ def test_watching_never_waits_for_another_python_thread() -> None:
         is_over.set()
         other.join()
     assert found == (None, None, before)
+
+
+def test_nor_does_a_kept_error_blind_another_checkpointer(healthy: Cluster, ckpt: Checkpointer) -> None:
+    items = (weight := nn.Parameter(torch.ones(ITEMS))).detach().numpy()
+    with (
+        pytest.raises(InvalidInputError) as kept,
+        Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0")) as other,
+    ):
+        other.save(1, {"w": weight, "bad": object()}, overlap=True)
+    assert_failed_for(save_around(ckpt, {"w": weight}, lambda: items.put(9001, 7)), "'w'")
+    assert kept.value
