@@ -4,7 +4,9 @@ import errno
 import secrets
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any
 from unittest import mock
 
@@ -12,7 +14,7 @@ import numpy as np
 import pytest
 from harness import PATIENCE, Cluster, eventually, split, tensor_of
 
-from shardline.errors import LaunchError
+from shardline.errors import LaunchError, NotSavedError
 from shardline.protocol import agent_api as api
 
 
@@ -57,3 +59,23 @@ def test_a_worker_that_cannot_say_that_its_restore_returns_asks_again(healthy: C
                 restoring.result()
         else:
             assert restoring.result() == 1 and healthy.steps(run) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="A signal can raise after the restore's last message.")
+@pytest.mark.parametrize("after", ["ask_to_return", "tell_of_restore"])
+def test_a_rollback_that_a_signal_ends_at_its_last_moment_keeps_the_snapshot(healthy: Cluster, after: str) -> None:
+    with suppress(NotSavedError), healthy.launch(run := secrets.token_hex(8), 1) as job:
+        job.commit(1)
+        ckpt = job.ranks[0]
+        assert ckpt.snapshot(2, {"w": tensor_of(2)}).wait().status in ("held", "staged")
+        step = getattr(ckpt._link, after)
+
+        def exit_afterwards(*arguments: Any) -> None:
+            step(*arguments)
+            time.sleep(1)  # for the leader to hear of it
+            raise SystemExit
+
+        with mock.patch.object(ckpt._link, after, exit_afterwards), pytest.raises(SystemExit):
+            ckpt.restore({"w": np.zeros_like(tensor_of(1))})
+    if healthy.steps(run) != [1, 2]:
+        raise LookupError("The restore has raised, and has discarded the snapshot.")
