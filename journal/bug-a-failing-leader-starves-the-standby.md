@@ -14,4 +14,7 @@ Every 5 s, a coordinator's ping of a node carries 10 kB both ways, and so does e
 
 **Test.** `tests/simulation/cases/test_failing_leaders.py`.
 
+**Still open.** The second reader of the tests found this. If large packets are lost both ways, the standby can take over after only one term has failed. It then still hands the lead back once to a coordinator that reaches more nodes, and has it again about 20 s later.
+No fix was tried. That case is the expected failure of `test_if_its_path_to_etcd_drops_large_packets`.
+
 **Cost.** Each coordinator sends each node 2 kB a second more, and gets as much back. A leader that begins three terms for good reasons, such as several runs of `recover`, can lose the lead, which costs one more term. A bad path to etcd still stops the store for up to two minutes, since a write is tried for 30 s. If the failing coordinator is the better connected, that repeats every ten minutes until it is stopped.

@@ -481,7 +481,7 @@ A reader who had written none of them checked these, up to 595cfb8. Verdicts com
 
 ## The changes since 12cfd57
 
-A reader who had written none of them checked these. Verdicts compare with 12cfd57, and come from reading unless they name a run. Each test that was mended passes, so none of the looser forms hid a bug.
+A reader who had written none of them checked these. Verdicts compare with 12cfd57, and come from reading unless they name a run. Each test that was mended passes, but for one case of a failing leader.
 
 ### The fault checks after 12cfd57
 
@@ -505,11 +505,16 @@ Four records of real runs were judged again with both narrowings, and none has a
 | The checks that came to use `bytes_held_on`, in `test_stranded.py`, `test_after_trouble.py` and `test_snapshots_mended.py` | Forced, since a parked snapshot keeps its launch. Those that ask for memory to be held are stricter. The four that ask for it back were **looser, and are mended:** they would have passed with a launch or a part that stayed for no reason. `has_freed_all` allows only parked parts, with no arena. No wait has changed. |
 | `carry` in `test_extra_state.py` | **Looser, and mended.** It hid Transformer Engine from every save, so a save that refused a sound state would have passed. Now only a state that the restore must refuse is saved in that way, as in `test_megatron.py`. |
 | `test_neither_leader_gives_an_older_step_…`, which replaces an expected failure | Stricter about answers, since it asks both leaders, with the job on either side. **Looser about time, and accepted:** the successor must commit only once the partition has healed. One of the two leaders must wait, and [another case rules out the old one](bug-a-new-leader-does-not-displace-the-old-one.md). |
-| `test_failing_leaders.py` (07d0e41) | It dropped the two cases in which large packets are lost both ways. Both pass, and **are back.** |
+| `test_failing_leaders.py` (07d0e41) | It dropped the two cases in which large packets are lost both ways. Both pass, and **are back.** A later fix added a standby that lacks a node, and moved the test from three domains to six. It now has both sizes. With that standby, the case that is back **shows [an open bug](bug-a-failing-leader-starves-the-standby.md).** |
 | `test_nor_does_it_go_back_to_the_step_of_a_rewind_that_was_undone` (11167d4) | The dropped assertion was wrong, since the list still names the removed step. **It now asks that no remaining step is abandoned.** |
 | `test_silent_readers.py` | As strict. A reader's end is recorded in another way, and the counts are the same. |
 | `test_more_ranks_divide_the_keys_that_one_has_saved` | Stricter. The case that was expected to fail must pass. |
 | The tests that lost an `xfail` mark: the jumping clock, two empty etcds, the term that no disk could store, the held snapshot on hosts that lack memory, the padding of declared replicas, and the write through NumPy | As strict or stricter. Each keeps its scene and its assertions, and the first two have more. |
+| `test_one_answer.py` | As strict. A node now restarts with the leader, or the wait for silent ranks would no longer be reached. The old scene must now succeed at once, and the harder one is the expected failure. The rank that has closed gets four more moments, with about the same last moment for its restore. |
+| The expected failure for a restore that returns on a worker that has hung up | Replaced, and as strict. It dropped a message that had been sent, which a socket does not do. Now the send fails, in six simulated cases and with real processes, and there must never be both a return and a commit. The simulator's worker has its own copy of the client's loop, so only `test_returning.py` tests the real one. |
+| `test_rewind_fences.py`: a rewind after a job that has ended | It had to return without witnesses, and must now be refused. Forced, since that job may only be cut off. The cost is recorded. |
+| `test_unversioned_writes.py`: shared memory and shared files | **Looser, since the fix was partly taken back:** it failed sound saves. These writes were missed at 12cfd57 too, and are a known issue. The case of a shared file had been dropped, and is now an expected failure like the other. |
+| The planted `no-redundancy-check`, and the simulator's worker | The same bug, and the same draws. |
 | The tests of retention, quorums, domains and the adapters | Only additions. No benchmark has changed. |
 
 ### The last changes before 12cfd57

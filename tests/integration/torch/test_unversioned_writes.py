@@ -39,9 +39,9 @@ def ckpt(healthy: Cluster) -> Iterator[Checkpointer]:
         yield ckpt
 
 
-def in_a_file(folder: Path) -> torch.Tensor:
+def in_a_file(folder: Path, is_shared: bool = False) -> torch.Tensor:
     (path := folder / "weights").write_bytes(bytes(4 * ITEMS))
-    return torch.from_file(str(path), False, ITEMS)
+    return torch.from_file(str(path), is_shared, ITEMS)
 
 
 MEMORIES: dict[str, Callable[[Path], torch.Tensor]] = {
@@ -114,8 +114,10 @@ def test_a_child_that_is_forked_during_the_copy_disturbs_no_save(ckpt: Checkpoin
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A shared page's mark says nothing of who wrote it.")
-def test_a_write_to_shared_memory_fails_the_save(ckpt: Checkpointer) -> None:
-    items = (weight := nn.Parameter(torch.ones(ITEMS).share_memory_())).detach().numpy()
+@pytest.mark.parametrize("is_a_file", [False, True])
+def test_a_write_to_shared_memory_fails_the_save(ckpt: Checkpointer, tmp_path: Path, is_a_file: bool) -> None:
+    shared = in_a_file(tmp_path, is_shared=True) if is_a_file else torch.ones(ITEMS).share_memory_()
+    items = (weight := nn.Parameter(shared)).detach().numpy()
     assert_failed_for(save_around(ckpt, {"w": weight}, lambda: items.put(9001, 7)), "'w'")
 
 

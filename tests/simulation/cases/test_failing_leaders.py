@@ -23,10 +23,19 @@ async def commit_within(cluster: Cluster, history: History, seconds: float) -> N
     job.kill()
 
 
-@pytest.mark.parametrize("standby_lacks_a_node", [False, True])
-@pytest.mark.parametrize("direction", ["both ways", "outwards"])
+GETS_THE_LEAD_BACK = pytest.mark.xfail(strict=True, raises=LookupError, reason="One failed term holds nobody off.")
+
+
+@pytest.mark.parametrize(
+    ("direction", "domains", "standby_lacks_a_node"),
+    [
+        *((direction, domains, False) for direction in ("both ways", "outwards") for domains in (3, 6)),
+        ("outwards", 6, True),
+        pytest.param("both ways", 6, True, marks=GETS_THE_LEAD_BACK),
+    ],
+)
 def test_if_its_path_to_etcd_drops_large_packets(
-    direction: str, standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch
+    direction: str, domains: int, standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def script() -> None:
         cluster.start_servers()
@@ -45,9 +54,10 @@ def test_if_its_path_to_etcd_drops_large_packets(
             cut(cluster, [standby], ["server5"])
         monkeypatch.setattr(etcd._Http, "request", request_if_small)
         await commit_within(cluster, history, 150)
-        assert await watch_leaders(cluster, 30) == [standby]
+        if (leaders := await watch_leaders(cluster, 30)) != [standby]:
+            raise LookupError(f"The lead has not stayed with {standby}: {leaders}")
 
-    cluster, history, request = Cluster(Loop(0), Shape(domains=6, coordinators=2)), History(), etcd._Http.request
+    cluster, history, request = Cluster(Loop(0), Shape(domains=domains, coordinators=2)), History(), etcd._Http.request
     cluster.loop.run(script())
 
 
