@@ -533,3 +533,8 @@ These had had no second reader.
 | The check that FSDP's tensors are known after `gc.freeze()` | It went when that fix was undone (1253a0f), and is back since 8d68513. One of two expected failures for frozen modules went too, and the other shows the same bug. |
 | The tests that lost an `xfail` mark with the fixes to pickles, padding, silent evaluators and cached plans | As strict, with the same bodies. |
 | `test_record_format.py`, `test_stored_records.py`, `test_etcd_member.py` and the stand-in in `test_meanwhile.py` | As strict. Format 4 had not been released. |
+
+## Seed 36330057
+
+On e70d2184 this seed failed its check of progress, "hosts split between coordinators". The check was wrong. The seed cuts the pin from 600 s to 4, and the writer's host waited 8 s on a route that had just been cut, so its pin expired as documented.
+The check already let its reader start one new launch in that case, within the same time. The seed's reader had run on another host, so the writer was the first to meet the cut. The writer now has the same excuse, on the same conditions and with the same limit.

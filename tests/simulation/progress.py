@@ -162,10 +162,14 @@ class Progress:
             self._fail("restore", reader.errors[0])
         self._check_reads(before, self._model, len(actions), times)
         if saves:
-            writer = self._start([Action("restore"), *(Action("save") for _ in range(saves + 100))], False)
+            actions = [Action("restore"), *(Action("save") for _ in range(saves + 100))]
+            first = writer = self._start(actions, False)
             for count in range(1, saves + 1):
 
                 async def why_not(count: int = count) -> str:
+                    nonlocal writer
+                    if writer is first and writer.is_over and self._was_pin_too_short(writer):  # as for the reader
+                        writer = self._start(actions, False)
                     is_done = writer.outcomes.count("committed") >= count * writer.launch.world_size
                     return "" if is_done else [f"commit {count} has no outcome", *writer.outcomes, *writer.errors][-1]
 
