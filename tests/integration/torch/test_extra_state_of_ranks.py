@@ -12,7 +12,7 @@ from harness import Cluster
 from torch_ranks import on_ranks
 
 from integration.torch.test_torch_resuming import Logging
-from shardline import NotFoundError
+from shardline import InvalidInputError, NotFoundError
 from shardline.torch import Checkpointer
 
 
@@ -118,7 +118,7 @@ def round_trip(store: str, run: str, saved: list[Any], fresh: list[Any]) -> Any:
             return None
         try:
             ckpt.restore({"m": (module := module_with(fresh[ckpt.rank]))})
-        except NotFoundError:
+        except (InvalidInputError, NotFoundError):
             return "refused"
     return module.extra
 
@@ -177,3 +177,10 @@ def fill_on_two_ranks_of_three(store: str, run: str) -> Any:
 def test_a_rank_may_fill_only_other_entries(healthy: Cluster) -> None:
     on_ranks(healthy, 1, round_trip, run := secrets.token_hex(8), [{"0": 1, "1": 2}], [])
     assert on_ranks(healthy, 3, fill_on_two_ranks_of_three, run)[:2] == [{"0": 1}, {"1": 2}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A restore uses no outline if the ranks saved several.")
+def test_parts_that_ranks_have_saved_may_have_grown(healthy: Cluster) -> None:
+    saved = [{str(rank): {"tokens": 1, "history": [torch.ones(1)]}} for rank in range(2)]
+    fresh = [{str(rank): {"tokens": 0, "history": []}} for rank in range(2)]
+    assert "refused" not in on_ranks(healthy, 2, round_trip, secrets.token_hex(8), saved, fresh)

@@ -27,12 +27,12 @@ class TakesTheLeadBack(Exception):
     pass
 
 
-@pytest.mark.parametrize("standby_lacks_a_node", [False, True])
+@pytest.mark.parametrize(("domains", "standby_lacks_a_node"), [(3, False), (6, False), (6, True)])
 @pytest.mark.parametrize("direction", ["both ways", "outwards"])
 def test_if_its_path_to_etcd_drops_large_packets(
-    direction: str, standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch
+    direction: str, domains: int, standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    assert keeps_the_lead(30, direction, standby_lacks_a_node, monkeypatch)
+    assert keeps_the_lead(30, direction, standby_lacks_a_node, monkeypatch, domains)
 
 
 @pytest.mark.xfail(strict=True, raises=TakesTheLeadBack, reason="It is held off for only ten minutes.")
@@ -43,7 +43,9 @@ def test_a_better_connected_one_that_still_cannot_use_etcd_never_gets_the_lead_b
         raise TakesTheLeadBack
 
 
-def keeps_the_lead(seconds: float, direction: str, standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch) -> bool:
+def keeps_the_lead(
+    seconds: float, direction: str, standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch, domains: int = 6
+) -> bool:
     async def script() -> bool:
         cluster.start_servers()
         leader, standby = await first_commit(cluster, history)
@@ -63,7 +65,7 @@ def keeps_the_lead(seconds: float, direction: str, standby_lacks_a_node: bool, m
         await commit_within(cluster, history, 150)
         return await watch_leaders(cluster, seconds) == [standby]
 
-    cluster, history, request = Cluster(Loop(0), Shape(domains=6, coordinators=2)), History(), etcd._Http.request
+    cluster, history, request = Cluster(Loop(0), Shape(domains=domains, coordinators=2)), History(), etcd._Http.request
     return cluster.loop.run(script())
 
 

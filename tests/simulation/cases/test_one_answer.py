@@ -195,11 +195,12 @@ def test_no_leader_waits_for_a_rank_that_has_closed(seconds_before: float) -> No
         actions = [Action("restore"), Action("restore", ends=0, only_by=0), Action("restore", 25)]
         program = Program(actions, 2, read_only=True, uses_all_hosts=True, is_in_lockstep=False)
         reader = Job(cluster, history, MODEL, program)
+        end = cluster.loop.now + 30
         while sum(each.version is not None for each in history.restores) < 2:
             await asyncio.sleep(0.01)
         await asyncio.sleep(seconds_before)
         restart(cluster, "coordinator0", "node0")
-        assert await reader.changed.until(lambda: reader.is_over, 30 - seconds_before) and not reader.errors
+        assert await reader.changed.until(lambda: reader.is_over, end - cluster.loop.now) and not reader.errors
         assert [each.version and each.version.step for each in history.restores] == [1, 1, 2]
 
     cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
