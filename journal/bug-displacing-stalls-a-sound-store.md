@@ -8,7 +8,7 @@ Found by a tester of [that fix](bug-a-new-leader-does-not-displace-the-old-one.m
 - After a change of leader on full disks and the death of two nodes, the paused old leader woke and polled the others once. The new one then had to poll the dead nodes again.
 - `keep` and `rewind` never succeeded if polls took over 2 s, since the poll that confirms them had to fit into that time.
 
-**Fix.** Only the current quorum counts, since the earlier leader needs it in any case. A leader begins no change of the witnesses until the displacement is final. One that holds less than half commits nothing, so it needs only to rule out a commit on the silent domains alone. A leader that wakes from a pause waits a second before it polls, in which its catalog tells it that it is deposed. An operator's change has 6 s more for its poll.
+**Fix.** The former quorum counts only if its silent nodes could carry a leader. (At first it did not count at all, which [let two leaders commit](bug-unfinished-change-lets-two-leaders-commit.md).) A leader begins no change of the witnesses until the displacement is final. One that holds less than half commits nothing, so it needs only to rule out a commit on the silent domains alone. A leader that wakes from a pause waits a second before it polls, in which its catalog tells it that it is deposed. An operator's change has 6 s more for its poll.
 
 **Test.** `tests/simulation/cases/test_displacing.py`.
 

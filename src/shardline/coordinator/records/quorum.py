@@ -187,11 +187,20 @@ def has_displaced(store: Store, agreeing: Nodes, nodes: Nodes) -> bool:
         return True
     silent.difference_update(agreeing := set(agreeing))
     held = sorted((node for node in nodes if node.has_stored_term or node in agreeing), key=lambda n: n.held_since)
-    quorum = store.quorum  # the earlier leader needs it too, since we make no other until this is final
-    last = bisect_left(range(1, len(held) + 1), True, key=lambda count: _can_replace(quorum, held[:count]))
-    if last == len(held):  # we commit nothing, so it is enough that we would see a commit of theirs
-        return _count(quorum, silent) < quorum.needed
-    return _count(quorum, (node for node in silent if node.asked_at < held[last].held_since)) <= quorum.silent_max
+
+    def is_displaced(quorum: Quorum) -> bool:
+        last = bisect_left(range(1, len(held) + 1), True, key=lambda count: _can_replace(quorum, held[:count]))
+        if last == len(held):  # we commit nothing, so it is enough that we would see a commit of theirs
+            return _count(quorum, silent) < quorum.needed
+        since = held[last].held_since
+        return _count(quorum, (node for node in silent if node.asked_at < since)) <= quorum.silent_max
+
+    # A leader that has only the former quorum is not in our catalog. It began with all but `silent_max` domains, and
+    # does without half of the witnesses only once half have stored its term, which no node that agrees has.
+    former, only_ours = store.former_quorum, (node for node in nodes if node.calls_only_us)
+    if former and _can_replace(former, silent) and _count(former, only_ours) <= former.silent_max:
+        return all(map(is_displaced, store.quorums))
+    return is_displaced(store.quorum)
 
 
 def may_have_a_rival(store: Store, nodes: Nodes) -> bool:
