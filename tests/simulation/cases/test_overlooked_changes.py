@@ -15,6 +15,8 @@ from simulation.programs import Action, Job, Program
 
 @pytest.mark.xfail(strict=True, raises=LookupError, reason="The successor's own record has a higher version.")
 def test_they_do_not_both_commit_if_only_one_disk_had_stored_the_successor_s_term(
+    leader = standby = ""
+
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     async def displace_and_tell(records: Records) -> None:
@@ -59,7 +61,6 @@ def test_they_do_not_both_commit_if_only_one_disk_had_stored_the_successor_s_ter
         if {11, 21} <= {each.step for each in history.committed()}:
             raise LookupError(f"Both leaders confirmed a commit, and their latest steps are {steps}.")
 
-    leader = standby = ""
     has_begun, displace = asyncio.Event(), Records.displace_last_leader
     cluster, history = Cluster(Loop(0), Shape(domains=5, coordinators=2, hosts=2)), History()
     cluster.loop.run(script())
