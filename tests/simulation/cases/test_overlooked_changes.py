@@ -15,10 +15,10 @@ from simulation.programs import Action, Job, Program
 
 @pytest.mark.xfail(strict=True, raises=LookupError, reason="The successor's own record has a higher version.")
 def test_they_do_not_both_commit_if_only_one_disk_had_stored_the_successor_s_term(
-    leader = standby = ""
-
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
+    leader = standby = ""
+
     async def displace_and_tell(records: Records) -> None:
         await displace(records)
         has_begun.set()
