@@ -8,10 +8,12 @@ Found by a tester of the operator's tools (`failing_leader_starves_the_standby`,
 
 **Fix.** A standby claims the key with no challenge once it has seen the same coordinator begin three more terms within five minutes, or two if its last call to it failed. That is the standby's rule, so it also works against an earlier release. It must reach a node. Safety rests on the key alone, as before.
 
-At first the new leader handed the lead straight back if the failing one reached one node more (`healthy_leader_gives_way_to_the_failing_one`). Now a coordinator whose term has ended for any reason is held off for ten minutes, like one that has stepped down. A first version asked for two such terms, which a case of the second reader showed to be too late.
+At first the new leader handed the lead straight back if the failing one reached one node more (`healthy_leader_gives_way_to_the_failing_one`). Now a coordinator whose last two terms ended within ten minutes is held off like one that has stepped down.
+
+A case of the second reader shows that the failing one can still get the lead back once before that. Holding a coordinator off after any single term cured it (9d871441), and **was undone**: a tester showed that one which had only been paused then got no lead back from a leader that could not save (`paused_once_gets_no_lead_back`). That stall of ten minutes is the worse bug, and a deposed coordinator does not know which of the two it is. The case is an expected failure, and the pause has a test.
 
 Every 5 s, a coordinator's ping of a node carries 10 kB both ways, and so does every ping after one of those has failed. A node that calls but does not answer the pings no longer counts as reached, so the leader gives way.
 
 **Test.** `tests/simulation/cases/test_failing_leaders.py`.
 
-**Cost.** Each coordinator sends each node 2 kB a second more, and gets as much back. A leader that begins three terms for good reasons, such as several runs of `recover`, can lose the lead, which costs one more term. A bad path to etcd still stops the store for up to two minutes, since a write is tried for 30 s. If the failing coordinator is the better connected, that repeats every ten minutes until it is stopped. **That is open,** and the same file has its expected failure. After a mere pause, a better connected coordinator also waits those ten minutes for the lead, unless its successor is nearly cut off.
+**Cost.** Each coordinator sends each node 2 kB a second more, and gets as much back. A leader that begins three terms for good reasons, such as several runs of `recover`, can lose the lead, which costs one more term. A bad path to etcd still stops the store for up to two minutes, since a write is tried for 30 s. If the failing coordinator is the better connected, that repeats every ten minutes until it is stopped. **That is open,** and the same file has its expected failure.

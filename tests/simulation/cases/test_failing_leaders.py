@@ -27,12 +27,22 @@ class TakesTheLeadBack(Exception):
     pass
 
 
-@pytest.mark.parametrize(("domains", "standby_lacks_a_node"), [(3, False), (6, False), (6, True)])
-@pytest.mark.parametrize("direction", ["both ways", "outwards"])
+GETS_IT_BACK = pytest.mark.xfail(strict=True, raises=TakesTheLeadBack, reason="One ended term holds nobody off.")
+
+
+@pytest.mark.parametrize(
+    ("direction", "domains", "standby_lacks_a_node"),
+    [
+        *((direction, domains, False) for direction in ("both ways", "outwards") for domains in (3, 6)),
+        ("outwards", 6, True),
+        pytest.param("both ways", 6, True, marks=GETS_IT_BACK),
+    ],
+)
 def test_if_its_path_to_etcd_drops_large_packets(
     direction: str, domains: int, standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    assert keeps_the_lead(30, direction, standby_lacks_a_node, monkeypatch, domains)
+    if not keeps_the_lead(30, direction, standby_lacks_a_node, monkeypatch, domains):
+        raise TakesTheLeadBack
 
 
 @pytest.mark.xfail(strict=True, raises=TakesTheLeadBack, reason="It is held off for only ten minutes.")
@@ -115,4 +125,21 @@ def test_if_it_is_of_an_earlier_release_and_claims_its_key_again_after_each_term
         await commit_within(cluster, history, 15)
 
     cluster, history = Cluster(Loop(0), PAIR), History()
+    cluster.loop.run(script())
+
+
+def test_a_coordinator_that_was_paused_once_gets_the_lead_back_from_one_that_is_worse_connected() -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        leader, standby = await first_commit(cluster, history)
+        cluster.processes[leader].pause()
+        await asyncio.sleep(15)
+        cluster.processes[leader].resume()
+        await asyncio.sleep(10)
+        assert cluster.leader() == standby
+        cut(cluster, [standby], ["server5"])
+        await asyncio.sleep(30)
+        assert cluster.leader() == leader
+
+    cluster, history = Cluster(Loop(0), Shape(domains=6, coordinators=2)), History()
     cluster.loop.run(script())

@@ -18,7 +18,7 @@ from shardline.runtime import clock
 log = logging.getLogger(__name__)
 
 HOLD_OFF_SECONDS = 600.0
-"""For this long, a coordinator whose term has ended gets the lead back only if its successor is nearly cut off."""
+"""For this long, a coordinator that has stepped down gets the lead back only if its successor is nearly cut off."""
 _LASTING_SECONDS = 3.0
 """The standby must be better for this long, since two coordinators never notice a change at the same instant."""
 _IN_TOUCH_SECONDS = 5.0
