@@ -11,6 +11,7 @@ Found by a tester of the operator's tools (`failing_leader_starves_the_standby`,
 At first the new leader handed the lead straight back if the failing one reached one node more (`healthy_leader_gives_way_to_the_failing_one`). Now a coordinator whose last two terms ended within ten minutes is held off like one that has stepped down.
 
 A case of the second reader shows that the failing one can still get the lead back once before that. Holding a coordinator off after any single term cured it (9d871441), and **was undone**: a tester showed that one which had only been paused then got no lead back from a leader that could not save (`paused_once_gets_no_lead_back`). That stall of ten minutes is the worse bug, and a deposed coordinator does not know which of the two it is. The case is an expected failure, and the pause has a test.
+The same stall came after two ended terms. So a leader that reaches nodes in only one domain now gives way to a standby that reaches more, even if that one is held off.
 
 Every 5 s, a coordinator's ping of a node carries 10 kB both ways, and so does every ping after one of those has failed. A node that calls but does not answer the pings no longer counts as reached, so the leader gives way.
 

@@ -13,3 +13,4 @@ Found by a tester of [the fix for a stall](bug-displacing-stalls-a-sound-store.m
 **Test.** `tests/simulation/cases/test_unfinished_changes.py`.
 
 **Cost, which is open as a stall.** With several coordinators, if half of the witnesses die while no disk takes writes, and the leader then changes, the new one neither restores nor commits until one of them returns. It sees exactly what the restarted coordinator saw above, where a restore would have given an older step than the rival had confirmed. The same file has the expected failure. No format or message changes.
+A tester of this fix showed that one full disk is enough, and so is a leader that dies within half a second of the change (`half_dead_on_full_disks_stops_the_next_leader`). Commit 12cfd57 served there. The fix stays, since the old bug lost commits.

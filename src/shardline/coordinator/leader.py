@@ -18,6 +18,7 @@ from shardline.coordinator.nodes.health import count_domains
 from shardline.coordinator.nodes.registry import fetch_record_copies
 from shardline.coordinator.records import lineage, quorum, recovery
 from shardline.coordinator.records.pieces import RECORD_BYTES_MAX
+from shardline.coordinator.records.quorum import WITNESSES_MIN
 from shardline.coordinator.records.store import STUCK_SECONDS
 from shardline.coordinator.status import problems
 from shardline.coordinator.upkeep.garbage import GarbageCollector
@@ -354,7 +355,9 @@ class Leader:
         """Count only the store's own nodes, since a node that was drained still calls the standbys."""
         members = self._records.store.nodes
         names = [name for name in nodes if name in members or not members]
-        return Connections(len(names), self._records.would_hear_enough(names, self._settings.nodes), hosts)
+        has_enough = self._records.would_hear_enough(names, self._settings.nodes)
+        domains = {self._records.store.domains.get(name, name) for name in names}
+        return Connections(len(names), has_enough, hosts, can_commit=len(domains) >= WITNESSES_MIN)
 
     def _measure_own(self) -> Connections:
         """Measure the leader's own connections. It also counts the nodes that answer its polls but cannot call it."""

@@ -143,3 +143,26 @@ def test_a_coordinator_that_was_paused_once_gets_the_lead_back_from_one_that_is_
 
     cluster, history = Cluster(Loop(0), Shape(domains=6, coordinators=2)), History()
     cluster.loop.run(script())
+
+
+def test_one_that_is_held_off_gets_the_lead_from_a_leader_that_reaches_too_few_domains_to_save() -> None:
+    async def pause_until_deposed(name: str) -> None:
+        cluster.processes[name].pause()
+        await asyncio.sleep(15)
+        cluster.processes[name].resume()
+        await asyncio.sleep(10)
+        assert cluster.leader() != name
+
+    async def script() -> None:
+        cluster.nodes |= {"node2": "server0", "node3": "server0", "node4": "server1"}
+        cluster.start_servers()
+        leader, standby = await first_commit(cluster, history)
+        for name in (leader, standby, leader):
+            await pause_until_deposed(name)
+        cut(cluster, [standby], ["server1"])
+        await asyncio.sleep(60)
+        assert cluster.leader() == leader
+        await commit_within(cluster, history, 30)
+
+    cluster, history = Cluster(Loop(0), Shape(domains=5, coordinators=2)), History()
+    cluster.loop.run(script())

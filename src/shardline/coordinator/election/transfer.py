@@ -32,6 +32,8 @@ class Connections(NamedTuple):
     has_enough_nodes: bool
     """Whether a leader could begin with just these."""
     hosts: int
+    can_commit: bool = True
+    """Whether these nodes are in enough failure domains."""
 
 
 def why_step_down(ours: Connections, theirs: Connections, has_stepped_down_lately: bool) -> str:
@@ -47,6 +49,8 @@ def why_step_down(ours: Connections, theirs: Connections, has_stepped_down_latel
     if 2 * ours.hosts < theirs.hosts:
         return fewer_hosts
     if 2 * ours.nodes <= theirs.nodes:  # a short list of witnesses can make one node enough to begin, but not to save
+        return fewer_nodes
+    if theirs.can_commit and not ours.can_commit and ours.nodes < theirs.nodes:
         return fewer_nodes
     if has_stepped_down_lately:
         return ""
