@@ -54,8 +54,10 @@ class ShardlineStrategy(ModelParallelStrategy):
         self.ckpt.wait()
         self.step_of_path[str(filepath)] = checkpoint["global_step"]
         checkpoint["step_of_path"] = self.step_of_path  # The callbacks still name these paths after a restart.
-        self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
-        Path(f"{filepath}{MARK}").unlink(missing_ok=True)
+        save = self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
+        # The file stays the newest unless this save commits. To read `status` would keep a failure from being raised.
+        if (mark := Path(f"{filepath}{MARK}")).exists() and not save.wait().reason:
+            mark.unlink(missing_ok=True)
 
     def load_checkpoint(self, checkpoint_path: object, weights_only: bool | None = None) -> Any:
         """Load the run's latest step, or the step that was saved under the path, as for "best", or a real file."""
@@ -66,13 +68,21 @@ class ShardlineStrategy(ModelParallelStrategy):
             if path not in self.saved_paths:  # Another job may have saved a step under it, also since the last load.
                 latest: Any = {"rest": ({},)}
                 self.ckpt.restore(latest)
-                if path in (steps := latest["rest"][0].get("step_of_path", {})):
-                    self.step_of_path[path] = steps[path]
+                self.learn_paths(latest["rest"][0])
+            if path not in self.step_of_path and (real := os.path.realpath(path)) != path:
+                return self.load_checkpoint(real, weights_only)  # ModelCheckpoint saves under the real path.
             if self.step_of_path.get(path) is None:
                 return self.load_file(path, weights_only)
         self.ckpt.restore(state := self.state_with(None), self.step_of_path.get(path))
         self.step_of_path = state["rest"][0].get("step_of_path", {}) | self.step_of_path
+        if path == LATEST:
+            self.learn_paths(state["rest"][0])
         return state["rest"][0]
+
+    def learn_paths(self, latest: dict[str, Any]) -> None:
+        """The latest step knows best, but for the paths that this process has saved."""
+        steps = latest.get("step_of_path", {})
+        self.step_of_path |= {path: step for path, step in steps.items() if path not in self.saved_paths}
 
     def load_file(self, path: str, weights_only: bool | None) -> Any:
         """After `fit`, the base class would look for the optimizers' state even in a checkpoint of only the weights."""
@@ -87,7 +97,8 @@ class ShardlineStrategy(ModelParallelStrategy):
 
     def remove_checkpoint(self, filepath: Any) -> None:
         self.step_of_path.pop(str(filepath), None)
-        Path(f"{filepath}{MARK}").unlink(missing_ok=True)
+        if (mark := Path(f"{filepath}{MARK}")).exists():  # A read-only file system refuses even if there is none.
+            mark.unlink(missing_ok=True)
         super().remove_checkpoint(filepath)
 
     def lightning_module_state_dict(self) -> dict[str, Any]:

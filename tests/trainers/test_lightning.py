@@ -180,3 +180,65 @@ def test_a_path_stands_for_what_was_last_saved_under_it_by_any_job(
     options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
     with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
         assert "loaded [1, 2, 3, 4]" in output_of(launcher)
+
+
+WITH_ANOTHER_JOB = """
+import sys
+sys.path.insert(0, sys.argv.pop(1))
+import copy, os, lightning, shardline, train_lightning
+from unittest import mock
+
+class Trainer(lightning.Trainer):
+    def save(self, step, path, **options):
+        self.fit_loop.epoch_loop.automatic_optimization.optim_progress.optimizer.step.total.completed = step
+        self.save_checkpoint(path, **options)
+
+    def fit(self, *arguments, **options):
+        super().fit(*arguments, **options)
+        other = copy.copy(self.strategy)
+        other.step_of_path, other.saved_paths = {}, set()
+        load = lambda path: other.load_checkpoint(path, False)["global_step"]
+        CASE
+
+lightning.Trainer = Trainer
+train_lightning.main()
+"""
+CASES = {
+    "an older step's paths do not replace the latest's": (
+        "self.save(1, 'a'); self.save(1, 'b'); self.save(2, 'b'); load('a')",
+        "self._accelerator_connector.strategy = other; self.save(3, 'c')",
+        "print('right', load('b') == 2)",
+    ),
+    "a resume learns what has been saved since the last load": (
+        "self.save(1, 'a'); load('a'); self.save(2, 'a'); load('shardline')",
+        "self._accelerator_connector.strategy = other; self.save(3, 'c')",
+        "print('right', load('a') == 2)",
+    ),
+    "a failed save leaves the path to the weights": (
+        "self.save(1, 'a'); self.save(2, 'a', weights_only=True)",
+        "other.optimizers, self.strategy.ckpt = [], mock.Mock()",
+        "self.strategy.ckpt.save().wait.return_value = shardline.Outcome('failed', 'A rank has died.')",
+        "self.save(3, 'a')",
+        "print('right', load('a') == 2)",
+    ),
+    "the folder may be read-only": (
+        "with mock.patch('pathlib.Path.unlink', side_effect=OSError('Read-only file system')):",
+        "    self.save(1, 'a'); self.save(2, 'b'); self.strategy.remove_checkpoint('a')",
+        "print('right', load('b') == 2)",
+    ),
+    "a path may be relative or a link": (
+        "self.save(1, os.path.realpath('a')); self.save(2, 'b'); os.symlink('a', 'link')",
+        "print('right', load('a') == load('link') == 1)",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_another_job_finds_what_a_path_stands_for(
+    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, case: str
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    (program := tmp_path / "program.py").write_text(WITH_ANOTHER_JOB.replace("CASE", "\n        ".join(CASES[case])))
+    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
+    with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
+        assert "right True" in output_of(launcher)

@@ -184,3 +184,18 @@ def test_parts_that_ranks_have_saved_may_have_grown(healthy: Cluster) -> None:
     saved = [{str(rank): {"tokens": 1, "history": [torch.ones(1)]}} for rank in range(2)]
     fresh = [{str(rank): {"tokens": 0, "history": []}} for rank in range(2)]
     assert "refused" not in on_ranks(healthy, 2, round_trip, secrets.token_hex(8), saved, fresh)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The empty dict is taken for one that has yet to grow.")
+def test_a_rank_may_have_an_empty_dict_in_place_of_another_s_part(healthy: Cluster) -> None:
+    saved = [{"0": {}, "1": {}, str(rank): {"tokens": 1}} for rank in range(2)]
+    fresh = [{"0": {}, "1": {}, str(rank): {"tokens": 0}} for rank in range(2)]
+    assert on_ranks(healthy, 2, round_trip, secrets.token_hex(8), saved, fresh) == saved
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The None may as well be the rank's own first value.")
+def test_a_rank_gets_no_copy_of_a_part_for_which_it_has_none(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, round_trip, run := secrets.token_hex(8), [{"0": {"tokens": 1}, "1": {"tokens": 1}}], [])
+    fresh = [{"0": None, "1": None, str(rank): {"tokens": 0}} for rank in range(2)]
+    own = [{"0": None, "1": None, str(rank): {"tokens": 1}} for rank in range(2)]
+    assert on_ranks(healthy, 2, round_trip, run, [], fresh) == own
