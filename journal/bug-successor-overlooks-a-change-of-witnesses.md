@@ -1,17 +1,21 @@
-# Open: a successor overlooks the old leader's change of the witnesses, and both commit
+# A successor overlooked the old leader's change of the witnesses, and both committed
 
 Found by a tester's fuzzer for two leaders. Commit 12cfd57 has it too.
 
-**How it shows.** The witnesses are four of five nodes, and two of their disks are full. A successor begins on a copy of the etcd, under the same URL, and only one disk stores its term. It is then paused or cut off. The old leader outvotes that one node, and makes a new list of three witnesses. The network splits so that each leader has most of its own list, and the disks get room. Both confirm commits, and one's are lost.
+**How it showed.** The witnesses were four of five nodes, and two of their disks were full. A successor began on a copy of the etcd, under the same URL, and was then paused or cut off. The old leader made a new list of three witnesses. The network split so that each leader had most of its own list, and the disks got room. Both confirmed commits, and one's were lost.
 
-**Cause.** The successor does reach a node that holds the new list. But that record is of a term which it knows, and its version is below that of the store's record with which the successor began its own term. So `Records.is_behind` is false, and the record is overwritten.
+**Cause.** The successor did reach a node that held the new list. But only the store's record showed the change, and a new term rewrites that record with a higher version. So `Records.is_behind` was false, and the record was overwritten.
 
-**What was tried.** Until its displacement is final, the leader compared a node's store record of an earlier term with the version that it had loaded, and did not overwrite a newer one. It then notices the change and ends its term. But its next term loads its own record, whose version is higher again, and both leaders still commit. Any rule that lives in the coordinator's memory fails in the same way after a restart.
+**Fix.** The transaction that begins a change of the witnesses also rewrites the *change mark*, which is the record of an empty run that is never listed. Nodes get it before the store's record, like any run's. A new term leaves it alone, and a leader changes the witnesses only once it has displaced its predecessor for good. So a node that has had the new list shows the successor that its catalog is behind, also after either has restarted. The successor then stops, as it does when it finds a commit.
 
-**What is left to try.** Either would be durable.
-- The store's record could keep the version that it was based on until the displacement is final. That needs a new field, and `recover` would have to prefer a record with a lower version.
-- A leader could rewrite a run's record, unchanged, before it changes the witnesses. A holder of the new list has that too, and a new term does not rewrite runs. This does not help a store without runs, or if the successor has written that run.
+**What was rejected.**
+- A comparison with the version that the leader had loaded lives in memory. It ended one term, and the next term overlooked the change again.
+- The old leader could hold back, or begin a higher term, once it has outvoted a node. But it need never see the successor's term, as the second test shows.
+- Rewriting a user's run does not help a store without runs, or if the successor has written that run.
+- With the mark in a transaction of its own, the copy of the etcd or a crash could come between the two.
 
-**How to avoid it.** Stop the old coordinators before you start one on a copy of the etcd.
+**Test.** Both cases of `tests/simulation/cases/test_overlooked_changes.py` fail without the fix.
 
-**Test.** `tests/simulation/cases/test_overlooked_changes.py` has the expected failure.
+**Cost.** There is one more small record in the catalog and on each node, and one more synced write on each node when the witnesses change. No record has a new field, and an older release takes the mark for an empty run. A rollback of the catalog that undoes only a change of the witnesses now stops the store for `recover` even if the one node that knows of it returns after the next term has begun, as it does for a pin.
+
+**A check that was replaced.** `test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_the_runs` empties a disk as the store's record is sent alone. The first write of a change now comes with the mark, so the test waits for the second, which finishes the change. Its checks are the same.

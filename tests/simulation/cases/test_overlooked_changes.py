@@ -13,15 +13,26 @@ from simulation.loop import Loop
 from simulation.programs import Action, Job, Program
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="The successor's own record has a higher version.")
 def test_they_do_not_both_commit_if_only_one_disk_had_stored_the_successor_s_term(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
+    change_witnesses_beside_a_successor(monkeypatch, paused_after="displace_last_leader")
+
+
+def test_they_do_not_both_commit_if_the_old_leader_never_saw_the_successor_s_term(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    change_witnesses_beside_a_successor(monkeypatch, paused_after="witness_inherited_commits")
+
+
+def change_witnesses_beside_a_successor(monkeypatch: pytest.MonkeyPatch, paused_after: str) -> None:
     leader = standby = ""
 
-    async def displace_and_tell(records: Records) -> None:
-        await displace(records)
+    async def call_and_tell(records: Records, *arguments: object) -> object:
+        result = await method(records, *arguments)
         has_begun.set()
+        await asyncio.sleep(0.001)
+        return result
 
     def reach(old: set[int], new: set[int]) -> None:
         cluster.network.cuts.clear()
@@ -42,7 +53,7 @@ def test_they_do_not_both_commit_if_only_one_disk_had_stored_the_successor_s_ter
         cluster.drives["node2"].is_read_only = cluster.drives["node3"].is_read_only = True
         reach({1, 2, 3, 4}, {1, 2, 3})
         restart(cluster, standby, copy_etcd(cluster), url="the store's etcd")
-        monkeypatch.setattr(Records, "displace_last_leader", displace_and_tell)
+        monkeypatch.setattr(Records, paused_after, call_and_tell)
         await asyncio.wait_for(has_begun.wait(), 60)
         cluster.processes[standby].pause()
         reach({0, 1, 2, 3, 4}, set())
@@ -61,6 +72,6 @@ def test_they_do_not_both_commit_if_only_one_disk_had_stored_the_successor_s_ter
         if {11, 21} <= {each.step for each in history.committed()}:
             raise LookupError(f"Both leaders confirmed a commit, and their latest steps are {steps}.")
 
-    has_begun, displace = asyncio.Event(), Records.displace_last_leader
+    has_begun, method = asyncio.Event(), getattr(Records, paused_after)
     cluster, history = Cluster(Loop(0), Shape(domains=5, coordinators=2, hosts=2)), History()
     cluster.loop.run(script())

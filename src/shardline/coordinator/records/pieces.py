@@ -115,6 +115,15 @@ class StoredRecords:
                     raise
                 self._write_bytes = less
 
+    async def write_both(self, record_copy: RecordCopy, other: RecordCopy) -> None:
+        """Write two records that have no pieces in one transaction."""
+        name, other_name = RECORDS_PREFIX + record_copy.key, RECORDS_PREFIX + other.key
+        value, other_value = (with_crc(msgspec.msgpack.encode(each)) for each in (record_copy, other))
+        revision = await self._leadership.write(
+            name, self._revisions.get(name, ABSENT), value, {other_name: other_value}
+        )
+        self._revisions[name] = self._revisions[other_name] = revision
+
     async def _write_within(self, record_copy: RecordCopy, value: bytes, write_bytes: int) -> None:
         key = record_copy.key
         if len(value) <= write_bytes:

@@ -14,7 +14,7 @@ import msgspec
 
 from shardline.coordinator.records import lineage
 from shardline.errors import RefusedError
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Checkpoint, RecordCopy, Run, Store
+from shardline.format.records import CHANGE_MARK_KEY, RUN_KEY_PREFIX, STORE_KEY, Checkpoint, RecordCopy, Run, Store
 from shardline.protocol.operator_api import Deletion
 
 CopiesByKey = Mapping[str, RecordCopy]
@@ -60,7 +60,9 @@ class RecoveryPlan:
     @property
     def runs(self) -> list[str]:
         return sorted(
-            record_copy.key.removeprefix(RUN_KEY_PREFIX) for record_copy in self.changes if record_copy.key != STORE_KEY
+            record_copy.key.removeprefix(RUN_KEY_PREFIX)
+            for record_copy in self.changes
+            if record_copy.key not in (STORE_KEY, CHANGE_MARK_KEY)
         )
 
     def rivals(self) -> list[RecordHolder]:

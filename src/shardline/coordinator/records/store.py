@@ -29,7 +29,16 @@ from shardline.coordinator.records.pieces import StoredRecords
 from shardline.coordinator.status import problems
 from shardline.errors import RefusedError, UnavailableError, VersionError
 from shardline.format import READABLE_RECORD_FORMATS, RECORD_FORMAT
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, RecordCopy, Run, Store, Term
+from shardline.format.records import (
+    CHANGE_MARK_KEY,
+    RUN_KEY_PREFIX,
+    STORE_KEY,
+    TERM_SHIFT,
+    RecordCopy,
+    Run,
+    Store,
+    Term,
+)
 from shardline.limits import CONTROL_SECONDS
 from shardline.protocol.operator_api import Problem
 from shardline.runtime import clock
@@ -524,6 +533,8 @@ class Records:
             raise
 
     async def _witness(self, record_copy: RecordCopy, is_commit: bool) -> None:
+        if record_copy.key == STORE_KEY and (mark := self._record_copies.get(CHANGE_MARK_KEY)):
+            self._registry.replicate(mark)
         self._registry.replicate(record_copy)
         patience = STUCK_SECONDS if record_copy.settled_body else None
         rule = quorum.is_commit_witnessed if is_commit else quorum.is_witnessed_as_far_as_possible
@@ -578,10 +589,21 @@ class Records:
         return record_copy
 
     async def _write(self, record_copy: RecordCopy) -> None:
-        await self.stored.write(record_copy)
+        if record_copy.key == STORE_KEY and self._begins_a_change():
+            # A successor on a copy of the catalog overwrites the store's record with that of its own term. It leaves
+            # the mark alone, so any node that has had the new witnesses still shows it that its catalog is behind.
+            run = Run(CHANGE_MARK_KEY.removeprefix(RUN_KEY_PREFIX))
+            mark = self._next_record_copy(CHANGE_MARK_KEY, msgspec.msgpack.encode(run), run)
+            await self.stored.write_both(record_copy, mark)
+            self._apply(mark)
+        else:
+            await self.stored.write(record_copy)
         if record_copy.key == STORE_KEY:
             self._store_held_at = math.inf
         self._record_copies[record_copy.key] = record_copy
+
+    def _begins_a_change(self) -> bool:
+        return self._newest_store.former_quorum is not None and self._newest_store.quorum != self.store.quorum
 
     def _apply(self, record_copy: RecordCopy) -> None:
         if record_copy.format not in READABLE_RECORD_FORMATS:
@@ -603,7 +625,7 @@ class Records:
                 node.is_leaving &= node.is_draining
                 if not node.node_report:
                     node.domain = self.store.domain_of(node.name)
-        else:
+        elif record_copy.key != CHANGE_MARK_KEY:
             run = _run_in(record_copy.body)
             self.runs[run.name] = _run_in(record_copy.settled_body) if record_copy.settled_body else run
             self._registry.set_open_saves(run.name, rules.open_serials(run))
