@@ -1,13 +1,17 @@
 """The old leader may change the witnesses after a successor has begun on a copy of the etcd."""
 
 import asyncio
+import contextlib
 
 import pytest
 
 from shardline.coordinator.records.store import Records
+from shardline.errors import UnavailableError
+from shardline.protocol.operator_api import Recover, Recovered
+from shardline.rpc.client import Client
 from simulation.cases.test_catalog_copies import copy_etcd, first_commit, latest_step_at, restart
 from simulation.cases.test_snapshots import MODEL
-from simulation.cluster import Cluster, Shape
+from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.history import History
 from simulation.loop import Loop
 from simulation.programs import Action, Job, Program
@@ -25,8 +29,18 @@ def test_they_do_not_both_commit_if_the_old_leader_never_saw_the_successor_s_ter
     change_witnesses_beside_a_successor(monkeypatch, paused_after="witness_inherited_commits")
 
 
-def change_witnesses_beside_a_successor(monkeypatch: pytest.MonkeyPatch, paused_after: str) -> None:
+def test_nor_if_an_operator_then_tells_the_successor_to_recover(monkeypatch: pytest.MonkeyPatch) -> None:
+    change_witnesses_beside_a_successor(monkeypatch, paused_after="displace_last_leader", recovers=True)
+
+
+def change_witnesses_beside_a_successor(
+    monkeypatch: pytest.MonkeyPatch, paused_after: str, recovers: bool = False
+) -> None:
     leader = standby = ""
+
+    async def recover() -> None:
+        with contextlib.suppress(UnavailableError):
+            await Client(TOKEN).call(f"{standby}:7000", Recover(force=False), Recovered)
 
     async def call_and_tell(records: Records, *arguments: object) -> object:
         result = await method(records, *arguments)
@@ -63,6 +77,9 @@ def change_witnesses_beside_a_successor(monkeypatch: pytest.MonkeyPatch, paused_
         await asyncio.sleep(10)
         cluster.drives["node2"].is_read_only = cluster.drives["node3"].is_read_only = False
         await asyncio.sleep(20)
+        for attempt in range(3 if recovers else 0):
+            await cluster.new_process(f"command{attempt}", "desk").spawn(recover())
+            await asyncio.sleep(10)
         for host, step in ("host0", 10), ("host1", 20):
             cluster.hosts = [host]
             program = Program([Action("save")], 1, overwrite=True, first_step=step, save_deadline=20)

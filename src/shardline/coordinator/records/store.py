@@ -369,7 +369,12 @@ class Records:
         heard = list(map(_as_node, plan.heard))
         if force and not plan.believed:
             raise UnavailableError("no storage node answers, so there is none to go on with")
-        if not (plan.store and quorum.meets_every_witness(plan.store, heard)) and not force:
+        store, changed = plan.store, {record_copy.key for record_copy in plan.changes}
+        if store and CHANGE_MARK_KEY in changed and STORE_KEY not in changed:
+            # The record that listed other witnesses has been overwritten, so any node may be one.
+            nodes = [NodeState(name, address, domain=store.domain_of(name)) for name, address in store.nodes.items()]
+            store = msgspec.structs.replace(store, quorum=quorum.quorum_of(nodes))
+        if not (store and quorum.meets_every_witness(store, heard)) and not force:
             names = sorted(plan.store.nodes.keys() - {node.name for node in heard}) if plan.store else ["most nodes"]
             strays = ", ".join(f"{each.name} at {each.address}" for each in plan.left_out if each.name in names)
             raise UnavailableError(
