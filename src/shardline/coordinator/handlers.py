@@ -22,8 +22,17 @@ from shardline.coordinator.tickets import Tickets
 from shardline.coordinator.upkeep.drain import set_draining
 from shardline.coordinator.upkeep.losses import require_lost
 from shardline.coordinator.upkeep.repair import Repair
-from shardline.errors import NotFoundError, PinExpiredError, RefusedError, UnavailableError
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Attempt, Launch, Run, SaveId, check_run_name
+from shardline.errors import InvalidInputError, NotFoundError, PinExpiredError, RefusedError, UnavailableError
+from shardline.format.records import (
+    CHANGE_MARK_KEY,
+    RUN_KEY_PREFIX,
+    STORE_KEY,
+    Attempt,
+    Launch,
+    Run,
+    SaveId,
+    check_run_name,
+)
 from shardline.format.timeline import pack_timeline
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api
@@ -256,7 +265,8 @@ class Handlers:
         if crash := self._crashes.get(launch):
             raise crash.error()
         if launch not in self._launch_states:
-            check_run_name(launch.run)
+            if RUN_KEY_PREFIX + check_run_name(launch.run) == CHANGE_MARK_KEY:
+                raise InvalidInputError(f"The run name {launch.run!r} is reserved. Choose another.")
             self._launch_states[launch] = launch_state = LaunchState(
                 launch, self._launch_states, partial(self._launches, launch.run), self._context, self._pin_seconds
             )
