@@ -8,3 +8,5 @@ Found by a tester of [the fix that added the mark](bug-successor-overlooks-a-cha
 No fix was tried. A forced recovery could write a new mark. The mark stays, since the old bug lost commits.
 
 **Tests.** `tests/simulation/cases/test_change_mark.py` has the test of the name, and the expected failure.
+
+**Also open, with no test: the first mark can take a disk's last free block** (`first_mark_takes_the_last_block`). If every disk has exactly one, the change stays unfinished, and `rm --all` is refused until a disk has room. Restores work. It showed twice on real disks, and one attempt to show it in the simulator did not.

@@ -539,4 +539,4 @@ These had had no second reader.
 On e70d2184 this seed failed its check of progress, "hosts split between coordinators". The check was wrong. The seed cuts the pin from 600 s to 4, and the writer's host waited 8 s on a route that had just been cut, so its pin expired as documented.
 The check already let its reader start one new launch in that case, within the same time. The seed's reader had run on another host, so the writer was the first to meet the cut. The writer now has the same excuse, on the same conditions and with the same limit.
 Its second reader found it slightly looser, since both may now be excused in one probe, and justified. The seed passes with it on e70d2184.
-The same reader found the case that 8b7865d7 replaced in `test_raised_restores.py` as strict on the outcome, though its fault is another: news that was sent but not read is no longer tested. Another found the two tests that 6b2b7f84 changed as strict as before.
+The same reader found the case that 8b7865d7 replaced in `test_raised_restores.py` as strict on the outcome, though its fault is another: news that was sent but not read is no longer tested. Another found the two tests that 6b2b7f84 changed as strict as before, and a third the test of an emptied node that 967234a8 changed, which four planted bugs fail or pass just as before.

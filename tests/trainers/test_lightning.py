@@ -242,3 +242,17 @@ def test_another_job_finds_what_a_path_stands_for(
     options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
     with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
         assert "right True" in output_of(launcher)
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="The strategy keeps each spelling of a path apart.")
+def test_two_spellings_of_a_path_stand_for_the_same_step(
+    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    case = "self.save(1, 'a'); self.save(2, os.path.realpath('a')); print('right', load('a') == 2)"
+    (program := tmp_path / "program.py").write_text(WITH_ANOTHER_JOB.replace("CASE", case))
+    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
+    with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
+        if "right False" in (output := output_of(launcher)):
+            raise LookupError("It has loaded the older step.")
+        assert "right True" in output

@@ -161,7 +161,17 @@ class Admin:
     def keep(self, run: str, step: int, *, undo: bool = False) -> None:
         """Exempt a committed step from retention, or with `undo`, leave it to retention again."""
         check_flags(undo=undo)
-        self._change(Keep(check_run_name(run), check_step(step), not undo))
+        request = Keep(check_run_name(run), check_step(step), not undo)
+
+        async def release(leader: LeaderClient) -> None:
+            await leader.call(Find(run, request.step), Found)
+            with contextlib.suppress(NotFoundError):  # a try whose answer was lost has let retention take the step
+                await leader.call(request, Done, self._held_seconds)
+
+        if undo:
+            self.converse(release)
+        else:
+            self._change(request)
 
     # `overwrite` is off for the reasons that cli/rewind.py gives.
     def rewind(self, run: str, step: int, *, overwrite: bool = False) -> None:

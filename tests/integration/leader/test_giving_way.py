@@ -170,3 +170,8 @@ def test_a_host_leaves_the_relay_once_it_reaches_the_leader_again(tmp_path: Path
                 job.commit(next(steps))
                 assert not commits_without_the_relay()
             eventually(commits_without_the_relay)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It gives way only to a standby that reaches more nodes.")
+def test_a_leader_that_reaches_one_domain_gives_way_to_a_standby_with_as_many_nodes_in_two() -> None:
+    assert why_step_down(Connections(3, True, 1, can_commit=False), Connections(3, True, 1), False)

@@ -1,0 +1,29 @@
+"""`keep --undo` may reach one leader, lose its answer, and be repeated to the next."""
+
+from typing import Any
+from unittest import mock
+
+import pytest
+
+from shardline import Admin, NotFoundError
+from shardline.protocol.operator_api import Keep
+from shardline.rpc.client import LeaderClient
+
+
+def keep(undo: bool, is_there_at_first: bool) -> None:
+    async def call(self: LeaderClient, request: Any, *arguments: Any) -> None:
+        if isinstance(request, Keep) or not is_there_at_first:
+            raise NotFoundError("The run has no such step.")
+
+    with mock.patch.object(LeaderClient, "call", call):
+        Admin("shardline://127.0.0.1:1", "a token of sufficient length for any store").keep("run", 1, undo=undo)
+
+
+def test_a_release_succeeds_if_retention_has_taken_the_step_before_its_answer() -> None:
+    keep(undo=True, is_there_at_first=True)
+
+
+@pytest.mark.parametrize(("undo", "is_there_at_first"), [(True, False), (False, True)])
+def test_any_other_missing_step_is_reported(undo: bool, is_there_at_first: bool) -> None:
+    with pytest.raises(NotFoundError):
+        keep(undo, is_there_at_first)
