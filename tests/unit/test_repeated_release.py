@@ -1,4 +1,4 @@
-"""`keep --undo` may reach one leader, lose its answer, and be repeated to the next."""
+"""`keep --undo` and `rewind` may reach one leader, lose their answer, and be repeated to the next."""
 
 from typing import Any
 from unittest import mock
@@ -27,3 +27,11 @@ def test_a_release_succeeds_if_retention_has_taken_the_step_before_its_answer() 
 def test_any_other_missing_step_is_reported(undo: bool, is_there_at_first: bool) -> None:
     with pytest.raises(NotFoundError):
         keep(undo, is_there_at_first)
+
+
+def test_each_rewind_has_a_number_of_its_own() -> None:
+    admin = Admin("shardline://127.0.0.1:1", "a token of sufficient length for any store")
+    with mock.patch.object(LeaderClient, "call") as call:
+        admin.rewind("run", 1)
+        admin.rewind("run", 1)
+    assert len({0, *(each.args[0].id for each in call.call_args_list)}) == 3

@@ -177,7 +177,7 @@ class Admin:
     def rewind(self, run: str, step: int, *, overwrite: bool = False) -> None:
         """Make a step the latest. This fences the job, and deletes nothing."""
         check_flags(overwrite=overwrite)
-        self._change(Rewind(check_run_name(run), check_step(step), overwrite))
+        self._change(Rewind(check_run_name(run), check_step(step), overwrite, clock.new_id()))
 
     def flush(self, run: str) -> Flushed:
         """Commit the run's newest snapshot or save, and return when that is done."""

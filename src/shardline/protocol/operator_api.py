@@ -220,6 +220,8 @@ class Rewind(Change):
     run: str
     step: int
     overwrite: bool
+    id: int = 0
+    """A random number, the same in all tries of one rewind."""
 
 
 class Flush(Message):

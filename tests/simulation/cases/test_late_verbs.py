@@ -5,16 +5,19 @@ import contextlib
 
 import pytest
 
-from shardline.errors import UnavailableError
+from shardline.errors import RefusedError, UnavailableError
 from shardline.protocol.coordinator_api import Checkpoints, Find, Found, ListCheckpoints
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import AnnounceMaintenance, Drain, GetStatus, Keep, Rewind, Status
 from shardline.rpc.client import Client
 from shardline.rpc.config import parse_store
+from simulation.cases.test_cases import MODEL, finish
 from simulation.cases.test_drain import add_spare
 from simulation.cases.test_kept import call, keep, record
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.history import History
+from simulation.history import Rewind as HistoryRewind
+from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 
 
@@ -61,5 +64,44 @@ def test_a_late_request_does_not_undo_a_later_one(first: Message, second: Messag
         before = await look(cluster)
         await deliver(cluster, sent[0])
         assert await look(cluster) == before
+
+    play(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+@pytest.mark.parametrize("commits", [1, 3])
+def test_a_rewind_that_is_tried_again_after_the_restart_s_commits_happens_once(commits: int, overwrite: bool) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 3)
+        history.rewinds.append(rewind := HistoryRewind("main", 1, None, cluster.loop.now))
+        await call(cluster, request := Rewind("main", 1, overwrite, id=7), Done)
+        rewind.ended = cluster.loop.now
+        await finish(Job(cluster, history, MODEL, Program([Action("restore"), *[Action("save")] * commits], 1)), 600)
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        await asyncio.sleep(15)
+        before = await look(cluster)
+        await call(cluster, request, Done)
+        assert await look(cluster) == before
+
+    play(script, Shape(domains=3))
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="A second command is a second rewind.")
+def test_a_rewind_that_an_operator_asks_for_again_spares_the_restarted_job() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 3)
+        for rewind_id in (7, 8):
+            history.rewinds.append(rewind := HistoryRewind("main", 1, None, cluster.loop.now))
+            with contextlib.suppress(RefusedError):
+                await call(cluster, Rewind("main", 1, False, id=rewind_id), Done)
+            rewind.ended = cluster.loop.now
+            if rewind_id == 7:
+                actions = [Action("restore"), Action("snapshot"), Action("save", after_seconds=60)]
+                Job(cluster, history, MODEL, Program(actions, 1))
+                await asyncio.sleep(30)
+        await asyncio.sleep(90)
+        if (await call(cluster, Find("main", None), Found)).checkpoint.step == 1:
+            raise LookupError("The restarted job was fenced.")
 
     play(script, Shape(domains=3))
