@@ -26,9 +26,14 @@ register_type(torch.device, "torch.device", str, torch.device)
 register_type(torch.Size, "torch.Size", tuple, torch.Size)
 
 
-def to_plain(name: str, value: Any) -> Any:
-    """Encode the PyTorch objects in a value. An unknown type is left as it is, and the save then refuses it."""
+def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False) -> Any:
+    """Encode the PyTorch objects in a value. An unknown type is left as it is, and the save then refuses it.
+
+    With `is_for_any_reader`, the registered types stay as they are, since the core's Checkpointer decodes only those.
+    """
     match value:
+        case torch.Size() | torch.dtype() | torch.device() if is_for_any_reader:
+            return value
         case DTensor() | ShardedTensor():
             raise InvalidInputError(f"{name!r} holds a sharded tensor in a {_WHOLES}. Use a list or a dict.")
         case Shard() | PerRank() | Keyed():
@@ -49,7 +54,7 @@ def to_plain(name: str, value: Any) -> Any:
             return _TAG, "device", str(value)
         case io.BytesIO() if type(value) is io.BytesIO:
             return _TAG, "buffer", value.getvalue()
-    return _map_items(value, lambda _, item: to_plain(name, item))
+    return _map_items(value, lambda _, item: to_plain(name, item, is_for_any_reader=is_for_any_reader))
 
 
 def from_plain(name: str, value: Any, old: Any = None, filled: Filled | None = None) -> Any:

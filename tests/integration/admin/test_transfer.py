@@ -26,6 +26,7 @@ from safetensors.torch import load_file, save_file
 from torch.distributed.tensor import Shard
 from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 
+from shardline import Checkpointer as CoreCheckpointer
 from shardline import Outcome
 from shardline.admin.transfer.exporting import cut_into_slabs
 from shardline.cli.export import export
@@ -164,6 +165,21 @@ def test_an_import_takes_a_namespace_leaves_names_out_and_runs_no_pickled_call(
 
     save_file({"a": torch.ones(3), "b": torch.ones(3)}, file := tmp_path / "model.safetensors")
     assert shardline_json(healthy, "import", file, secrets.token_hex(8), "--exclude", "a")["tensors"] == 1
+
+
+def test_the_core_checkpointer_gets_pytorch_s_plain_values_back_from_an_import(
+    healthy: Cluster, tmp_path: Path
+) -> None:
+    values = {"dtype": torch.bfloat16, "others": (torch.device("cpu"), {torch.half: torch.Size([2, 3])})}
+    run, copy = secrets.token_hex(8), secrets.token_hex(8)
+    options: dict[str, Any] = {"rank": 0, "world_size": 1, "launch": "one", "host": healthy.host("host-0")}
+    with CoreCheckpointer(healthy.store, run, **options) as ckpt:
+        ckpt.commit(1, values)
+    shardline(healthy, "export", run, tmp_path / "out", "--format", "dcp")
+    shardline(healthy, "import", tmp_path / "out", copy, "--trust-pickle")
+    with CoreCheckpointer(healthy.store, copy, **options) as ckpt:
+        ckpt.restore(state := dict.fromkeys(values))
+    assert repr(state) == repr(restored(healthy, copy, dict.fromkeys(values), 0)) == repr(values)
 
 
 def test_an_import_below_the_run_s_highest_step_needs_consent(healthy: Cluster, tmp_path: Path) -> None:

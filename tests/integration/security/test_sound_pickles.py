@@ -21,7 +21,7 @@ def folder(tmp_path: Path) -> Path:
 
 
 def test_a_value_that_repeats_one_array_is_not_called_damaged(folder: Path) -> None:
-    with pytest.raises(InvalidInputError, match=r"'masks' in .* is not imported, since .* Leave it out with --match"):
+    with pytest.raises(InvalidInputError, match=r"'masks' in .* is not imported, since .* Leave it out with --exclude"):
         read_folder(folder)
 
 

@@ -66,7 +66,7 @@ def _read_folder(folder: Path, choose: Choose) -> list[Incoming]:
         if isinstance(saved, dcp.BytesStorageMetadata):
             place = metadata.storage_data[dcp.metadata.MetadataIndex(name)]
             with _open(path_of(place.relative_path), place, name) as part:
-                value = to_plain(name, _load_value(part.readall()))
+                value = to_plain(name, _load_value(part.readall()), is_for_any_reader=True)
             is_per_rank = name in per_rank and isinstance(value, list) and value
             found += incoming_per_rank(name, value) if is_per_rank else [incoming_value(name, value)]
             continue
@@ -106,7 +106,8 @@ def _naming_damage(what: str, is_entry: bool = False) -> Iterator[None]:
     except ShardlineError:
         raise
     except OverdrawnError as error:
-        advice = f" A value does that if it has one large array many times, since each is stored. {_LEAVE_OUT}"
+        advice = " A value does that if it has one large array many times, since each is stored."
+        advice += " Leave it out with --exclude."
         raise InvalidInputError(f"{what} is not imported, since {error}.{advice * is_entry}") from error
     except Exception as error:  # a pickle can raise anything
         raise InvalidInputError(f"{what} is damaged, or cannot be read here: {error!r}") from error
