@@ -15,5 +15,5 @@ The planted bug that skips this check in `tests/simulation/planted.py` has the c
 
 ## What is left
 
-A node that stays away for longer still costs the snapshot, and the restart warns. That is the test's expected failure.
+The commit [now rebuilds that node's fragments](bug-parked-parts-are-not-rebuilt.md). If no other node can take them, a node that stays away for longer still costs the snapshot, and the restart warns.
 The leader cannot tell whether the hosts have freed their parts. If they have not, a second upload would succeed, and it must come within the five minutes for which a restart waits.

@@ -25,8 +25,7 @@ The snapshot is still lost if the hosts need their memory and the nodes do not h
 - Some disk lacks the room for two more saves, or is full. No fix is possible: a host that is cut off looks like one that is lost for any length of time, so a store that never freed such parts would in the end save nothing else.
   The expected failure is `test_it_outlasts_a_lack_of_both_memory_and_disk`.
 - A job needs the memory before the upload has ended. The expected failure is `test_it_outlasts_a_job_that_needs_the_memory_in_mid_upload`.
-- The commit fails. Parked parts are not repaired or moved, so it is enough that a node which had some is lost or drained, if they then could not survive the loss of another domain.
-  The expected failure is `test_it_outlasts_a_node_that_had_some_of_its_parts`. No fix was tried. It also fails for [a node that is down for two minutes](bug-late-node-costs-a-parked-snapshot.md) at that time.
+- The commit fails, since nodes have left and [their fragments cannot be rebuilt](bug-parked-parts-are-not-rebuilt.md).
 - The leader changed after the hosts were cut off and before the upload began. The new one cannot plan the upload without the silent hosts' layouts. A later change is harmless if the new leader hears a host that has parked within 10 s.
   The expected failure is `test_it_outlasts_a_change_of_leader_before_its_upload`.
 

@@ -34,6 +34,7 @@ class LeaderContext:
         self.leadership = leadership
         self.inherited_launches: dict[str, frozenset[str]] = {}
         """By run, the tokens of the launches that had not ended as the term began, while their hosts may find it."""
+        self.client = client
         self.background = background
         self.registry = NodeRegistry(client, background)
         self.registry.claim = leadership.claim.value

@@ -12,6 +12,7 @@ from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch import commit
 from shardline.errors import NotSavedError
 from shardline.limits import MIB, RESERVED_BYTES
+from shardline.node.rebuild import Rebuilder
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Drain
 from simulation.cases.test_drain import add_spare, drained
@@ -284,7 +285,6 @@ def test_it_outlasts_a_job_that_needs_the_memory_in_mid_upload(monkeypatch: pyte
     play(script, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Parked parts are not repaired, so the commit fails.")
 @pytest.mark.parametrize("node_is", ["lost", "drained"])
 def test_it_outlasts_a_node_that_had_some_of_its_parts(node_is: str, monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
@@ -304,10 +304,7 @@ def test_it_outlasts_a_node_that_had_some_of_its_parts(node_is: str, monkeypatch
     play(script, SHAPE)
 
 
-@pytest.mark.parametrize(
-    "seconds",
-    [45, pytest.param(200, marks=pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Its commit gives up."))],
-)
+@pytest.mark.parametrize("seconds", [45, 200])
 def test_it_outlasts_a_node_that_returns_later_than_the_hosts(seconds: int, monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await strand(cluster, history)
@@ -317,6 +314,53 @@ def test_it_outlasts_a_node_that_returns_later_than_the_hosts(seconds: int, monk
         add_spare(cluster, "server0")
         await asyncio.sleep(seconds)
         cluster.start("node0")
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+def test_it_outlasts_a_rebuild_that_takes_longer_than_its_commit_would_wait(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def rebuild_slowly(*arguments: Any, **options: Any) -> None:
+            await asyncio.sleep(70)
+            await rebuild(*arguments, **options)
+
+        rebuild = Rebuilder.rebuild
+        await strand(cluster, history)
+        await lack_memory(cluster, monkeypatch)
+        monkeypatch.setattr(Rebuilder, "rebuild", rebuild_slowly)
+        cluster.kill("node0")
+        add_spare(cluster, "server0")
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="No node can take its fragments, so the commit gives up.")
+def test_it_outlasts_a_late_node_that_no_other_can_stand_in_for(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await lack_memory(cluster, monkeypatch)
+        heal(cluster)
+        cluster.kill("node0")
+        await asyncio.sleep(200)
+        cluster.start("node0")
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Parked parts are rebuilt only once their commit begins.")
+def test_it_outlasts_drains_in_two_domains(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await lack_memory(cluster, monkeypatch)
+        for number in range(2):
+            cluster.nodes[f"spare{number}"], cluster.drives[f"spare{number}"] = f"server{number}", Drive()
+            cluster.start(f"spare{number}")
+            await asyncio.sleep(5)
+            await call(cluster, Drain(f"node{number}", True), Done)
+            await asyncio.sleep(60)
         await require_the_snapshot(cluster, history)
 
     play(script, SHAPE)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch.mending import Mending
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave, StateOnLeader
 from shardline.errors import DataLossError, NotSavedError
 from shardline.format.manifest import Manifest, head_size
@@ -45,8 +46,8 @@ async def commit(
     manifest = await context.manifest_store.store(stored_as, Manifest(segments, plan.page_index, keepers, timeline))
 
     # A node may have lost its disk since it acknowledged its fragments.
-    seconds = _CONFIRM_PARKED_SECONDS if save.parking_agents else _CONFIRM_SECONDS
-    await _require_redundancy(context, stored_as, [*segments, *manifest], seconds)
+    is_parked = bool(save.parking_agents)
+    await _require_redundancy(context, stored_as, [*segments, *manifest], is_parked)
 
     checkpoint = Checkpoint(
         stored_as.serial,
@@ -95,13 +96,20 @@ def _learn_from_timeline(context: LeaderContext, barrier: SaveBarrier) -> bytes:
     return pack_timeline(timeline) if timeline.hosts else b""
 
 
-async def _require_redundancy(context: LeaderContext, save: SaveId, segments: list[Segment], seconds: float) -> None:
-    registry, give_up = context.registry, math.inf
-    while not await registry.confirm(save, segments):
-        if clock.now() > (give_up := min(give_up, clock.now() + seconds)):
-            down = ", ".join(sorted(name for name, node in registry.nodes.items() if not node.up)[:_NAMES_MAX])
-            raise DataLossError(
-                "Storage nodes were lost during the save, and it could not survive the loss of another failure "
-                f"domain. {f'These are down: {down}.' if down else 'A node has lost fragments that it had taken.'}"
-            )
-        await asyncio.sleep(_CONFIRM_PAUSE_SECONDS)
+async def _require_redundancy(context: LeaderContext, save: SaveId, segments: list[Segment], is_parked: bool) -> None:
+    registry, failing_since, mending = context.registry, math.inf, Mending(context, save, segments)
+    seconds = _CONFIRM_PARKED_SECONDS if is_parked else _CONFIRM_SECONDS
+    rebuilding = context.background.spawn(mending.run()) if is_parked else None
+    try:
+        while not await registry.confirm(save, segments):
+            failing_since = min(failing_since, clock.now())
+            if clock.now() > max(failing_since, mending.advanced_at) + seconds:
+                down = ", ".join(sorted(name for name, node in registry.nodes.items() if not node.up)[:_NAMES_MAX])
+                raise DataLossError(
+                    "Storage nodes were lost during the save, and it could not survive the loss of another failure "
+                    f"domain. {f'These are down: {down}.' if down else 'A node has lost fragments that it had taken.'}"
+                )
+            await asyncio.sleep(_CONFIRM_PAUSE_SECONDS)
+    finally:
+        if rebuilding:
+            rebuilding.cancel()
