@@ -24,11 +24,5 @@ The snapshot is still lost if the hosts need their memory and the nodes do not h
 
 - Some disk lacks the room for two more saves, or is full. No fix is possible: a host that is cut off looks like one that is lost for any length of time, so a store that never freed such parts would in the end save nothing else.
   The expected failure is `test_it_outlasts_a_lack_of_both_memory_and_disk`.
-- A job needs the memory before the upload has ended. The expected failure is `test_it_outlasts_a_job_that_needs_the_memory_in_mid_upload`.
 - The commit fails, since nodes have left and [their fragments cannot be rebuilt](bug-parked-parts-are-not-rebuilt.md).
-- The leader changed after the hosts were cut off and before the upload began. The new one cannot plan the upload without the silent hosts' layouts. A later change is harmless if the new leader hears a host that has parked within 10 s.
-  The expected failure is `test_it_outlasts_a_change_of_leader_before_its_upload`.
-
-One fix was tried: `Saves.is_parked` held as soon as a dead job's snapshot was stranded, without a host's request. The tests of the job and of the leader then passed, and so did the rest of `test_parking.py`, `test_stranded.py` and `test_snapshots_mended.py`.
-It was not kept. Every dead job that has lost a part for good would leave an open commit with no deadline, and most of a checkpoint on the disks, where now only one does whose hosts lack memory. Parking had also just caused two bugs.
-Nor would it help if the leader fails in the same moment as the hosts are cut off. For that, the catalog would have to keep the plan, which was not tried.
+- The leader changed before the upload began, or the upload has not ended when a job needs the memory. [Parking now begins much sooner](bug-snapshot-is-parked-too-late.md), which leaves little of either.

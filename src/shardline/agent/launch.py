@@ -17,6 +17,7 @@ from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
 from shardline.protocol.agent_api import Contents, Decided, Fenced, LaunchNews, Resolve, RollCall
 from shardline.protocol.coordinator_api import (
+    CommitFailure,
     HostStatus,
     HostStatusReply,
     LaunchId,
@@ -39,8 +40,11 @@ _ROLL_CALL_SECONDS = 0.05
 """How long the next `Watch` waits for the workers' answers. One that is late is heard of in the `Watch` after it."""
 _REFUSALS_KEPT = 4096
 _ABANDON_SECONDS = 30.0
+_CALL_AGAIN_SECONDS = 2.0
 _PARKING_SHARE = 0.5
-"""After this share of the time for which it must keep a stranded snapshot, a host may ask to upload its parts."""
+"""After this share of the time for which it must keep a stranded snapshot, a host asks to upload its parts."""
+_PARKING_HELD_SHARE = 0.02
+"""The same for a held one. Any other is stranded by each loss of a host, so its upload would mostly be in vain."""
 _PARKING_SECONDS = 2.0
 """How long a host that lacks memory waits for the leader to begin the upload of a stranded snapshot."""
 _VIEWS_MISSED_MAX = 8
@@ -103,7 +107,8 @@ class HostLaunch:
         """How much time has counted against the launch's snapshots since its last worker left this host."""
         self._seconds_stranded = 0.0
         """For how long the store has served this host, but not others that a snapshot needs."""
-        self._asked_to_park_at = 0.0
+        self._memory_needed_at: float | None = None
+        self._failure_before_parking: CommitFailure | None = None
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -140,18 +145,28 @@ class HostLaunch:
             self.changed.fire()
 
     def _ask_to_park(self) -> None:
-        """Have the nodes take this host's parts of a stranded snapshot, well before it may have to free them."""
-        asks = self._may_give_way(_PARKING_SHARE) and (
-            self.saves.asks_to_park
-            or self._context.another_run_saves(self.id.run)
-            or memory.is_short(self._bytes_to_leave_free())
-        )
+        """Have the nodes take this host's parts of a stranded snapshot, well before it may have to free them.
+
+        It asks before the memory is needed, since a job would not wait for the upload, and the next leader could not
+        plan it. If that fails, it stops asking until the memory is needed, so that the leader then allows one more try.
+        """
+        failure = self.view.commit_failure if self.view else None
+        is_held = any(part.status and part.status.outcome == "held" for part in self.saves.parts())
+        if not (is_due := self._may_give_way(_PARKING_HELD_SHARE if is_held else _PARKING_SHARE)):
+            self._failure_before_parking = failure
+        if not self._may_give_way(_PARKING_SHARE):
+            self._memory_needed_at = None
+        elif self._memory_needed_at is None and (
+            self._context.another_run_saves(self.id.run) or memory.is_short(self._bytes_to_leave_free())
+        ):
+            self._memory_needed_at = clock.now()
+        asks = is_due and (self._memory_needed_at is not None or failure in (None, self._failure_before_parking))
         if asks != self.saves.asks_to_park:
-            self.saves.asks_to_park, self._asked_to_park_at = asks, clock.now()
+            self.saves.asks_to_park = asks
             self.report_status(urgently=True)
 
     def _is_parking(self) -> bool:
-        waited = clock.now() - self._asked_to_park_at
+        waited = 0 if self._memory_needed_at is None else clock.now() - self._memory_needed_at
         return waited < (_PARKING_SHARE * self._seconds_to_keep() if self.saves.is_uploading else _PARKING_SECONDS)
 
     async def close(self) -> None:

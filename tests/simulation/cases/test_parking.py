@@ -20,6 +20,7 @@ from simulation.cases.test_kept import call
 from simulation.cases.test_outages import change_leader, cut_off, flush, restart, step_of, warnings_of
 from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
+from simulation.cases.test_stuck_commits import set_full
 from simulation.cluster import Cluster, Shape
 from simulation.disk import Drive
 from simulation.history import History
@@ -251,7 +252,6 @@ def test_it_outlasts_a_lack_of_both_memory_and_disk(monkeypatch: pytest.MonkeyPa
     play(script, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A new leader lacks the silent hosts' layouts.")
 def test_it_outlasts_a_change_of_leader_before_its_upload(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await strand(cluster, history)
@@ -263,7 +263,6 @@ def test_it_outlasts_a_change_of_leader_before_its_upload(monkeypatch: pytest.Mo
     play(script, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A job that lacks memory does not wait for the upload.")
 def test_it_outlasts_a_job_that_needs_the_memory_in_mid_upload(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         async def upload_slowly(*arguments: Any) -> Any:
@@ -361,6 +360,47 @@ def test_it_outlasts_drains_in_two_domains(monkeypatch: pytest.MonkeyPatch) -> N
             await asyncio.sleep(5)
             await call(cluster, Drain(f"node{number}", True), Done)
             await asyncio.sleep(60)
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A new leader lacks the silent hosts' layouts.")
+def test_it_outlasts_a_change_of_leader_as_its_hosts_are_cut_off(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        change_leader(cluster)
+        await lack_memory(cluster, monkeypatch)
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+def test_one_with_no_mirrors_is_parked_later_but_before_the_memory_is_needed(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history, mirror=False)
+        await asyncio.sleep(280)
+        assert not is_parked(cluster)
+        await asyncio.sleep(50)
+        change_leader(cluster)
+        await asyncio.sleep(330)
+        await lack_memory(cluster, monkeypatch, 30)
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+def test_it_is_parked_again_if_it_gave_way_before_the_memory_was_needed(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await asyncio.sleep(330)
+        assert is_parked(cluster)
+        set_full(cluster, True)
+        await asyncio.sleep(20)
+        set_full(cluster, False)
+        await asyncio.sleep(300)
+        assert not is_parked(cluster)
+        await lack_memory(cluster, monkeypatch, 30)
         await require_the_snapshot(cluster, history)
 
     play(script, SHAPE)

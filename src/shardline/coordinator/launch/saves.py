@@ -410,6 +410,7 @@ class Saves:
         if host_save.is_urgent:
             save.stopping_agents.add(agent)
         (save.parking_agents.add if host_save.asks_to_park else save.parking_agents.discard)(agent)
+        save.may_be_parked |= not save.parking_agents
         if host_save.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
             if save.state is StateOnLeader.COLLECTING:
                 save.sequence = host_save.status.sequence
