@@ -181,7 +181,23 @@ class HostLaunch:
         return worker
 
     def remove(self, worker: Worker) -> None:
-        worker.member.left, worker.restore = True, None
+        """A job that dies in its rollback loses its snapshot, so a worker that goes without a word may call again."""
+
+        async def remove_unless_back() -> None:
+            await asyncio.sleep(_CALL_AGAIN_SECONDS)
+            if self.workers.get(member.nonce) is worker:
+                self._remove(worker)
+
+        member, worker.restore = worker.member, None
+        begun = max(member.restores_begun, member.last_pin.number + 1 if member.last_pin else 0)
+        is_unexplained = not (worker.channel.has_failed or member.has_closed)
+        if begun > member.restores_done and is_unexplained and self._has_snapshots():
+            self._background.spawn(remove_unless_back())
+        else:
+            self._remove(worker)
+
+    def _remove(self, worker: Worker) -> None:
+        worker.member.left = True
         worker.member.has_hung_up = worker.channel.has_failed and not worker.member.has_closed
         self._last_worker_left, self._seconds_counted, self._seconds_stranded = clock.now(), 0.0, 0.0
         self.report_status(urgently=not self.present())

@@ -9,15 +9,17 @@ import pytest
 from shardline.agent.server import Conversation
 from shardline.agent.worker_channel import Messages
 from shardline.coordinator.records import rules
-from shardline.errors import UnavailableError
+from shardline.errors import NotSavedError, UnavailableError
 from shardline.protocol import agent_api as api
 from simulation.cases.test_cases import finish
-from simulation.cases.test_outages import change_leader, restart, step_of
+from simulation.cases.test_outages import change_leader, cut_off, restart, step_of
+from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
+from simulation.snapshot_checks import launches_on
 from simulation.worker import Worker, _AgentEnd
 
 SHAPE = Shape(domains=3, hosts=2, is_warm=False)
@@ -69,6 +71,54 @@ def test_a_restore_that_raises_meanwhile_discards_no_snapshot(
         job.kill()
         await asyncio.sleep(seconds_to_restart)
         assert await step_of(restart(cluster, history), history, 20) == 2
+
+    play(script, SHAPE)
+
+
+def test_nor_does_one_that_raises_later_if_the_worker_could_not_say_that_it_hung_up(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
+        await outcomes(job := Job(cluster, history, MODEL, Program(actions, 1, timeout=20)), 2)
+        with monkeypatch.context() as patch:
+            hang_up_before_reading(patch, 1, says_so=False)
+            await asyncio.sleep(1.5)
+            cut_off(cluster, cluster.hosts)
+            assert await job.changed.until(lambda: job.errors, 60)
+        heal(cluster)
+        assert await step_of(restart(cluster, history), history, 20) == 2
+
+    play(script, SHAPE)
+
+
+def test_a_job_that_is_killed_in_its_rollback_has_gone_back(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
+        await outcomes(job := Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True)), 2)
+        with monkeypatch.context() as patch:
+            hang_up_before_reading(patch, 30, says_so=False)
+            await asyncio.sleep(1.5)
+            job.kill()
+        assert await step_of(restart(cluster, history), history, 5) == 1
+        await asyncio.sleep(5)
+        assert not launches_on(cluster, "host0") and len(history.commits) == 1
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="It looks as if it was killed in its rollback.")
+def test_a_snapshot_outlasts_a_worker_that_can_neither_say_that_it_hangs_up_nor_call_again(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
+        await outcomes(job := Job(cluster, history, MODEL, Program(actions, 1)), 2)
+        with monkeypatch.context() as patch:
+            hang_up_before_reading(patch, 3, then_raises=True, says_so=False)
+            assert await job.changed.until(lambda: job.errors, 20)
+        if (step := await step_of(restart(cluster, history), history, 20)) != 2:
+            raise NotSavedError(f"The restart has resumed from step {step}.")
 
     play(script, SHAPE)
 
