@@ -108,6 +108,9 @@ class Membership:
         else:
             known.address, known.heard_until = address, max(known.heard_until, until)
 
+    def is_first_status(self, agent: int, number: int) -> bool:
+        return self._agents[agent].last_status == 0 < number
+
     def note_status(self, agent: int, number: int) -> bool:
         """Return whether it is the newest that has come from this agent, which must have been heard."""
         known = self._agents[agent]

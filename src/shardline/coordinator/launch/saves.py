@@ -54,6 +54,8 @@ log = logging.getLogger(__name__)
 _ENDINGS_REMEMBERED = 4096
 _NEWS_KEPT = 32
 _STALLED_SECONDS = 60.0
+_REFUSALS_SECONDS = 1.0
+"""A host repeats its old refusals in the status that follows its first."""
 _IN_DOUBT = "Its job's own restore raised on some ranks, but may have returned on others."
 
 
@@ -93,7 +95,7 @@ class Saves:
         self._planner = Planner()
         self._tries = Tries()
         self._is_accepted = False
-        self._forgotten_until = -1, 0
+        self._forgotten_until, self._refusals_due = (-1, 0), -math.inf
         self._endings: dict[Attempt, SaveOutcome] = {}
         self._news: deque[SaveOutcome] = deque(maxlen=_NEWS_KEPT)
 
@@ -114,6 +116,15 @@ class Saves:
             save.move(StateOnLeader.STAGED)
             if opened.is_rescue:
                 self.schedule.request(opened.sequence, True, now)
+
+    def note_newly_heard(self, host_status: HostStatus, now: float) -> None:
+        """The host's ranks have been at work under another leader or agent, so a save that lacks them proves nothing.
+
+        The host has yet to repeat which saves they have refused, and it has forgotten those that a leader has ended.
+        """
+        self._refusals_due = now + _REFUSALS_SECONDS
+        staged = [(each.attempt.restores, each.attempt.step) for each in host_status.saves]
+        self._forgotten_until = max([self._forgotten_until, *staged])
 
     def hear(self, host_status: HostStatus) -> list[bytes]:
         """Return the digests of the layouts that the host must send."""
@@ -466,7 +477,7 @@ class Saves:
         if outcome := save.refusal or barrier.failure:
             return outcome
         if not (plan := await self._planner.plan(save, self.live.values())):
-            others = [each.barrier for each in self.live.values()]
+            others = [each.barrier for each in self.live.values()] if now > self._refusals_due else []
             outcome = barrier.why_never_whole(now, self.record.restores, others, self.outcomes())
             if outcome and (save.attempt.restores, save.attempt.step) <= self._forgotten_until:
                 # The ranks that are missing may have skipped it in an outage, which is no fault of the program's.

@@ -132,6 +132,7 @@ class LaunchState:
         self._membership.hear_agent(host_status.agent, now, host_status.address)
         status_reply = HostStatusReply(self._view.session, launch.epoch if launch else host_status.epoch)
         status_reply.run_has_checkpoints = bool(self._records.run(self._id.run).checkpoints)
+        is_first = self._membership.is_first_status(host_status.agent, host_status.number)
         if not self._membership.note_status(host_status.agent, host_status.number):
             return status_reply
         # Those that were admitted come first. A newcomer must find their ranks taken, or it would be admitted too.
@@ -153,6 +154,8 @@ class LaunchState:
             closed = {member.rank for member in members if member.has_closed and member.epoch}
             status_reply.must_repeat = bool(closed) and not closed <= rules.closed_ranks(launch)
         if launch and not fenced:
+            if is_first and any(member.epoch for member in members):
+                self.saves.note_newly_heard(host_status, now)
             status_reply.unknown_layouts = self.saves.hear(host_status)
         if host_status.restores:
             for number, step in host_status.restores.items():
