@@ -314,8 +314,8 @@ class LaunchState:
             self._closed_count, self._note_closed_at = len(closed), clock.now() + _CLOSING_SECONDS
         if launch is None or launch.roster is None or clock.now() < self._note_closed_at:
             return
-        self._note_closed_at = math.inf
-        if self._must_record_closed_ranks(launch):
+        if self._must_record_closed_ranks(launch):  # otherwise it stays due, since a writer may yet be fenced
+            self._note_closed_at = math.inf
             note = partial(
                 rules.note_closed, token=launch.token, ranks=set(closed), given=self._membership.given_pins()
             )
