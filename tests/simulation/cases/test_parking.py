@@ -12,6 +12,7 @@ from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch import commit
 from shardline.errors import NotSavedError
 from shardline.limits import MIB, RESERVED_BYTES
+from shardline.node.rebuild import Rebuilder
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Drain
 from simulation.cases.test_drain import add_spare, drained
@@ -19,6 +20,7 @@ from simulation.cases.test_kept import call
 from simulation.cases.test_outages import change_leader, cut_off, flush, restart, step_of, warnings_of
 from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
+from simulation.cases.test_stuck_commits import set_full
 from simulation.cluster import Cluster, Shape
 from simulation.disk import Drive
 from simulation.history import History
@@ -250,7 +252,6 @@ def test_it_outlasts_a_lack_of_both_memory_and_disk(monkeypatch: pytest.MonkeyPa
     play(script, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A new leader lacks the silent hosts' layouts.")
 def test_it_outlasts_a_change_of_leader_before_its_upload(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await strand(cluster, history)
@@ -262,7 +263,6 @@ def test_it_outlasts_a_change_of_leader_before_its_upload(monkeypatch: pytest.Mo
     play(script, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A job that lacks memory does not wait for the upload.")
 def test_it_outlasts_a_job_that_needs_the_memory_in_mid_upload(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         async def upload_slowly(*arguments: Any) -> Any:
@@ -284,7 +284,6 @@ def test_it_outlasts_a_job_that_needs_the_memory_in_mid_upload(monkeypatch: pyte
     play(script, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Parked parts are not repaired, so the commit fails.")
 @pytest.mark.parametrize("node_is", ["lost", "drained"])
 def test_it_outlasts_a_node_that_had_some_of_its_parts(node_is: str, monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
@@ -304,10 +303,7 @@ def test_it_outlasts_a_node_that_had_some_of_its_parts(node_is: str, monkeypatch
     play(script, SHAPE)
 
 
-@pytest.mark.parametrize(
-    "seconds",
-    [45, pytest.param(200, marks=pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Its commit gives up."))],
-)
+@pytest.mark.parametrize("seconds", [45, 200])
 def test_it_outlasts_a_node_that_returns_later_than_the_hosts(seconds: int, monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await strand(cluster, history)
@@ -317,6 +313,94 @@ def test_it_outlasts_a_node_that_returns_later_than_the_hosts(seconds: int, monk
         add_spare(cluster, "server0")
         await asyncio.sleep(seconds)
         cluster.start("node0")
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+def test_it_outlasts_a_rebuild_that_takes_longer_than_its_commit_would_wait(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def rebuild_slowly(*arguments: Any, **options: Any) -> None:
+            await asyncio.sleep(70)
+            await rebuild(*arguments, **options)
+
+        rebuild = Rebuilder.rebuild
+        await strand(cluster, history)
+        await lack_memory(cluster, monkeypatch)
+        monkeypatch.setattr(Rebuilder, "rebuild", rebuild_slowly)
+        cluster.kill("node0")
+        add_spare(cluster, "server0")
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="No node can take its fragments, so the commit gives up.")
+def test_it_outlasts_a_late_node_that_no_other_can_stand_in_for(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await lack_memory(cluster, monkeypatch)
+        heal(cluster)
+        cluster.kill("node0")
+        await asyncio.sleep(200)
+        cluster.start("node0")
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Parked parts are rebuilt only once their commit begins.")
+def test_it_outlasts_drains_in_two_domains(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await lack_memory(cluster, monkeypatch)
+        for number in range(2):
+            cluster.nodes[f"spare{number}"], cluster.drives[f"spare{number}"] = f"server{number}", Drive()
+            cluster.start(f"spare{number}")
+            await asyncio.sleep(5)
+            await call(cluster, Drain(f"node{number}", True), Done)
+            await asyncio.sleep(60)
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A new leader lacks the silent hosts' layouts.")
+def test_it_outlasts_a_change_of_leader_as_its_hosts_are_cut_off(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        change_leader(cluster)
+        await lack_memory(cluster, monkeypatch)
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+def test_one_with_no_mirrors_is_parked_later_but_before_the_memory_is_needed(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history, mirror=False)
+        await asyncio.sleep(280)
+        assert not is_parked(cluster)
+        await asyncio.sleep(50)
+        change_leader(cluster)
+        await asyncio.sleep(330)
+        await lack_memory(cluster, monkeypatch, 30)
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+def test_it_is_parked_again_if_it_gave_way_before_the_memory_was_needed(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await asyncio.sleep(330)
+        assert is_parked(cluster)
+        set_full(cluster, True)
+        await asyncio.sleep(20)
+        set_full(cluster, False)
+        await asyncio.sleep(300)
+        assert not is_parked(cluster)
+        await lack_memory(cluster, monkeypatch, 30)
         await require_the_snapshot(cluster, history)
 
     play(script, SHAPE)
