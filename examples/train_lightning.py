@@ -2,7 +2,8 @@
 
     torchrun --nproc-per-node 2 examples/train_lightning.py --store shardline://127.0.0.1:7000
 
-To use Shardline in your own program, copy `ShardlineStrategy` and the way in which `main` opens the Checkpointer.
+To use Shardline in your own program, copy all that comes before `Model`, and the way in which `main` opens the
+Checkpointer.
 """
 
 import argparse
@@ -36,53 +37,55 @@ class ShardlineStrategy(ModelParallelStrategy):
         super().__init__(**options)
         self.ckpt = ckpt
         self.step_of_path: dict[str, int | None] = {}
-        """None stands for a path that has a file of its own."""
+        """Its keys are real paths. None stands for a path that has a file of its own."""
         self.saved_paths: set[str] = set()
 
     def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object = None) -> None:
-        self.saved_paths.add(str(filepath))
+        self.saved_paths.add(path := self.agreed_path(filepath))
         if "optimizer_states" not in checkpoint:
             # No job can resume from `save_weights_only`, so that goes to its path and leaves the run's steps alone.
-            self.step_of_path[str(filepath)] = None
+            self.step_of_path[path] = None
             checkpoint["state_dict"] = super().lightning_module_state_dict()
             super().save_checkpoint(checkpoint, filepath, storage_options)
-            if os.path.exists(filepath):
-                Path(f"{filepath}{MARK}").touch()
+            if os.path.exists(path):
+                Path(path + MARK).touch()
             return
         # Lightning never asks whether a save was skipped, and this one may be the job's last. Once all ranks have
         # waited for the save before it, it is not skipped.
         self.ckpt.wait()
-        self.step_of_path[str(filepath)] = checkpoint["global_step"]
+        self.step_of_path[path] = checkpoint["global_step"]
         checkpoint["step_of_path"] = self.step_of_path  # The callbacks still name these paths after a restart.
         save = self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
         # The file stays the newest unless this save commits. To read `status` would keep a failure from being raised.
-        if (mark := Path(f"{filepath}{MARK}")).exists() and not save.wait().reason:
+        if (mark := Path(path + MARK)).exists() and not save.wait().reason:
             mark.unlink(missing_ok=True)
 
     def load_checkpoint(self, checkpoint_path: object, weights_only: bool | None = None) -> Any:
         """Load the run's latest step, or the step that was saved under the path, as for "best", or a real file."""
         self.ckpt.wait()  # A restore does not wait for its own job's save.
         if (path := str(checkpoint_path)) != LATEST:
+            path = self.agreed_path(path)
             if os.path.exists(path + MARK) and os.path.exists(path):
                 return self.load_file(path, weights_only)
             if path not in self.saved_paths:  # Another job may have saved a step under it, also since the last load.
                 latest: Any = {"rest": ({},)}
                 self.ckpt.restore(latest)
                 self.learn_paths(latest["rest"][0])
-            if path not in self.step_of_path and (real := os.path.realpath(path)) != path:
-                return self.load_checkpoint(real, weights_only)  # ModelCheckpoint saves under the real path.
             if self.step_of_path.get(path) is None:
                 return self.load_file(path, weights_only)
         self.ckpt.restore(state := self.state_with(None), self.step_of_path.get(path))
-        self.step_of_path = state["rest"][0].get("step_of_path", {}) | self.step_of_path
+        self.step_of_path = paths_in(state["rest"][0]) | self.step_of_path
         if path == LATEST:
             self.learn_paths(state["rest"][0])
         return state["rest"][0]
 
+    def agreed_path(self, path: object) -> str:
+        """As in the base class, rank 0 says where a path leads. Other hosts may have other links."""
+        return real_path(self.broadcast(real_path(path)))
+
     def learn_paths(self, latest: dict[str, Any]) -> None:
         """The latest step knows best, but for the paths that this process has saved."""
-        steps = latest.get("step_of_path", {})
-        self.step_of_path |= {path: step for path, step in steps.items() if path not in self.saved_paths}
+        self.step_of_path |= {path: step for path, step in paths_in(latest).items() if path not in self.saved_paths}
 
     def load_file(self, path: str, weights_only: bool | None) -> Any:
         """After `fit`, the base class would look for the optimizers' state even in a checkpoint of only the weights."""
@@ -96,9 +99,10 @@ class ShardlineStrategy(ModelParallelStrategy):
             self.optimizers = optimizers
 
     def remove_checkpoint(self, filepath: Any) -> None:
-        self.step_of_path.pop(str(filepath), None)
-        if (mark := Path(f"{filepath}{MARK}")).exists():  # A read-only file system refuses even if there is none.
-            mark.unlink(missing_ok=True)
+        if not os.path.islink(filepath):  # To remove a link leaves what it leads to.
+            self.step_of_path.pop(path := real_path(filepath), None)
+            if (mark := Path(path + MARK)).exists():  # A read-only file system refuses even if there is none.
+                mark.unlink(missing_ok=True)
         super().remove_checkpoint(filepath)
 
     def lightning_module_state_dict(self) -> dict[str, Any]:
@@ -112,6 +116,16 @@ class ShardlineStrategy(ModelParallelStrategy):
         """A tuple is saved as one value, so a restore need not know the keys of Lightning's loops and callbacks."""
         optimizers = {"optimizers": list(self.optimizers)} if self.optimizers else {}  # Only `fit` makes them.
         return {"model": self.model, "rest": (rest,), **optimizers}
+
+
+def real_path(path: object) -> str:
+    return str(path) if "://" in str(path) else os.path.realpath(str(path))
+
+
+def paths_in(checkpoint: dict[str, Any]) -> dict[str, int | None]:
+    """An older table may have several spellings of a path. The highest of their steps counts."""
+    pairs = sorted(checkpoint.get("step_of_path", {}).items(), key=lambda pair: pair[1] or 0)
+    return {real_path(path): step for path, step in pairs}
 
 
 class Model(lightning.LightningModule):

@@ -12,4 +12,4 @@ A tester of [the fix for paths](bug-lightning-loads-an-older-step.md) found thes
 
 **Cost.** A full save to a path that last had only the weights blocks until its outcome is known. If the job dies between that commit and the call's return, the path still stands for the weights. A program must copy the strategy again.
 
-**Open.** The strategy keeps two spellings of one path apart, so a relative path can give an older step than was last saved under the absolute one (`lightning_two_spellings_of_a_path`, from a tester of this fix). Commit 12cfd57 does so too. Keying the table by `realpath` is left to try. `test_two_spellings_of_a_path_stand_for_the_same_step` is the expected failure.
+Two spellings of one path were still kept apart, which [has since been fixed](bug-lightning-two-spellings-of-a-path.md).

@@ -230,6 +230,25 @@ CASES = {
         "self.save(1, os.path.realpath('a')); self.save(2, 'b'); os.symlink('a', 'link')",
         "print('right', load('a') == load('link') == 1)",
     ),
+    "two spellings stand for the same step": (
+        "self.save(1, 'a'); self.save(2, os.path.realpath('a')); self.save(3, os.path.realpath('b'))",
+        "self.save(4, './b'); own = self.strategy.load_checkpoint('a', False)['global_step']",
+        "print('right', (own, load('a'), load(os.path.realpath('b'))) == (2, 2, 4))",
+    ),
+    "an older table may have two spellings": (
+        "self.save(1, 'x'); self.save(2, 'y'); real = os.path.realpath",
+        "self.strategy.step_of_path = {'a': 1, real('a'): 2, 'b': 2, real('b'): 1, 'c': 1}; self.save(3, 'z')",
+        "print('right', [load(each) for each in ('a', 'b', real('b'), 'c')] == [2, 2, 2, 1])",
+    ),
+    "to remove a link leaves the step that it leads to": (
+        "self.save(1, 'a'); os.symlink('a', 'link'); self.strategy.remove_checkpoint('link'); self.save(2, 'b')",
+        "print('right', load('a') == 1)",
+    ),
+    "an older step does not bring back a path that has gone to the weights": (
+        "self.save(1, 'a'); self.save(1, 'b'); self.save(2, 'a', weights_only=True); os.remove('a.newest')",
+        "self.strategy.load_checkpoint('b', False); self.save(3, 'c'); other.optimizers = []",
+        "print('right', load('a') == 2)",
+    ),
 }
 
 
@@ -242,17 +261,3 @@ def test_another_job_finds_what_a_path_stands_for(
     options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
     with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
         assert "right True" in output_of(launcher)
-
-
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="The strategy keeps each spelling of a path apart.")
-def test_two_spellings_of_a_path_stand_for_the_same_step(
-    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.chdir(tmp_path)
-    case = "self.save(1, 'a'); self.save(2, os.path.realpath('a')); print('right', load('a') == 2)"
-    (program := tmp_path / "program.py").write_text(WITH_ANOTHER_JOB.replace("CASE", case))
-    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
-    with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
-        if "right False" in (output := output_of(launcher)):
-            raise LookupError("It has loaded the older step.")
-        assert "right True" in output
