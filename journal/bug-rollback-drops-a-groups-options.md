@@ -10,6 +10,6 @@ A tester of the fixes found this. [An earlier fix](bug-rollback-keeps-a-groups-s
 
 **Test.** `test_a_rollback_to_before_the_first_step_keeps_the_options_of_a_scheduler_and_the_program` in `tests/integration/torch/test_torch_resuming.py`.
 
-**Still open.** An optimizer that makes an option of another name at its first step keeps it through such a rollback. The checkpoint and the optimizer are then just as they are if the program has added that option, so no rule is right for both. `test_a_rollback_takes_back_a_count_of_another_name` in that file is expected to fail.
+An option of another name then stayed, which has [its own page](bug-rollback-keeps-what-the-first-step-added.md).
 
 **Cost.** There is no other.

@@ -49,18 +49,6 @@ def parameter_order(optimizer: torch.optim.Optimizer, tensors: Mapping[str, torc
     return [names.get(identity_of(each)) for each in parameters_of(optimizer)]
 
 
-def forget_first_step(name: str, state: Any, optimizer: object, saved: Sequence[Tensor]) -> None:
-    """In a rollback to before the first step, drop a count of steps that the groups have gained, as FusedAdam's do.
-
-    Any other option that was not saved is taken to be new in the program, and stays.
-    """
-    if state["state"] and "step" not in getattr(optimizer, "defaults", ()):
-        paths = (each.name.removeprefix(f"{name}.").split(".") for each in saved)
-        if not any(path[0] == "state" or path[2:3] == ["step"] for path in paths):
-            groups = state["param_groups"]
-            state["param_groups"] = [{key: each[key] for key in each if key != "step"} for each in groups]
-
-
 def shape_by_position(name: str, state: Any, optimizer: torch.optim.Optimizer, saved: Sequence[Tensor]) -> None:
     """Give a `state_dict()` the entries that the checkpoint has. Schedulers add keys to an optimizer's groups."""
     groups = {str(number): group for number, group in enumerate(state["param_groups"])}

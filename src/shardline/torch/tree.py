@@ -30,11 +30,11 @@ from shardline.adapter import (
 from shardline.torch.aliases import refuse_different_objects, refuse_different_values, refuse_different_wrappers
 from shardline.torch.by_name import NamedTarget, Naming, ReadValues, order_in_model, saved_group_keys
 from shardline.torch.extra_state import is_no_pickle, names_of_other_modules, require_safe_extra_state
+from shardline.torch.first_step import forget_first_step, watch_first_step
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.optimizers import (
     PARAMETER_ORDER,
     blank,
-    forget_first_step,
     irregular_entries,
     is_numbered,
     is_optimizer_state,
@@ -189,6 +189,8 @@ class Tree:
 
     def _visit_optimizers(self, tensors: dict[str, torch.Tensor]) -> None:
         for name, (optimizer, state) in list(self._numbered.items()):
+            if not state["state"]:
+                watch_first_step(optimizer)
             self._enter(name, stored := Naming.of(optimizer, tensors).stored(state))
             for owner in irregular_entries(stored["state"]):
                 entries = stored["state"][owner]

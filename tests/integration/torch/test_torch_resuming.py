@@ -5,6 +5,7 @@ import gc
 import pickle
 import secrets
 import threading
+import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -625,7 +626,6 @@ def test_the_search_for_an_optimizer_s_model_does_not_go_round_a_circle(ckpt: Ch
     assert walk.call_count < 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like an option that the program has added.")
 def test_a_rollback_takes_back_a_count_of_another_name(ckpt: Checkpointer) -> None:
     optimizer = torch.optim.SGD((model := nn.Linear(2, 2)).parameters(), momentum=0.9)
     optimizer.register_step_post_hook(lambda *_: optimizer.param_groups[0].update(count=1))
@@ -634,3 +634,58 @@ def test_a_rollback_takes_back_a_count_of_another_name(ckpt: Checkpointer) -> No
     optimizer.step()
     ckpt.restore(state)
     assert "count" not in optimizer.param_groups[0]
+
+
+class Averaging(torch.optim.SGD):
+    def step(self, closure: Any = None) -> Any:
+        self.param_groups[0]["count"] = self.param_groups[0].get("count", 0) + 1
+        return super().step(closure)
+
+
+def averaging() -> dict[str, Any]:
+    (model := nn.Linear(2, 2))(torch.ones(2)).sum().backward()
+    return {"model": model, "optimizer": Averaging(model.parameters(), momentum=0.9)}
+
+
+@pytest.mark.parametrize("has_model", [False, True])
+def test_so_does_a_job_that_has_resumed_before_the_first_step(ckpt: Checkpointer, has_model: bool) -> None:
+    saved, state = ({key: each[key] for key in list(each)[not has_model :]} for each in (averaging(), averaging()))
+    ckpt.commit(0, saved)
+    for _ in range(3):
+        ckpt.restore(state)
+        assert "count" not in state["optimizer"].param_groups[0]
+        state["optimizer"].step()
+    ckpt.commit(1, state)
+    state["optimizer"].step()
+    ckpt.restore(state)
+    assert state["optimizer"].param_groups[0]["count"] == 1
+
+
+def test_an_optimizer_s_own_hooks_may_save_it_before_it_has_state(ckpt: Checkpointer) -> None:
+    optimizer: Any = torch.optim.SGD((model := nn.Linear(2, 2)).parameters())
+    optimizer.register_step_post_hook(lambda *_: ckpt.commit(0, {"model": model, "optimizer": optimizer}))
+    optimizer.step()
+    assert ckpt.steps() == [0]
+
+
+def test_a_watched_optimizer_is_still_compiled_whole_and_freed(ckpt: Checkpointer) -> None:
+    (model := nn.Linear(2, 2))(torch.ones(2)).sum().backward()
+    ckpt.commit(0, {"model": model, "optimizer": (watched := torch.optim.SGD(model.parameters(), momentum=0.9))})
+    breaks = torch._dynamo.explain(watched.step)().break_reasons
+    torch.compiler.reset()
+    assert not any(frame.filename.endswith("first_step.py") for each in breaks for frame in each.user_stack)
+    ckpt.commit(1, {"optimizer": (dropped := torch.optim.SGD(model.parameters()))})
+    left = weakref.ref(dropped)
+    del dropped
+    gc.collect()
+    assert left() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="This process has not seen the first step.")
+def test_so_does_a_job_that_has_resumed_after_the_first_step(ckpt: Checkpointer) -> None:
+    ckpt.commit(0, saved := averaging())
+    saved["optimizer"].step()
+    ckpt.commit(1, saved)
+    ckpt.restore(state := averaging())
+    ckpt.restore(state, 0)
+    assert "count" not in state["optimizer"].param_groups[0]
