@@ -8,8 +8,12 @@ A tester of the fixes found this. [An earlier fix](bug-four-leads-on-nested-stat
 
 **Fix.** The key depends only on the names of the dicts.
 
-**Still open.** If the ranks' empty dicts have different names, nothing says which outline is whose. A fresh form that has no leaves then stays as it is, with no warning, and any other is refused. One key for all was tried before, and gave every rank the first one's form.
+**A second fix.** If the ranks' empty dicts had different names, nothing said which outline was whose. A fresh form that had no leaves then stayed as it was, and any other was refused. One key for all was tried before, and gave every rank the first one's form.
+Such extra state is now saved with a `PerRank` that has the key of the rank's outline. A restore that finds several forms reads it, and gives the rank its own.
 
-**Tests.** `test_ranks_may_build_the_same_empty_dicts_in_any_order`, and the expected failure after it, in `tests/integration/torch/test_extra_state_of_ranks.py`.
+**Still open.** A rank that has a dict which only another rank saved keeps its form, as under DCP. It may have gained that dict since the save, but the ranks may as well have changed roles, and the calls are the same. On another world size no form is a rank's own, and an older checkpoint does not say which is.
 
-**Cost.** A save of different orders warns that the copies differ, as it did before.
+**Tests.** `test_ranks_may_build_the_same_empty_dicts_in_any_order`, and the four after it, in `tests/integration/torch/test_extra_state_of_ranks.py`. The last of those is expected to fail.
+
+**Cost.** A save of different orders warns that the copies differ, as it did before. Each rank saves one more small value for a module whose extra state is a dict of only empty dicts. An earlier version that reads such a step uses none of that module's outlines.
+If the forms differ, the restore makes two small reads first, so its hosts do not share the reading.

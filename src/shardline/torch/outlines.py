@@ -7,7 +7,7 @@ leaves. So is an object's OrderedDict, for its order. A reader that knows nothin
 
 import copy
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -22,6 +22,8 @@ from shardline.torch.values import to_plain
 PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict
 LONE_ARRAY = outline_key([""]), (True,)
 """The key and the value that are saved under an extra state which is one NumPy array, and not a tensor."""
+OWN_FORM = outline_key(["", ""])
+"""Under extra state of only empty dicts, the key of a PerRank that has the key of the rank's outline."""
 
 
 def is_extra_state(name: str) -> bool:
@@ -85,6 +87,16 @@ def outline_of(branch: Any) -> tuple[str, tuple[Any]] | None:
         return None
     # With no leaves, only the names of the empty dicts can keep the outlines of different ranks apart.
     return outline_key(dict(branches_of("{}", branch)) if branch and not leaves else leaves), outline
+
+
+def has_only_empty_dicts(branch: Any) -> bool:
+    return bool(branch) and not any(_leaves_of(branch))
+
+
+def is_of_another_rank(held: Any, own: Any, outlines: Iterable[Any]) -> bool:
+    """Whether the branch has a dict that only other ranks have saved, as when the ranks have changed roles."""
+    others = {path for each in outlines for path, _ in branches_of("", each)} - dict(branches_of("", own)).keys()
+    return any(path in others for path, _ in branches_of("", held))
 
 
 def regrown(

@@ -24,6 +24,7 @@ from shardline.adapter import (
     by_full_name,
     gains_keys,
     is_outline,
+    outline_key,
     require_saved_keys,
     same_name_error,
 )
@@ -49,12 +50,15 @@ from shardline.torch.optimizers import (
 )
 from shardline.torch.outlines import (
     LONE_ARRAY,
+    OWN_FORM,
     PLAIN_MAPPINGS,
     Regrown,
     blank_array,
     branches_of,
+    has_only_empty_dicts,
     has_saved_leaves,
     is_extra_state,
+    is_of_another_rank,
     is_replaceable,
     order_of,
     outline_of,
@@ -69,6 +73,8 @@ from shardline.torch.values import from_plain, to_plain
 from shardline.torch.wholes import may_be_whole, settle_whole
 
 _LEAVES = torch.Tensor, np.ndarray, Shard, PerRank, Keyed
+ReadOwn = Callable[[str], str | None]
+"""Reads this rank's PerRank value. It gives "" if the rank saved none, and None if the world size has changed."""
 
 
 class Tree:
@@ -145,7 +151,9 @@ class Tree:
     def _enter(self, name: str, branch: Any) -> None:
         self._visit_entries(f"{name}.", branch)
         if is_extra_state(name):
-            self._add_outline(name, branch, outline_of(branch))
+            self._add_outline(name, branch, outline := outline_of(branch))
+            if outline and has_only_empty_dicts(branch):
+                self._add_outline(name, branch, (OWN_FORM, PerRank(outline[0])))
         elif type(branch) is not dict and self._keeps_order(name):
             self._add_outline(name, branch, order_of(branch))
 
@@ -218,8 +226,10 @@ class TreeOutline(Tree):
 class Template(Tree):
     """A state to be filled. Tensors are filled in place, and `settle` does the rest."""
 
-    def __init__(self, state: State, sharder: Sharder, contents: Contents, read_values: ReadValues) -> None:
-        self._state = state
+    def __init__(
+        self, state: State, sharder: Sharder, contents: Contents, read_values: ReadValues, read_own: ReadOwn
+    ) -> None:
+        self._state, self._read_own = state, read_own
         self.parts: dict[str, tuple[set[str], int]] = {}
         """For extra state that has only some of its saved leaves, those leaves and the number of all."""
         self._contents, self._checkpoint = contents.under, contents
@@ -301,10 +311,11 @@ class Template(Tree):
 
     def _make_room_for_extra_state(self, name: str, value: Any) -> None:
         """`set_extra_state` takes whatever `get_extra_state` gave. A program's own dict stays if it fits."""
-        saved, owner = self._contents(f"{name}."), name
+        saved, owner = [each for each in self._contents(f"{name}.") if each.name != f"{name}.{OWN_FORM}"], name
+        saved = (own_form := self._own_form(name, value, saved)) or saved
         # Another rank may have saved None, where this one saved a dict.
         has_entries = any(branches_of(name, value)) and not all(is_outline(each.name) for each in saved)
-        if (whole := self._checkpoint.get(name)) and not has_entries:
+        if (whole := self._checkpoint.get(name)) and not (has_entries or own_form):
             if is_replaceable(value):
                 was_array = self._checkpoint.get(f"{name}.{LONE_ARRAY[0]}") and not isinstance(value, torch.Tensor)
                 make: Any = blank_array if was_array else blank
@@ -320,6 +331,19 @@ class Template(Tree):
             if (paths := places_in(value, all_paths)) and paths != all_paths:
                 grown.own = paths | {path[1:] for path, _ in branches_of("", value)}
                 self.parts[name] = paths, len(all_paths)
+
+    def _own_form(self, name: str, value: Any, saved: list[Tensor]) -> list[Tensor]:
+        """If the ranks saved different forms with no leaves, return this rank's outline. No name tells which it is."""
+        whole, forms = self._checkpoint.get(name), {each.name: each for each in saved}
+        if len(forms) + bool(whole) < 2 or not all(map(is_outline, forms)):
+            return []
+        key = self._read_own(entry) if self._checkpoint.get(entry := f"{name}.{OWN_FORM}") else None
+        own = f"{name}.{outline_key([]) if key == '' and not whole else key}"
+        if own in forms:
+            outlines = {each: outline[0] for each, outline in self._read_values(list(forms)).items()}
+            if not is_of_another_rank(value, outlines[own], outlines.values()):
+                return [forms[own]]
+        return []
 
     def _was_saved_whole(self, name: str) -> bool:
         saved = self._checkpoint.get(name)

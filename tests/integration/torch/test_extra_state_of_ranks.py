@@ -128,10 +128,36 @@ def test_ranks_may_build_the_same_empty_dicts_in_any_order(healthy: Cluster) -> 
     assert on_ranks(healthy, 2, round_trip, secrets.token_hex(8), saved, [{}, {"a": {"seen": 5}}]) == saved
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing says which rank has saved which form.")
 def test_different_empty_dicts_come_back_into_other_forms(healthy: Cluster) -> None:
     saved: list[Any] = [{"a": {}}, {"b": {}}]
     assert on_ranks(healthy, 2, round_trip, secrets.token_hex(8), saved, [{}, {"b": {"seen": 5}}]) == saved
+
+
+def round_trips(store: str, run: str, cases: list[tuple[list[Any], list[Any]]]) -> list[Any]:
+    return [round_trip(store, f"{run}-{number}", *case) for number, case in enumerate(cases)]
+
+
+def test_so_do_they_beside_a_rank_that_has_saved_less(healthy: Cluster) -> None:
+    cases: list[tuple[list[Any], list[Any]]] = [
+        ([{"a": {}}, {}], [None, {"c": {"seen": 5}}]),
+        ([{"a": {}}, None], [{}, {}]),
+        ([{"a": {}}, {"a": {}, 7: {"b": {}}}], [{"a": {}}, {"a": {}}]),
+    ]
+    by_rank = on_ranks(healthy, 2, round_trips, secrets.token_hex(8), cases)
+    assert list(map(list, zip(*by_rank, strict=True))) == [saved for saved, _ in cases]
+
+
+def test_ranks_that_have_changed_roles_or_number_keep_the_empty_dicts_that_they_have(healthy: Cluster) -> None:
+    saved: list[Any] = [{"a": {}, "b": {}}, {"c": {}, "d": {}}]
+    fresh: list[Any] = [{"a": {}, "c": {}}, {"b": {}, "d": {}}]
+    assert on_ranks(healthy, 2, round_trip, run := secrets.token_hex(8), saved, fresh) == fresh
+    assert on_ranks(healthy, 1, round_trip, run, [], [whole := saved[0] | saved[1]]) == [whole]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ranks may as well have changed roles.")
+def test_a_rollback_takes_back_an_empty_dict_that_another_rank_has_saved(healthy: Cluster) -> None:
+    saved: list[Any] = [{"a": {}}, {"b": {}}]
+    assert on_ranks(healthy, 2, round_trip, secrets.token_hex(8), saved, [saved[0] | saved[1]] * 2) == saved
 
 
 def test_a_divided_key_may_have_become_a_branch_or_a_leaf(healthy: Cluster) -> None:
