@@ -13,4 +13,4 @@ A tester found that a first version refused own values that had grown, and misse
 
 **Tests.** `test_more_ranks_divide_the_keys_that_one_has_saved` and the four after it, in `tests/integration/torch/test_extra_state_of_ranks.py`. The last two of those are expected to fail.
 
-**Cost.** In such a restore, a rank whose extra state lacks some saved keys waits for all the others to get as far. After a minute, or `timeout` if that is less, it warns and takes all the keys. If the process that serves that store is paused, PyTorch's own timeout holds. A few small keys stay in the store. A dict that every rank begins with a key of its own, and later fills with the others', is taken for divided, as under DCP.
+**Cost.** In such a restore, a rank whose extra state lacks some saved keys waits for all the others to get as far. After a minute, or `timeout` if that is less, it goes by the parts that it has heard of. [Other rules have been tried](bug-divided-extra-state-waits-for-a-silent-rank.md). If the process that serves that store is paused, PyTorch's own timeout holds. A few small keys stay in the store. A dict that every rank begins with a key of its own, and later fills with the others', is taken for divided, as under DCP.

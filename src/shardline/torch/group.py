@@ -36,8 +36,8 @@ def has_ranks(group: dist.ProcessGroup | None, count: int) -> bool:
     return dist.is_initialized() and dist.get_world_size(group) == count
 
 
-def exchange(group: dist.ProcessGroup | None, key: str, message: str, seconds: float) -> list[str] | None:
-    """Return the ranks' different messages, or None if some rank has given none in time. An empty one gets no others.
+def exchange(group: dist.ProcessGroup | None, key: str, message: str, seconds: float) -> tuple[list[str], bool]:
+    """Return the ranks' different messages, and whether all have given one in time. An empty one gets no others.
 
     They go through the group's key-value store. A collective would have no bound, and could cross the trainer's own.
     """
@@ -50,8 +50,8 @@ def exchange(group: dist.ProcessGroup | None, key: str, message: str, seconds: f
         while message and arrived < count and time.monotonic() < deadline:
             time.sleep(_LOOK_SECONDS)
             arrived = store.add(key, 0)
-        if message and arrived >= count:
-            return str(store.get(f"{key}/messages"), "utf-8").splitlines()
+        if message and store.check([f"{key}/messages"]):  # A rank that was to add this one may be stuck.
+            return str(store.get(f"{key}/messages"), "utf-8").splitlines(), arrived >= count
     except RuntimeError:  # The rank that serves the store has gone.
         pass
-    return None if message else []
+    return [], not message

@@ -176,11 +176,11 @@ def test_a_rank_keeps_to_its_keys_beside_one_that_holds_them_all(healthy: Cluste
     assert on_ranks(healthy, 2, round_trip, run, [], [{"0": 0}, {"0": 0, "1": 0}]) == [{"0": 1}, whole]
 
 
-def fill_once_more_on_one_rank(store: str, run: str) -> Any:
+def fill_once_more_on_one_rank(store: str, run: str, first: str = "w") -> Any:
     with Checkpointer(store, run) as ckpt, ckpt.pin() as pinned:
         assert pinned
         if ckpt.rank == 0:
-            ckpt.fill(pinned, {"w": torch.zeros(1)})
+            ckpt.fill(pinned, {first: torch.zeros(1)}, missing="raise" if first == "w" else "skip")
         ckpt.fill(pinned, {"m": (module := module_with({str(ckpt.rank): 0}))})
     return module.extra
 
@@ -188,6 +188,17 @@ def fill_once_more_on_one_rank(store: str, run: str) -> Any:
 def test_one_rank_may_fill_other_entries_first(healthy: Cluster) -> None:
     on_ranks(healthy, 1, round_trip, run := secrets.token_hex(8), [{"0": 1, "1": 2}], [])
     assert on_ranks(healthy, 2, fill_once_more_on_one_rank, run) == [{"0": 1}, {"1": 2}]
+
+
+def fill_the_model_once_more_on_one_rank(store: str, run: str) -> Any:
+    with mock.patch("shardline.torch.checkpointer._COMPARING_SECONDS_MAX", 0.5):
+        return fill_once_more_on_one_rank(store, run, "m.weight")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first rank seems to have said that it holds no key.")
+def test_one_rank_may_fill_another_entry_of_the_model_first(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, round_trip, run := secrets.token_hex(8), [{"0": 1, "1": 2}], [])
+    assert on_ranks(healthy, 2, fill_the_model_once_more_on_one_rank, run) == [{"0": 1}, {"1": 2}]
 
 
 def fill_on_two_ranks_of_three(store: str, run: str) -> Any:
@@ -199,7 +210,6 @@ def fill_on_two_ranks_of_three(store: str, run: str) -> Any:
     return module.extra
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The others wait for the third rank in vain.")
 def test_a_rank_may_fill_only_other_entries(healthy: Cluster) -> None:
     on_ranks(healthy, 1, round_trip, run := secrets.token_hex(8), [{"0": 1, "1": 2}], [])
     assert on_ranks(healthy, 3, fill_on_two_ranks_of_three, run)[:2] == [{"0": 1}, {"1": 2}]
