@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -162,4 +163,14 @@ def test_nor_does_a_kept_error_blind_another_checkpointer(healthy: Cluster, ckpt
     ):
         other.save(1, {"w": weight, "bad": object()}, overlap=True)
     assert_failed_for(save_around(ckpt, {"w": weight}, lambda: items.put(9001, 7)), "'w'")
+    assert kept.value
+
+
+def test_nor_does_a_kept_interrupt(healthy: Cluster, ckpt: Checkpointer) -> None:
+    items = (weight := nn.Parameter(torch.ones(ITEMS))).detach().numpy()
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0")) as other:
+        with mock.patch.object(other, "_plan", side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt) as kept:
+            other.save(1, {"w": weight}, overlap=True)
+        assert_failed_for(save_around(ckpt, {"w": weight}, lambda: items.put(9001, 7)), "'w'")
+        other.commit(2, {"w": weight})
     assert kept.value
