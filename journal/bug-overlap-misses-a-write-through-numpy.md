@@ -10,7 +10,7 @@ The review of 9c4015d listed this as inherent. **It is fixed on the host, and [o
 Left to the sample are shared memory and shared mappings of files, views with gaps, whose pages hold other items too, tensors beyond the 4,096 largest, pages that an earlier copy is still watching, and all pages where the system call is missing or forbidden. The NumPy Checkpointer watches nothing, as before.
 
 **What a tester of this fix found.** Beside a busy Python thread a save took half a minute, since each system call gave up the GIL. The calls now keep it.
-A file's page lost its mark when the kernel took it back, which failed sound saves. Now only the process's own pages count. That has no test in the project, since it needs a file system with huge pages.
+A file's page lost its mark when the kernel took it back, which failed sound saves. Now only the process's own pages count. The kernel does that only to huge pages, so `test_a_file_s_page_that_has_lost_its_mark_is_not_taken_for_written` takes the marks off by hand.
 Another process's write to shared memory was never seen, and that stays open. The kept error of a refused save held its pages, so later saves were not watched. The next call now lets go of them.
 
 **Tests.** `tests/integration/torch/test_unversioned_writes.py`, and `test_an_overlapped_save_does_not_commit_a_later_write_through_numpy` in `test_unseen_changes.py`, which was the expected failure.

@@ -1,15 +1,17 @@
 """A write that raises no version fails an overlapped save, though it is to one item."""
 
+import ctypes
 import gc
 import mmap
 import os
+import platform
 import secrets
 import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 from unittest import mock
 
 import numpy as np
@@ -27,9 +29,13 @@ ITEMS = 1 << 20
 
 
 def can_watch_pages() -> bool:
-    if (descriptor := written._open()) >= 0:
-        os.close(descriptor)
-    return descriptor >= 0
+    """This asks the kernel itself, so that a fault in `written` fails the tests and does not skip them."""
+    libc, call = ctypes.CDLL(None), {"x86_64": 323, "aarch64": 282}.get(platform.machine())
+    if not call or (descriptor := libc.syscall(call, 1)) < 0:  # userfaultfd(UFFD_USER_MODE_ONLY)
+        return False
+    libc.ioctl(descriptor, ctypes.c_ulong(0xC018AA3F), api := (ctypes.c_uint64 * 3)(0xAA))  # UFFDIO_API
+    os.close(descriptor)
+    return bool(api[1] & 1 << 15)  # UFFD_FEATURE_WP_ASYNC
 
 
 @pytest.fixture
@@ -61,6 +67,21 @@ def test_a_write_to_any_item_fails_the_save(ckpt: Checkpointer, tmp_path: Path, 
     for step, item in enumerate((1, items.size // 2 + 1, items.size - 2)):
         assert save_around(ckpt, state, items.sum, 2 * step) == Outcome("committed")
         assert_failed_for(save_around(ckpt, state, lambda: items.put(item, 7), 2 * step + 1), "'w'")  # noqa: B023
+
+
+@pytest.mark.skipif(not can_watch_pages(), reason="It needs Linux 6.7 and the system call userfaultfd.")
+def test_a_file_s_page_that_has_lost_its_mark_is_not_taken_for_written(tmp_path: Path) -> None:
+    """The kernel drops the marks of a huge page that it takes back. Here UFFDIO_WRITEPROTECT takes them off."""
+    start, size = (weight := in_a_file(tmp_path)).data_ptr(), 4 * ITEMS
+    pages = written.WrittenPages([(7, start, size)])
+    try:
+        faults = cast(Any, pages.close.peek())[2][0]
+        assert written._control(faults, 0xC018AA06, start, size, 0) == 0
+        assert (weight.sum().item(), pages.first_written()) == (0, None)
+        weight[9001] = 1
+        assert pages.first_written() == 7
+    finally:
+        pages.close()
 
 
 def test_a_system_call_may_write_and_is_noticed(ckpt: Checkpointer) -> None:
