@@ -128,10 +128,36 @@ def test_ranks_may_build_the_same_empty_dicts_in_any_order(healthy: Cluster) -> 
     assert on_ranks(healthy, 2, round_trip, secrets.token_hex(8), saved, [{}, {"a": {"seen": 5}}]) == saved
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing says which rank has saved which form.")
 def test_different_empty_dicts_come_back_into_other_forms(healthy: Cluster) -> None:
     saved: list[Any] = [{"a": {}}, {"b": {}}]
     assert on_ranks(healthy, 2, round_trip, secrets.token_hex(8), saved, [{}, {"b": {"seen": 5}}]) == saved
+
+
+def round_trips(store: str, run: str, cases: list[tuple[list[Any], list[Any]]]) -> list[Any]:
+    return [round_trip(store, f"{run}-{number}", *case) for number, case in enumerate(cases)]
+
+
+def test_so_do_they_beside_a_rank_that_has_saved_less(healthy: Cluster) -> None:
+    cases: list[tuple[list[Any], list[Any]]] = [
+        ([{"a": {}}, {}], [None, {"c": {"seen": 5}}]),
+        ([{"a": {}}, None], [{}, {}]),
+        ([{"a": {}}, {"a": {}, 7: {"b": {}}}], [{"a": {}}, {"a": {}}]),
+    ]
+    by_rank = on_ranks(healthy, 2, round_trips, secrets.token_hex(8), cases)
+    assert list(map(list, zip(*by_rank, strict=True))) == [saved for saved, _ in cases]
+
+
+def test_ranks_that_have_changed_roles_or_number_keep_the_empty_dicts_that_they_have(healthy: Cluster) -> None:
+    saved: list[Any] = [{"a": {}, "b": {}}, {"c": {}, "d": {}}]
+    fresh: list[Any] = [{"a": {}, "c": {}}, {"b": {}, "d": {}}]
+    assert on_ranks(healthy, 2, round_trip, run := secrets.token_hex(8), saved, fresh) == fresh
+    assert on_ranks(healthy, 1, round_trip, run, [], [whole := saved[0] | saved[1]]) == [whole]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ranks may as well have changed roles.")
+def test_a_rollback_takes_back_an_empty_dict_that_another_rank_has_saved(healthy: Cluster) -> None:
+    saved: list[Any] = [{"a": {}}, {"b": {}}]
+    assert on_ranks(healthy, 2, round_trip, secrets.token_hex(8), saved, [saved[0] | saved[1]] * 2) == saved
 
 
 def test_a_divided_key_may_have_become_a_branch_or_a_leaf(healthy: Cluster) -> None:
@@ -150,11 +176,11 @@ def test_a_rank_keeps_to_its_keys_beside_one_that_holds_them_all(healthy: Cluste
     assert on_ranks(healthy, 2, round_trip, run, [], [{"0": 0}, {"0": 0, "1": 0}]) == [{"0": 1}, whole]
 
 
-def fill_once_more_on_one_rank(store: str, run: str) -> Any:
+def fill_once_more_on_one_rank(store: str, run: str, first: str = "w") -> Any:
     with Checkpointer(store, run) as ckpt, ckpt.pin() as pinned:
         assert pinned
         if ckpt.rank == 0:
-            ckpt.fill(pinned, {"w": torch.zeros(1)})
+            ckpt.fill(pinned, {first: torch.zeros(1)}, missing="raise" if first == "w" else "skip")
         ckpt.fill(pinned, {"m": (module := module_with({str(ckpt.rank): 0}))})
     return module.extra
 
@@ -162,6 +188,17 @@ def fill_once_more_on_one_rank(store: str, run: str) -> Any:
 def test_one_rank_may_fill_other_entries_first(healthy: Cluster) -> None:
     on_ranks(healthy, 1, round_trip, run := secrets.token_hex(8), [{"0": 1, "1": 2}], [])
     assert on_ranks(healthy, 2, fill_once_more_on_one_rank, run) == [{"0": 1}, {"1": 2}]
+
+
+def fill_the_model_once_more_on_one_rank(store: str, run: str) -> Any:
+    with mock.patch("shardline.torch.checkpointer._COMPARING_SECONDS_MAX", 0.5):
+        return fill_once_more_on_one_rank(store, run, "m.weight")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first rank seems to have said that it holds no key.")
+def test_one_rank_may_fill_another_entry_of_the_model_first(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, round_trip, run := secrets.token_hex(8), [{"0": 1, "1": 2}], [])
+    assert on_ranks(healthy, 2, fill_the_model_once_more_on_one_rank, run) == [{"0": 1}, {"1": 2}]
 
 
 def fill_on_two_ranks_of_three(store: str, run: str) -> Any:
@@ -173,7 +210,6 @@ def fill_on_two_ranks_of_three(store: str, run: str) -> Any:
     return module.extra
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The others wait for the third rank in vain.")
 def test_a_rank_may_fill_only_other_entries(healthy: Cluster) -> None:
     on_ranks(healthy, 1, round_trip, run := secrets.token_hex(8), [{"0": 1, "1": 2}], [])
     assert on_ranks(healthy, 3, fill_on_two_ranks_of_three, run)[:2] == [{"0": 1}, {"1": 2}]
