@@ -20,6 +20,6 @@ Found by a tester's fuzzer for two leaders. Commit 12cfd57 has it too.
 
 **Cost.** There is one more small record in the catalog and on each node, and one more synced write on each node when the witnesses change. No record has a new field, and an older release takes the mark for an empty run. A rollback of the catalog that undoes only a change of the witnesses now stops the store for `recover` even if the one node that knows of it returns after the next term has begun, as it does for a pin. Such a recovery, or one of a catalog whose mark is damaged, also counts nodes that died long ago as silent, and so may need `--force`.
 
-**What it does not cover.** That recovery cannot count nodes that joined after the copy was made and that it has not heard of. `recover --force` in a serving store changes the witnesses without a mark. Neither was tested.
+**What it does not cover.** [A later page](bug-changes-that-the-mark-missed.md) has the changes that the mark missed.
 
 **A check that was replaced.** `test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_the_runs` empties a disk as the store's record is sent alone. The first write of a change now comes with the mark, so the test waits for the second, which finishes the change. Its checks are the same.

@@ -594,7 +594,7 @@ class Records:
         return record_copy
 
     async def _write(self, record_copy: RecordCopy) -> None:
-        if record_copy.key == STORE_KEY and self._begins_a_change():
+        if record_copy.key == STORE_KEY and self._needs_a_mark():
             # A successor on a copy of the catalog overwrites the store's record with that of its own term. It leaves
             # the mark alone, so any node that has had the new witnesses still shows it that its catalog is behind.
             run = Run(CHANGE_MARK_KEY.removeprefix(RUN_KEY_PREFIX))
@@ -607,8 +607,12 @@ class Records:
             self._store_held_at = math.inf
         self._record_copies[record_copy.key] = record_copy
 
-    def _begins_a_change(self) -> bool:
-        return self._newest_store.former_quorum is not None and self._newest_store.quorum != self.store.quorum
+    def _needs_a_mark(self) -> bool:
+        """Whether the witnesses change. A forced change gets no mark if that could hide those of the last leader."""
+        if not self.store.quorum.witnesses or self._newest_store.quorum == self.store.quorum:
+            return False
+        is_forced = self._newest_store.former_quorum is None
+        return not (is_forced and any(node.may_serve_last_leader for node in self._nodes))
 
     def _apply(self, record_copy: RecordCopy) -> None:
         if record_copy.format not in READABLE_RECORD_FORMATS:
