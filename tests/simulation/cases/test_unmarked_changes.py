@@ -1,7 +1,6 @@
 """A successor on a copy of the etcd is paused as it begins, and the old leader forces its list or gets new nodes."""
 
 import asyncio
-import contextlib
 
 import pytest
 
@@ -98,4 +97,71 @@ def test_they_do_not_both_commit_if_the_old_leader_s_list_was_forced(monkeypatch
         await rivals.require_that_just_one_commits()
 
     rivals = Rivals(monkeypatch, first_nodes=7)
+    rivals.cluster.loop.run(script())
+
+
+@pytest.mark.xfail(strict=True, raises=BothCommit, reason="A leader that has yet to displace the last writes no mark.")
+def test_nor_if_most_disks_could_not_store_that_leader_s_term(monkeypatch: pytest.MonkeyPatch) -> None:
+    def set_read_only(is_so: bool) -> None:
+        for number in ALL - {0, 1, 2}:
+            cluster.drives[f"node{number}"].is_read_only = is_so
+
+    async def script() -> None:
+        await rivals.start()
+        set_read_only(True)
+        cluster.kill(rivals.leader)
+        cluster.start(rivals.leader)
+        await asyncio.sleep(10)
+        await rivals.start_and_pause_the_successor()
+        await rivals.force_the_list_and_wake_the_successor()
+        set_read_only(False)
+        await rivals.require_that_just_one_commits()
+
+    cluster = (rivals := Rivals(monkeypatch, first_nodes=7)).cluster
+    cluster.loop.run(script())
+
+
+async def move_to_new_nodes_and_wake_the_successor(rivals: Rivals) -> None:
+    await rivals.start()
+    await rivals.start_and_pause_the_successor()
+    for name in rivals.cluster.nodes:
+        rivals.cluster.start(name)
+    await asyncio.sleep(10)
+    rivals.reach({0, 4, 5, 6}, set())
+    await asyncio.sleep(15)
+    rivals.reach({4, 5, 6}, {0, 1, 2, 3})
+    rivals.cluster.processes[rivals.successor].resume()
+    await asyncio.sleep(20)
+
+
+def test_a_recovery_waits_for_witnesses_that_joined_after_the_copy_was_made(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script() -> None:
+        await move_to_new_nodes_and_wake_the_successor(rivals)
+        refusals = []
+        for _ in range(3):
+            try:
+                await rivals.recover(rivals.successor, force=False)
+            except UnavailableError as error:
+                refusals.append(str(error))
+            await asyncio.sleep(10)
+        await rivals.require_that_just_one_commits()
+        assert all("no word from node4, node5, node6," in each for each in refusals)
+
+    rivals = Rivals(monkeypatch, first_nodes=4)
+    rivals.cluster.loop.run(script())
+
+
+@pytest.mark.xfail(strict=True, raises=BothCommit, reason="The recovered catalog keeps its own list of witnesses.")
+def test_they_do_not_both_commit_if_the_successor_loses_those_just_after_its_recovery(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def script() -> None:
+        await move_to_new_nodes_and_wake_the_successor(rivals)
+        rivals.reach({4, 5, 6}, ALL)
+        await asyncio.sleep(10)
+        await rivals.recover(rivals.successor, force=False)
+        rivals.reach({4, 5, 6}, {0, 1, 2, 3})
+        await rivals.require_that_just_one_commits()
+
+    rivals = Rivals(monkeypatch, first_nodes=4)
     rivals.cluster.loop.run(script())

@@ -14,10 +14,26 @@ import msgspec
 
 from shardline.coordinator.records import lineage
 from shardline.errors import RefusedError
-from shardline.format.records import CHANGE_MARK_KEY, RUN_KEY_PREFIX, STORE_KEY, Checkpoint, RecordCopy, Run, Store
+from shardline.format.records import (
+    CHANGE_MARK_KEY,
+    RUN_KEY_PREFIX,
+    STORE_KEY,
+    Checkpoint,
+    Quorum,
+    RecordCopy,
+    Run,
+    Store,
+)
 from shardline.protocol.operator_api import Deletion
 
 CopiesByKey = Mapping[str, RecordCopy]
+
+
+class ChangeMark(Run):
+    """The body of the change mark. All other code takes it for an empty run."""
+
+    quorum: Quorum = Quorum()
+    """The one that the change brought in. It has no witnesses if an earlier version wrote the mark."""
 
 
 class RecordHolder(NamedTuple):
@@ -64,6 +80,14 @@ class RecoveryPlan:
             for record_copy in self.changes
             if record_copy.key not in (STORE_KEY, CHANGE_MARK_KEY)
         )
+
+    @property
+    def marked_quorum(self) -> Quorum | None:
+        """The quorum in a newer change mark, if the store's record that came with it has been overwritten."""
+        changes = {record_copy.key: record_copy for record_copy in self.changes}
+        if CHANGE_MARK_KEY not in changes or STORE_KEY in changes:
+            return None
+        return msgspec.msgpack.decode(changes[CHANGE_MARK_KEY].body, type=ChangeMark).quorum
 
     def rivals(self) -> list[RecordHolder]:
         """The witnesses that keep another history, if they are so many that the next leader would believe them."""

@@ -369,13 +369,14 @@ class Records:
         heard = list(map(_as_node, plan.heard))
         if force and not plan.believed:
             raise UnavailableError("no storage node answers, so there is none to go on with")
-        store, changed = plan.store, {record_copy.key for record_copy in plan.changes}
-        if store and CHANGE_MARK_KEY in changed and STORE_KEY not in changed:
-            # The record that listed other witnesses has been overwritten, so any node may be one.
+        stores = [plan.store] if plan.store else []
+        if (store := plan.store) and (marked := plan.marked_quorum):
+            # Any node may be a witness by now, and the mark may name some that the catalog has never heard of.
             nodes = [NodeState(name, address, domain=store.domain_of(name)) for name, address in store.nodes.items()]
-            store = msgspec.structs.replace(store, quorum=quorum.quorum_of(nodes))
-        if not (store and quorum.meets_every_witness(store, heard)) and not force:
-            names = sorted(plan.store.nodes.keys() - {node.name for node in heard}) if plan.store else ["most nodes"]
+            known = dict.fromkeys(marked.witnesses, "") | store.nodes
+            stores = [Store(store.nodes, quorum=quorum.quorum_of(nodes)), Store(known, quorum=marked)]
+        if not (stores and all(quorum.meets_every_witness(each, heard) for each in stores)) and not force:
+            names = sorted(stores[-1].nodes.keys() - {node.name for node in heard}) if stores else ["most nodes"]
             strays = ", ".join(f"{each.name} at {each.address}" for each in plan.left_out if each.name in names)
             raise UnavailableError(
                 f"no word from {', '.join(names)}, so the last commits may be unknown. "
@@ -597,15 +598,17 @@ class Records:
         if record_copy.key == STORE_KEY and self._needs_a_mark():
             # A successor on a copy of the catalog overwrites the store's record with that of its own term. It leaves
             # the mark alone, so any node that has had the new witnesses still shows it that its catalog is behind.
-            run = Run(CHANGE_MARK_KEY.removeprefix(RUN_KEY_PREFIX))
-            mark = self._next_record_copy(CHANGE_MARK_KEY, msgspec.msgpack.encode(run), run)
-            await self.stored.write_both(record_copy, mark)
+            await self.stored.write_both(record_copy, mark := self._next_mark())
             self._apply(mark)
         else:
             await self.stored.write(record_copy)
         if record_copy.key == STORE_KEY:
             self._store_held_at = math.inf
         self._record_copies[record_copy.key] = record_copy
+
+    def _next_mark(self) -> RecordCopy:
+        mark = recovery.ChangeMark(CHANGE_MARK_KEY.removeprefix(RUN_KEY_PREFIX), quorum=self._newest_store.quorum)
+        return self._next_record_copy(CHANGE_MARK_KEY, msgspec.msgpack.encode(mark), mark)
 
     def _needs_a_mark(self) -> bool:
         """Whether the witnesses change. A forced change gets no mark if that could hide those of the last leader."""
