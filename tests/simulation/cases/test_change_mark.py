@@ -25,8 +25,11 @@ def test_no_job_may_use_its_name() -> None:
     play(script, Shape(domains=3))
 
 
-@pytest.mark.xfail(strict=True, raises=CatalogLostError, reason="Its mark is newer than the recovered catalog's.")
-def test_a_node_that_a_forced_recovery_gave_up_may_return_if_it_knows_of_no_further_commit() -> None:
+STOPS = pytest.mark.xfail(strict=True, raises=CatalogLostError, reason="Its mark could be that of a leader that runs.")
+
+
+@pytest.mark.parametrize("coordinators", [1, pytest.param(2, marks=STOPS)])
+def test_a_node_that_a_forced_recovery_gave_up_may_return_if_it_knows_of_no_further_commit(coordinators: int) -> None:
     async def script() -> None:
         cluster.start_servers()
         await commit(cluster, history)
@@ -34,7 +37,7 @@ def test_a_node_that_a_forced_recovery_gave_up_may_return_if_it_knows_of_no_furt
         for name in ("node3", "node4"):
             cluster.kill(name)
         await asyncio.sleep(20)
-        for name in ("coordinator0", "node0", "node1", "node2"):
+        for name in (*cluster.coordinators, "node0", "node1", "node2"):
             cluster.kill(name)
         cluster.etcd.keys = {}
         for name in ("coordinator0", "node3", "node4"):
@@ -50,5 +53,5 @@ def test_a_node_that_a_forced_recovery_gave_up_may_return_if_it_knows_of_no_furt
         await asyncio.sleep(10)
         await ls(cluster)
 
-    cluster, history = Cluster(Loop(0), Shape(domains=5)), History()
+    cluster, history = Cluster(Loop(0), Shape(domains=5, coordinators=coordinators)), History()
     cluster.loop.run(script())

@@ -418,6 +418,9 @@ class Records:
                 maintenance=None,
             )
             await self.begin_term()
+            # A node that was given up may return with a newer mark. That matters only if another leader can use it.
+            if all(node.calls_only_us for node in self._nodes if node.node_report):
+                await self._record(self._next_mark())
 
     def _require_most_nodes(self, plan: recovery.RecoveryPlan, nodes_expected: int, force: bool) -> None:
         """A blank catalog does not say which store this is, and another store's disk would vouch for that store.
