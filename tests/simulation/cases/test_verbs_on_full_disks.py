@@ -5,14 +5,18 @@ import asyncio
 import pytest
 
 from shardline.errors import RefusedError
+from shardline.format.records import STORE_KEY
+from shardline.protocol import node_api
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Remove, Rewind
+from simulation.cases.test_cases import MODEL, finish
 from simulation.cases.test_kept import call, keep
 from simulation.cases.test_snapshots import restored_step
 from simulation.cases.test_stuck_commits import set_full
-from simulation.cluster import Cluster, Shape
+from simulation.cluster import ROOT, Cluster, Shape
 from simulation.history import History
 from simulation.loop import Loop
+from simulation.programs import Action, Job, Program
 
 
 @pytest.mark.parametrize(
@@ -31,5 +35,28 @@ def test_a_verb_that_changes_the_latest_step_is_refused_and_blocks_nothing(verb:
         assert await restored_step(cluster, history) == 3
         await call(cluster, Remove("main", [1], False), Done)
 
+    cluster, history = Cluster(Loop(0), Shape(domains=3)), History()
+    cluster.loop.run(script())
+
+
+def test_a_full_node_catches_up_though_the_record_that_makes_room_is_in_a_later_batch(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def notes_on(node: str) -> dict[str, bytes]:
+        return {path: file.data for path, file in cluster.drives[node].root.durable_files() if "/notes/" in path}
+
+    async def script() -> None:
+        cluster.start_servers()
+        await keep(cluster, history, 5)
+        await asyncio.sleep(5)
+        cluster.kill("node0")
+        await finish(Job(cluster, history, MODEL._replace(run="another"), Program([Action("save")], 1)))
+        await call(cluster, Remove("main", [1, 2, 3, 4, 5], False, "run"), Done)
+        cluster.drives["node0"].capacity = cluster.drives["node0"].root.size()
+        cluster.start("node0")
+        await asyncio.sleep(20)
+        assert f"{ROOT}/notes/{STORE_KEY}" in notes_on("node0") and notes_on("node0") == notes_on("node1")
+
+    monkeypatch.setattr(node_api, "RECORD_BATCH_BYTES", 1)
     cluster, history = Cluster(Loop(0), Shape(domains=3)), History()
     cluster.loop.run(script())

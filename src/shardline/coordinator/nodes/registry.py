@@ -484,9 +484,7 @@ class NodeRegistry:
             versions = {record_copy.key: record_copy.version for record_copy in lacking}
             run_keys = [key for key in self.record_copies if key != STORE_KEY] if STORE_KEY in versions else []
             try:
-                for batch in in_batches(lacking):
-                    request = PutRecordCopies(batch, run_keys)
-                    await self._client.call(node.named_address, request, Done, silence_seconds=TRANSFER_SECONDS)
+                await self._put_record_copies(node, lacking, run_keys)
             except ShardlineError as error:
                 if node.takes_record_copies:
                     log.warning("%s did not take a record copy: %s", node.name, error)
@@ -499,6 +497,23 @@ class NodeRegistry:
                 node.record_versions.update(versions)
                 node.acknowledged_keys.update(versions)
             self.changed.fire()
+
+    async def _put_record_copies(self, node: NodeState, record_copies: list[RecordCopy], run_keys: list[str]) -> None:
+        async def put(batch: list[RecordCopy]) -> None:
+            request = PutRecordCopies(batch, run_keys)
+            await self._client.call(node.named_address, request, Done, silence_seconds=TRANSFER_SECONDS)
+
+        batches = iter(in_batches(record_copies))
+        try:
+            for batch in batches:
+                await put(batch)
+        except DiskError:
+            # A later record may declare saves dead, and so make room. The store's must still wait for all the others.
+            for batch in batches:
+                if untried := [each for each in batch if not (_is_store_copy(each) or node.has_refused(each))]:
+                    with contextlib.suppress(DiskError):
+                        await put(untried)
+            raise
 
 
 async def fetch_record_copies(client: Client, address: str) -> list[RecordCopy]:
