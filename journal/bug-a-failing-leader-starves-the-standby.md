@@ -19,4 +19,5 @@ Every 5 s, a coordinator's ping of a node carries 10 kB both ways, and so does e
 
 **Cost.** Each coordinator sends each node 2 kB a second more, and gets as much back. A leader that begins three terms for good reasons, such as several runs of `recover`, can lose the lead, which costs one more term. A bad path to etcd still stops the store for up to two minutes, since a write is tried for 30 s. If the failing coordinator is the better connected, that repeats every ten minutes until it is stopped. **That is open,** and the same file has its expected failure.
 
-**Also open.** A leader that reaches only one domain keeps the lead if the standby reaches two but no more nodes (`one_domain_leader_keeps_the_lead`, from a tester of the last rule). Commit 12cfd57 does so too. A fix also needs the rule that a leader which can commit stays, and was not tried. The expected failure is in `tests/integration/leader/test_giving_way.py`.
+**Also open.** A leader that reaches only one domain keeps the lead if the standby reaches two but fewer nodes (`one_domain_leader_keeps_the_lead`, from a tester of the last rule). Commit 12cfd57 does so too. It now gives way if the standby reaches as many, which no rule sends back. That costs a change of leader.
+With fewer nodes it stays on purpose. A standby with two of eight nodes could not store its term on half of the witnesses, so it would commit nothing either, and might lose the restores that still work. The test and the expected failure are in `tests/integration/leader/test_giving_way.py`.

@@ -24,7 +24,10 @@ from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
 from shardline.runtime import clock as runtime
 
-_ALL_CONNECTIONS = [Connections(nodes, nodes >= 5, hosts) for nodes, hosts in product(range(7), range(6))]
+_ALL_CONNECTIONS = [
+    Connections(nodes, nodes >= 5, hosts, can_commit)
+    for nodes, hosts, can_commit in product(range(7), range(6), (True, False))
+]
 
 
 class Clock(runtime.Runtime):
@@ -172,6 +175,13 @@ def test_a_host_leaves_the_relay_once_it_reaches_the_leader_again(tmp_path: Path
             eventually(commits_without_the_relay)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It gives way only to a standby that reaches more nodes.")
 def test_a_leader_that_reaches_one_domain_gives_way_to_a_standby_with_as_many_nodes_in_two() -> None:
-    assert why_step_down(Connections(3, True, 1, can_commit=False), Connections(3, True, 1), False)
+    one, two = Connections(3, True, 1, can_commit=False), Connections(3, True, 1)
+    for is_held_off in (False, True):
+        assert why_step_down(one, two, is_held_off)
+        assert not why_step_down(two, one, is_held_off)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It gives way to no standby that reaches fewer nodes.")
+def test_a_leader_that_reaches_one_domain_gives_way_to_a_standby_with_fewer_nodes_in_two() -> None:
+    assert why_step_down(Connections(4, True, 1, can_commit=False), Connections(3, True, 1), False)

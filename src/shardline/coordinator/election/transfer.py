@@ -50,8 +50,8 @@ def why_step_down(ours: Connections, theirs: Connections, has_stepped_down_latel
         return fewer_hosts
     if 2 * ours.nodes <= theirs.nodes:  # a short list of witnesses can make one node enough to begin, but not to save
         return fewer_nodes
-    if theirs.can_commit and not ours.can_commit and ours.nodes < theirs.nodes:
-        return fewer_nodes
+    if theirs.can_commit and not ours.can_commit and ours.nodes <= theirs.nodes:
+        return "it reaches storage nodes in two failure domains, and this coordinator in only one"
     if has_stepped_down_lately:
         return ""
     if ours.hosts < theirs.hosts:
