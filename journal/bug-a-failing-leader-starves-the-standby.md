@@ -21,3 +21,8 @@ Every 5 s, a coordinator's ping of a node carries 10 kB both ways, and so does e
 
 **Also open.** A leader that reaches only one domain keeps the lead if the standby reaches two but fewer nodes (`one_domain_leader_keeps_the_lead`, from a tester of the last rule). Commit 12cfd57 does so too. It now gives way if the standby reaches as many, which no rule sends back. That costs a change of leader.
 With fewer nodes it stays on purpose. A standby with two of eight nodes could not store its term on half of the witnesses, so it would commit nothing either, and might lose the restores that still work. The test and the expected failure are in `tests/integration/leader/test_giving_way.py`.
+
+**Also open, and a cost of the hold-off after two ended terms.** If the successor is then cut off from that coordinator and from a few hosts, their job waits until the ten minutes are over. Commit 9c4015d held off only one that had stepped down.
+The rule stays, since without it a failing leader takes the lead straight back and stops every job. `test_one_whose_terms_have_ended_gets_the_lead_from_a_leader_that_a_host_has_lost` is the expected failure.
+
+`test_a_standby_that_reaches_no_node_leaves_the_lead_to_one_that_keeps_beginning_new_terms` fails if a standby need not reach a node to take over.

@@ -9,3 +9,6 @@
 **Test.** `tests/simulation/cases/test_verbs_on_full_disks.py`.
 
 **Cost.** One more write to the catalog for each rewind, and each removal of a latest step. Disks that fill in the moment between the two writes still make the commit stuck.
+
+**Open: `rm --all` is refused while no disk has a free block.** A tester saw that beside a dead node, and the simulator shows it with all nodes up too. The removal of a latest step is a commit, and no node may delete anything for it until its witnesses have stored it.
+The verb could remove the older steps first, but then a refusal would no longer mean that nothing was changed. `test_a_run_is_removed_from_disks_with_no_free_block` is the expected failure.

@@ -10,4 +10,5 @@ With several, the stop stays on purpose. The node's mark may be that of a leader
 
 **Tests.** `tests/simulation/cases/test_change_mark.py` has the test of the name, and that of the returning node, which is an expected failure with two coordinators.
 
-**Also open, with no test: the first mark can take a disk's last free block** (`first_mark_takes_the_last_block`). If every disk has exactly one, the change stays unfinished, and `rm --all` is refused until a disk has room. Restores work. It showed twice on real disks, and one attempt to show it in the simulator did not.
+**Also open: the first mark can take a disk's last free block** (`first_mark_takes_the_last_block`). If every disk has exactly one, the change stays unfinished, and `rm --all` is refused until a disk has room. Restores work. It showed twice on real disks. The simulator shows it once files take whole blocks: `test_the_first_change_mark_leaves_that_block` in `tests/simulation/cases/test_verbs_on_full_disks.py` is the expected failure. A forced recovery can write the first mark too.
+A store could write its first mark when it is made. That was not tried, since the first record of any new run takes the block in the same way.

@@ -145,24 +145,64 @@ def test_a_coordinator_that_was_paused_once_gets_the_lead_back_from_one_that_is_
     cluster.loop.run(script())
 
 
-def test_one_that_is_held_off_gets_the_lead_from_a_leader_that_reaches_too_few_domains_to_save() -> None:
-    async def pause_until_deposed(name: str) -> None:
-        cluster.processes[name].pause()
-        await asyncio.sleep(15)
-        cluster.processes[name].resume()
-        await asyncio.sleep(10)
-        assert cluster.leader() != name
+async def pause_until_deposed(cluster: Cluster, name: str) -> None:
+    cluster.processes[name].pause()
+    await asyncio.sleep(15)
+    cluster.processes[name].resume()
+    await asyncio.sleep(10)
+    assert cluster.leader() != name
 
+
+def test_one_that_is_held_off_gets_the_lead_from_a_leader_that_reaches_too_few_domains_to_save() -> None:
     async def script() -> None:
         cluster.nodes |= {"node2": "server0", "node3": "server0", "node4": "server1"}
         cluster.start_servers()
         leader, standby = await first_commit(cluster, history)
         for name in (leader, standby, leader):
-            await pause_until_deposed(name)
+            await pause_until_deposed(cluster, name)
         cut(cluster, [standby], ["server1"])
         await asyncio.sleep(60)
         assert cluster.leader() == leader
         await commit_within(cluster, history, 30)
 
     cluster, history = Cluster(Loop(0), Shape(domains=5, coordinators=2)), History()
+    cluster.loop.run(script())
+
+
+class Stalls(Exception):
+    pass
+
+
+STALLS = pytest.mark.xfail(strict=True, raises=Stalls, reason="Two ended terms hold a coordinator off for ten minutes.")
+
+
+@pytest.mark.parametrize("ended_terms", [1, pytest.param(2, marks=STALLS)])
+def test_one_whose_terms_have_ended_gets_the_lead_from_a_leader_that_a_host_has_lost(ended_terms: int) -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        leader, standby = await first_commit(cluster, history)
+        for name in (leader, standby, leader)[: 2 * ended_terms - 1]:
+            await pause_until_deposed(cluster, name)
+        cut(cluster, [standby], [leader, "host0"])
+        job = Job(cluster, history, MODEL, Program([Action("save", 2)] * 60, 3, overwrite=True, save_deadline=20))
+        if not await job.changed.until(lambda: "committed" in job.outcomes, 120):
+            assert cluster.leader() == standby
+            raise Stalls
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, coordinators=2, hosts=3)), History()
+    cluster.loop.run(script())
+
+
+def test_a_standby_that_reaches_no_node_leaves_the_lead_to_one_that_keeps_beginning_new_terms() -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        leader, standby = await first_commit(cluster, history)
+        cut(cluster, [standby], cluster.nodes.values())
+        await asyncio.sleep(15)
+        for _ in range(4):
+            cluster.kill(leader)
+            cluster.start(leader)
+            assert await watch_leaders(cluster, 10) == [leader]
+
+    cluster, history = Cluster(Loop(0), PAIR), History()
     cluster.loop.run(script())
