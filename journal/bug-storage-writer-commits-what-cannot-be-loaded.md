@@ -8,4 +8,4 @@
 
 **Test.** `test_what_dcp_takes_for_one_value_comes_back_by_either_way` in `tests/integration/torch/test_dcp_writer.py`.
 
-**Cost.** Arrays that go through `StorageWriter` are now plain values, so safetensors leave them out, and the NumPy Checkpointer must ask for them with `None`. `dcp.load` still raises for an array that was stored as a tensor, by a Checkpointer or by an older writer. The Checkpointer restores those.
+**Cost.** Arrays that go through `StorageWriter` are now plain values, so safetensors leave them out. `dcp.load` still raises for an array that was stored as a tensor, by a Checkpointer or by an older writer. The Checkpointer restores those.

@@ -1,6 +1,6 @@
 # A NumPy array that `StorageWriter` saved escaped the restore's checks and options
 
-A tester of the clients found this. Commit 9c4015d did not have it. **A part of it is open.**
+A tester of the clients found this. Commit 9c4015d did not have it.
 
 **How it showed.** A restore into an array of another shape or dtype returned, put a new array into the state, and left the program's own unfilled. `cast` and `resize` had no effect.
 
@@ -8,8 +8,8 @@ A tester of the clients found this. Commit 9c4015d did not have it. **A part of 
 
 **Fix.** The PyTorch Checkpointer compares such an array with the one that it is to fill, and casts, resizes or refuses it by the usual rules. An array in an object's `state_dict()` that does not fit is still given to that object as it was saved, as under DCP. Arrays within a list are part of one plain value, as before.
 
-**Still open.** The NumPy Checkpointer, or a Shard, is refused for such an array, and must ask for it with `None`. It does not list the checkpoint before it reads. To store the array as a tensor again would give a tensor to a `dcp.load` with no template, and to one of an exported folder.
+**A second fix.** The NumPy Checkpointer was refused for such an array, since it does not list the checkpoint before it reads. Its `restore` now lists it after a refusal, asks for those arrays as plain values, and fills them by the same rules (`worker/wholes.py`). To store the array as a tensor again would give a tensor to a `dcp.load` with no template, and to one of an exported folder.
 
-**Tests.** Those with `an_array_that_dcp_saved` in their names, in `tests/integration/torch/test_values_in_place_of_branches.py`. The last is expected to fail.
+**Tests.** Those with `an_array_that_dcp_saved` in their names, in `tests/integration/torch/test_values_in_place_of_branches.py`.
 
-**Cost.** None.
+**Cost.** A NumPy restore that is refused lists the checkpoint first. One that then succeeds reads without sharing between hosts, and each rank reads the whole of such an array.

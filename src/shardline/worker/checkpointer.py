@@ -306,7 +306,7 @@ class Checkpointer:
         with self.pin(step, rewind=rewind) as pinned:
             if pinned:
                 passed_over = pinned.passed_over(state, **options)
-                pinned.fill(state, **options)
+                pinned.fill_from_values_too(state, **options)
                 warn_of_passed_over(passed_over)
         self.prepare_adapted(state)
         return pinned.step if pinned else None

@@ -11,9 +11,10 @@ from typing import Any, NamedTuple, Unpack
 
 from msgspec.structs import replace
 
+from shardline.errors import InvalidInputError
 from shardline.format.records import Checkpoint
 from shardline.format.tables import pack_layout
-from shardline.plan.boxes import EMPTY_LIST, Tensor
+from shardline.plan.boxes import EMPTY_LIST, VALUE, Tensor
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.worker.agent_client import AgentClient
@@ -21,6 +22,7 @@ from shardline.worker.filling import Arrays, being_filled
 from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
 from shardline.worker.restore import RestoreTarget
 from shardline.worker.state import FlatState, State, gains_keys, outline_key, require_saved_keys
+from shardline.worker.wholes import WholeArrays
 
 log = logging.getLogger("shardline")
 
@@ -100,7 +102,23 @@ class Pinned:
 
     def fill(self, state: State, **options: Unpack[RestoreOptions]) -> RestoreReport:
         """Fill the state in place. Hosts share the reading only in the first call, so make that the large one."""
-        flat, fitting, saved = FlatState(state), Fitting(**options), None
+        return self._fill(FlatState(state), **options)
+
+    def fill_from_values_too(self, state: State, **options: Unpack[RestoreOptions]) -> None:
+        """Also fill arrays that were saved as plain values. Only a state that does not fit needs the list of those."""
+        try:
+            self.fill(state, **options)
+        except InvalidInputError:
+            flat, fitting = FlatState(state), Fitting(**options)
+            values = {name for name, saved in fitting.renamed(self._saved).items() if saved.dtype == VALUE}
+            if not (wholes := WholeArrays(flat, values, self._link.protocol.member.rank)).arrays:
+                raise
+            with self.filling(wholes.arrays):
+                self._fill(flat, **options)
+                wholes.fill(fitting)
+
+    def _fill(self, flat: FlatState, **options: Unpack[RestoreOptions]) -> RestoreReport:
+        fitting, saved = Fitting(**options), None
         for name, mapping in flat.growing.items():
             under = self.contents(**options).under(f"{name}.")  # A sibling with a dot in its key may be among these.
             require_saved_keys(name, mapping, [each for each in under if flat.passes_over(each.name)])

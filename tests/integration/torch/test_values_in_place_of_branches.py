@@ -92,12 +92,30 @@ def test_an_object_gets_an_array_that_dcp_saved_at_any_shape(written: Checkpoint
     assert sampler.order.tolist() == [0, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="It does not know that the value is an array.")
 def test_the_numpy_checkpointer_fills_an_array_that_dcp_saved(healthy: Cluster) -> None:
     run, host = write(healthy, {"counts": np.ones(4)}), healthy.host("host-0")
     with shardline.Checkpointer(healthy.store, run, rank=0, world_size=1, launch="r", host=host) as ckpt:
         ckpt.restore({"counts": (counts := np.zeros(4))})
     assert counts.sum() == 4
+
+
+def test_it_checks_and_fits_an_array_that_dcp_saved_like_any_other(healthy: Cluster) -> None:
+    run = write(healthy, {"counts": np.arange(4.0), "other": np.ones(4), "w": torch.ones(2), "n": 3})
+    with shardline.Checkpointer(healthy.store, run, rank=0, world_size=1, launch="r", host=healthy.host("host-0")) as c:
+        state: Any = {"counts": shardline.Shard(np.zeros(2), (4,), (2,)), "w": np.zeros(2, np.float32), "n": 0}
+        c.restore(state)
+        assert (state["counts"].data.tolist(), state["w"].tolist(), state["n"]) == ([2, 3], [1, 1], 3)
+        c.restore({"new": (longer := np.full(5, 9, np.float32))}, cast=True, resize=["new"], rename={"counts": "new"})
+        assert longer.tolist() == [0, 1, 2, 3, 9]
+        unfit: list[Any] = [
+            {"counts": np.zeros(5)},
+            {"counts": shardline.Shard(np.zeros(2), (4,), (3,))},
+            {"n": np.zeros(())},
+            dict.fromkeys(["counts", "other"], np.zeros(4)),
+        ]
+        for each in unfit:
+            with pytest.raises(InvalidInputError, match=f"'{max(each)}'"):
+                c.restore(each)
 
 
 @pytest.mark.parametrize("is_partial", [False, True])
