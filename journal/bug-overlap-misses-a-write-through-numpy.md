@@ -16,4 +16,5 @@ Another process's write to shared memory was never seen, and that stays open. Th
 **Tests.** `tests/integration/torch/test_unversioned_writes.py`, and `test_an_overlapped_save_does_not_commit_a_later_write_through_numpy` in `test_unseen_changes.py`, which was the expected failure.
 
 **Cost.** For 300 tensors of 1 GB in all, on ordinary pages and a loaded machine, the call takes about 18 ms more, where copying them takes 75 ms. The copy's thread then needs about 60 ms to read the marks and take them off, and the trainer's Python code waits for that too.
+At 2.44 GB a worker, a snapshot costs the trainer 129 ms in place of 10, so [a job on the CPU loses 606 s a day in place of 80](lost-time.md#after-the-fixes).
 For 14,400 tensors of 20 kB the call takes longer than a copy would. Tensors on devices cost nothing. A write that leaves the values as they were now fails the save, as one that raises the version always did. So does an `mlock` of the tensor during the copy.

@@ -6,6 +6,22 @@ Until now the seconds lost a day were arithmetic, which assumed that a failure c
 that. There are also two simpler rivals to the mirror. `python benchmarks/lost_time.py` measures all three against PyTorch DCP. To print all its tables again, add
 `--show benchmarks/results/lost_time.json`. `python benchmarks/plot_lost_time.py` draws them.
 
+## After the fixes
+
+One whole run of c235b14 took 817 s, with the default options on 32 cores. Only single tests ran beside it. No job broke down or restored a wrong byte, and **both ratios missed their targets.** The results file and the plot are of this run.
+
+| | A call (ms) | Stalls | Redone | Waits | Lost a day | On c2004cb |
+|---|--:|--:|--:|--:|--:|--:|
+| DCP every 20 minutes | 561 | 40 | 1,290 | 0 | 1,330 | 1,347 |
+| DCP at its best | 561 | 220 | 297 | 0 | 517 | 603 |
+| Saves every 20 minutes | 136 | 10 | 1,290 | 2 | 1,302 | 1,291 |
+| Saves every 4 minutes | 136 | 49 | 241 | 4 | 295 | 247 |
+| No mirror, and a commit every 4 minutes | 116 | 502 | 86 | 21 | 609 | 137 |
+| The mirror, and a commit every 20 minutes | 129 | 559 | 36 | 11 | 606 | 80 |
+
+The call grew because it [watches the pages](bug-overlap-misses-a-write-through-numpy.md) of tensors on the host. That fix stays, since without it a save can commit values that the state did not have at the call.
+The waits are a restart's 10 s for a lost host, which count as 50 s at this speed-up. The rest of this page is about c2004cb.
+
 ## The result
 
 | | Redone, mean in seconds: workers / a host / many hosts | Lost a day | Memory over the state | TB a day: disk / network |
@@ -25,7 +41,7 @@ None of the 180 restores had a wrong byte. A mean of ten failures is rough: we w
 ## Where the figures come from
 
 They are from one whole run of c2004cb with the default options, on a 32-core virtual machine that ran nothing else. It took 828 s, none of its 48 jobs broke down, and it met every limit
-that the benchmark checks. It was the only run of that commit, and the results file is as the benchmark wrote it.
+that the benchmark checks. It was the only run of that commit.
 
 ### The earlier runs
 

@@ -49,7 +49,7 @@ class CheckpointManager(stock.CheckpointManager):
 
         # With snapshots a failure costs a step or two, and not all the steps since the last save. They are off because
         # each host then needs memory for six times its share. Turn them on if it has that, and its agent is a service.
-        # The gain was measured only without torchtitan, where 16.8 times fewer seconds a day were lost than with DCP
+        # The gain was measured only without torchtitan, where 2.2 times fewer seconds a day were lost than with DCP
         # every 20 minutes. See journal/lost-time.md and journal/snapshots.md.
         snapshot_interval: int = 0
         """Take a snapshot every so many steps between saves. 0 takes none."""
