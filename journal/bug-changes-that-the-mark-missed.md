@@ -1,6 +1,6 @@
 # Open in part: two leaders committed after changes that the change mark missed
 
-The developer of [the mark](bug-successor-overlooks-a-change-of-witnesses.md) suspected these, and a developer of the leader showed them in the simulator. In each, a successor is started on a copy of the etcd under the same URL while the old leader runs, and is paused just as it begins.
+The developer of [the mark](bug-successor-overlooks-a-change-of-witnesses.md) suspected these, and a developer of the leader showed them in the simulator. A tester of the operator's tools found the second on real processes too. In each, a successor is started on a copy of the etcd under the same URL while the old leader runs, and is paused just as it begins.
 The tests are in `tests/simulation/cases/test_unmarked_changes.py`.
 
 ## A forced list had no mark

@@ -1,6 +1,7 @@
 # A node with a full disk never got the record that would have made room
 
 Suspected from reading [the fix that added batches](bug-all-records-exceed-a-message.md), and shown in the simulator by a developer of the leader. The size of a batch was scaled down for that.
+A tester of the operator's tools found it at the full size on real disks, where `rm` succeeded and freed nothing.
 
 **How it showed.** A node came back with a full disk, after one run had been added and another removed. It never deleted the removed run, and never caught up.
 

@@ -29,9 +29,12 @@ def test_any_other_missing_step_is_reported(undo: bool, is_there_at_first: bool)
         keep(undo, is_there_at_first)
 
 
-def test_each_rewind_has_a_number_of_its_own() -> None:
+def test_each_change_has_a_number_of_its_own() -> None:
     admin = Admin("shardline://127.0.0.1:1", "a token of sufficient length for any store")
     with mock.patch.object(LeaderClient, "call") as call:
         admin.rewind("run", 1)
         admin.rewind("run", 1)
-    assert len({0, *(each.args[0].id for each in call.call_args_list)}) == 3
+        admin.keep("run", 1)
+        admin.keep("run", 1, undo=True)
+        admin.remove_run("run")
+    assert len({0, *(getattr(each.args[0], "id", 0) for each in call.call_args_list)}) == 6

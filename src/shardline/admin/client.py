@@ -161,7 +161,7 @@ class Admin:
     def keep(self, run: str, step: int, *, undo: bool = False) -> None:
         """Exempt a committed step from retention, or with `undo`, leave it to retention again."""
         check_flags(undo=undo)
-        request = Keep(check_run_name(run), check_step(step), not undo)
+        request = Keep(check_run_name(run), check_step(step), not undo, id=clock.new_id())
 
         async def release(leader: LeaderClient) -> None:
             await leader.call(Find(run, request.step), Found)
@@ -177,7 +177,7 @@ class Admin:
     def rewind(self, run: str, step: int, *, overwrite: bool = False) -> None:
         """Make a step the latest. This fences the job, and deletes nothing."""
         check_flags(overwrite=overwrite)
-        self._change(Rewind(check_run_name(run), check_step(step), overwrite, clock.new_id()))
+        self._change(Rewind(check_run_name(run), check_step(step), overwrite, id=clock.new_id()))
 
     def flush(self, run: str) -> Flushed:
         """Commit the run's newest snapshot or save, and return when that is done."""
@@ -213,7 +213,8 @@ class Admin:
             await leader.call(Find(run, None), Found)  # this raises if the run has no checkpoint
             steps = (await leader.call(ListSteps(run), Steps)).steps
             found = [(await leader.call(Find(run, step), Found)).checkpoint for step in steps]
-            await leader.call(Remove(run, [each.serial for each in found], dry_run, "run"), Done, self._held_seconds)
+            request = Remove(run, [each.serial for each in found], dry_run, "run", id=clock.new_id())
+            await leader.call(request, Done, self._held_seconds)
             return found
 
         return self.converse(remove)

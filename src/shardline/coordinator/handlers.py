@@ -187,9 +187,9 @@ class Handlers:
                 keep = self._guarded(request, run, partial(rules.set_kept, step=step, is_kept=is_kept))
                 await self._records.update(run, keep, is_for_operator=True)
                 await self._records.require_witnessed(run)
-            case operator_api.Rewind(run, step, overwrite, rewind_id):
-                rewind = partial(rules.rewind, step=step, overwrite=overwrite, rewind_id=rewind_id)
-                await self._records.update(run, self._guarded(request, run, rewind), is_for_operator=True)
+            case operator_api.Rewind(run, step, overwrite):
+                rewind = self._guarded(request, run, partial(rules.rewind, step=step, overwrite=overwrite))
+                await self._records.update(run, rewind, is_for_operator=True)
                 await self._records.require_witnessed(run)
                 log.warning("An operator rewound run %r to step %d", run, step)
             case operator_api.Flush(run) if run in self._records.stuck:
@@ -216,7 +216,13 @@ class Handlers:
 
         def checked(record: T) -> None:
             self._tickets.use(STORE_KEY if run is None else RUN_KEY_PREFIX + run, request.ticket, request.wait_seconds)
-            change(record)
+            if not (isinstance(record, Run) and request.id):
+                change(record)
+            elif request.id not in record.change_ids:
+                before = copy_of(record)
+                change(record)
+                if record != before:  # or a request that changes nothing would need a write, which full disks refuse
+                    rules.note_change(record, request.id)
 
         return checked
 

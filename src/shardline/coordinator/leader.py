@@ -91,6 +91,7 @@ class Leader:
         self._began = clock.now()
         self._is_loaded = self._is_serving = self._is_lost = False
         self._could_recover_at = math.inf
+        self._have_nodes_had_time = asyncio.Event()
         self._starting = asyncio.Lock()
         self._ended = asyncio.Event()
 
@@ -187,7 +188,8 @@ class Leader:
     async def _serve_term(self) -> None:
         records, registry = self._records, self._registry
         await records.load()
-        self._is_loaded = True
+        self._began, self._is_loaded = clock.now(), True  # no node is heard before this
+        self._background.spawn(self._let_nodes_call())
         await registry.changed.until(lambda: len(registry.up()) == len(registry.nodes), _FIRST_POLLS_SECONDS)
         overdue_at = math.inf
         while not self._is_serving:
@@ -220,8 +222,18 @@ class Leader:
         self._is_serving = True
         log.info("Leading, with %d of %d nodes up", len(self._registry.up()), len(self._registry.nodes))
 
+    async def _let_nodes_call(self) -> None:
+        """A recovery must not give up nodes that are up. The sleeps are short, so that a pause uses up only one."""
+        try:
+            for _ in range(round(2 * _FIRST_POLLS_SECONDS / _LOOK_SECONDS)):
+                await asyncio.sleep(_LOOK_SECONDS)
+        finally:
+            self._have_nodes_had_time.set()
+
     async def _recover(self, request: operator_api.Recover) -> operator_api.Recovered:
-        await asyncio.sleep(self._began + 2 * _FIRST_POLLS_SECONDS - clock.now())  # let all nodes call first
+        await self._have_nodes_had_time.wait()
+        if self._ended.is_set():
+            raise UnavailableError("this coordinator has ceased to lead")
         async with self._starting:
             await self._leadership.confirm()
             if self._is_serving:

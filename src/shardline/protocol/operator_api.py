@@ -198,6 +198,8 @@ class Change(Message, kw_only=True):
     """`LeaderClient` fetches a new one for each try."""
     wait_seconds: float = math.inf
     """How long the caller waits for this try. The leader begins no change after that."""
+    id: int = 0
+    """A random number, the same in all tries of a change that must not be made to a run twice."""
 
 
 class Remove(Change):
@@ -220,8 +222,6 @@ class Rewind(Change):
     run: str
     step: int
     overwrite: bool
-    id: int = 0
-    """A random number, the same in all tries of one rewind."""
 
 
 class Flush(Message):

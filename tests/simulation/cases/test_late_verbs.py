@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
 
 import pytest
 
 from shardline.errors import RefusedError, UnavailableError
 from shardline.protocol.coordinator_api import Checkpoints, Find, Found, ListCheckpoints
 from shardline.protocol.messages import Done, Message
-from shardline.protocol.operator_api import AnnounceMaintenance, Drain, GetStatus, Keep, Rewind, Status
+from shardline.protocol.operator_api import AnnounceMaintenance, Drain, GetStatus, Keep, Remove, Rewind, Status
 from shardline.rpc.client import Client
 from shardline.rpc.config import parse_store
 from simulation.cases.test_cases import MODEL, finish
@@ -17,6 +18,7 @@ from simulation.cases.test_kept import call, keep, record
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.history import History
 from simulation.history import Rewind as HistoryRewind
+from simulation.loop import Loop
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 
@@ -105,3 +107,38 @@ def test_a_rewind_that_an_operator_asks_for_again_spares_the_restarted_job() -> 
             raise LookupError("The restarted job was fenced.")
 
     play(script, Shape(domains=3))
+
+
+def run_unjudged(script: Callable[[Cluster, History], Awaitable[None]]) -> None:
+    """The simulator's judge knows only of the releases and removals that its own operator asks for."""
+
+    async def start() -> None:
+        cluster.start_servers()
+        await script(cluster, History())
+
+    cluster = Cluster(Loop(0), Shape(domains=3))
+    cluster.loop.run(start())
+
+
+def test_a_release_that_is_tried_again_does_not_undo_a_later_keep() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 3)
+        await call(cluster, Keep("main", 1, True, id=6), Done)
+        await call(cluster, release := Keep("main", 1, False, id=7), Done)
+        await call(cluster, Keep("main", 1, True, id=8), Done)
+        before = await look(cluster)
+        await call(cluster, release, Done)
+        assert await look(cluster) == before
+
+    run_unjudged(script)
+
+
+def test_the_removal_of_a_run_that_is_tried_again_succeeds_beside_a_new_run_of_that_name() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 1)
+        await call(cluster, removal := Remove("main", [1], False, "run", id=7), Done)
+        await keep(cluster, history, 1)
+        await call(cluster, removal, Done)
+        assert (await call(cluster, Find("main", None), Found)).checkpoint.serial == 2
+
+    run_unjudged(script)

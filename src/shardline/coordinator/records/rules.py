@@ -43,7 +43,7 @@ _PINS_MAX, _SPARE_PINS_MAX = 1024, 64
 """A launch has few pins that repeat an answer, or that keep a retired checkpoint on the disks."""
 _UNASKED_MAX = 64
 _REWINDS_KEPT = 64
-_REWIND_IDS_KEPT = 16
+_CHANGE_IDS_KEPT = 16
 _TURNS_KEPT = 16
 _KEPT_STEPS_MAX = 1000
 """The kept steps are listed in the run's record, and etcd takes at most 1.5 MiB in one write."""
@@ -460,15 +460,15 @@ def expire_restore(run: Run, token: str, number: int) -> None:
     put_back_pins(run, token, [GivenPin(number, None, False, ResumePoint(), is_refused=True)])
 
 
-def rewind(run: Run, step: int, overwrite: bool, rewind_id: int = 0) -> None:
+def rewind(run: Run, step: int, overwrite: bool) -> None:
     """An operator's rewind. It takes an epoch of its own, which fences every launch so far."""
-    if rewind_id in run.rewind_ids:
-        return
     _make_latest(run, require_step(run, step), run.next_epoch, overwrite)
     _take_over(run, 0, run.next_epoch)
     run.next_epoch += 1
-    if rewind_id:
-        run.rewind_ids = [*run.rewind_ids, rewind_id][-_REWIND_IDS_KEPT:]
+
+
+def note_change(run: Run, change_id: int) -> None:
+    run.change_ids = [*run.change_ids, change_id][-_CHANGE_IDS_KEPT:]
 
 
 def is_fenced_by_a_rewind(before: Run, run: Run) -> bool:
