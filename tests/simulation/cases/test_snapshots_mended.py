@@ -592,8 +592,8 @@ def test_agents_that_must_stop_do_not_wait_for_a_snapshot_that_would_replace_a_k
     async def script(cluster: Cluster, history: History) -> None:
         actions = [*[Action("save")] * 2, Action("restore older", 2, step=1), Action("snapshot"), FOR_GOOD]
         await outcomes(job := Job(cluster, history, MODEL, Program(actions, 3, uses_all_hosts=True)), 2)
+        assert (await outcomes(job, 3))[-1] == "held"
         await call(cluster, Keep(MODEL.run, 2, True), Done)
-        await outcomes(job, 3)
         job.kill()
         await asyncio.sleep(17)
         if is_released:

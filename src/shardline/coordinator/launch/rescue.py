@@ -135,7 +135,9 @@ class _Wait:
 
     def _awaits_save(self, save: LeaderSave, deadline: float, now: float) -> bool:
         saves = self.saves
-        if save not in saves.in_flight() or (save.is_snapshot and self._given_up):
+        # That a later snapshot would replace a kept step says nothing against this one.
+        is_given_up = save.is_snapshot and self._given_up and saves.barred_sequence() <= save.sequence
+        if save not in saves.in_flight() or is_given_up:
             return False
         # A read-only launch is usually an evaluator beside a live job, so it waits only for one that fails or hangs.
         if self.is_read_only and len(saves.membership.heard_ranks(self._began)) == saves.record.world_size:

@@ -496,6 +496,9 @@ class Saves:
                 return None
             self._is_accepted = True
         if save.state is StateOnLeader.COLLECTING:  # a host's status may have moved it to STAGED during an await
+            if save.is_snapshot:  # or it would take the place of one that can commit
+                run, intent = self._records.run(self._launch.run), self.membership.intent(barrier.resumed)
+                rules.require_replaceable(run, save.attempt.step, intent)
             save.sequence = barrier.sequences.get(0, 0)
             save.move(StateOnLeader.STAGED)
         self._figures.stall_seconds = barrier.stall_seconds

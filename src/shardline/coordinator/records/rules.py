@@ -194,7 +194,7 @@ def open_save(
     """
     if not accept(run, token, attempt, intent):
         return None
-    _require_replaceable(run, attempt.step, intent)
+    require_replaceable(run, attempt.step, intent)
     launch = _unfenced(run, token)
     if launch.committed_sequence and sequence <= launch.committed_sequence:
         raise RefusedError(f"Step {attempt.step} is not committed, since a later save or snapshot has been.")
@@ -212,7 +212,7 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
     if launch.open is None or launch.open.serial != checkpoint.serial:
         raise LaunchError("The save was aborted before it could commit.")
     _require_not_undone(launch, launch.open.attempt)
-    _require_replaceable(run, step := checkpoint.step, intent)
+    require_replaceable(run, step := checkpoint.step, intent)
     if run.checkpoints and run.checkpoints[-1].step < step:  # the step was trained again, so forget the rewind to it
         run.rewinds.pop(step, None)
     if (replaced := find_step(run, step)) and not replaced.is_rescue:  # a rescue must not cost an ordinary checkpoint
@@ -672,7 +672,7 @@ def is_protected(run: Run, step: int) -> bool:
     return old is not None and (old.serial not in run.abandoned or old.serial in run.kept_abandoned)
 
 
-def _require_replaceable(run: Run, step: int, intent: Intent) -> None:
+def require_replaceable(run: Run, step: int, intent: Intent) -> None:
     if is_protected(run, step) and not intent.overwrite:
         would_a_rewind_help = require_step(run, step).serial not in run.abandoned
         raise RefusedError(
