@@ -15,7 +15,7 @@ The leader parks a snapshot only once, so an early try that gave way to full dis
 `test_one_with_no_mirrors_is_parked_later_but_before_the_memory_is_needed` and `test_it_is_parked_again_if_it_gave_way_before_the_memory_was_needed` are new.
 
 **Cost.** If the hosts never return, the upload is in vain. Most of a checkpoint then stays on the disks until the run is restarted or removed, or the room is needed, and `status` shows a commit in flight.
-An agent that must stop waits for its share of that upload. If the hosts return while a node is down that no other can stand in for, the commit can wait two minutes before the snapshot is uploaded again.
+An agent that must stop waits for its share of that upload. Another run's first save [can fail once](bug-parked-parts-keep-a-new-run-from-saving.md) for the room that the parts take, now also where no host lacked memory, as a tester has shown (`parked_parts_fail_another_runs_save`). That is the smaller harm.
 Parts are on the nodes for longer, so [drains in several domains](bug-parked-parts-are-not-rebuilt.md) have longer to cost them. No message or record has changed.
 
 ## What is left

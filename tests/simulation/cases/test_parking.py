@@ -404,3 +404,32 @@ def test_it_is_parked_again_if_it_gave_way_before_the_memory_was_needed(monkeypa
         await require_the_snapshot(cluster, history)
 
     play(script, SHAPE)
+
+
+def test_a_host_that_has_asked_and_gone_does_not_bar_the_second_try(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await asyncio.sleep(30)
+        cluster.power_off("host0")
+        await asyncio.sleep(5)
+        set_full(cluster, True)
+        await asyncio.sleep(20)
+        set_full(cluster, False)
+        assert not any(each.view and each.view.is_upload_parked for each in launches_on(cluster, "host2"))
+        await lack_memory(cluster, monkeypatch)
+        await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+def test_its_commit_does_not_wait_for_a_node_if_the_hosts_can_upload_it_again() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        await asyncio.sleep(30)
+        cluster.power_off("host0")
+        await asyncio.sleep(15)
+        heal(cluster)
+        cluster.kill("node0")
+        assert await step_of(restart(cluster, history), history, 30) == 2
+
+    play(script, SHAPE)

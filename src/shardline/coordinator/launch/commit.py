@@ -45,8 +45,11 @@ async def commit(
     timeline = _learn_from_timeline(context, save.barrier)
     manifest = await context.manifest_store.store(stored_as, Manifest(segments, plan.page_index, keepers, timeline))
 
+    def is_parked() -> bool:
+        """A host that has freed its part, or has gone, still asks to park. The others stop once all are back."""
+        return bool(save.parking_agents) and not save.barrier.can_do_without(save.parking_agents, clock.now())
+
     # A node may have lost its disk since it acknowledged its fragments.
-    is_parked = bool(save.parking_agents)
     await _require_redundancy(context, stored_as, [*segments, *manifest], is_parked)
 
     checkpoint = Checkpoint(
@@ -96,13 +99,15 @@ def _learn_from_timeline(context: LeaderContext, barrier: SaveBarrier) -> bytes:
     return pack_timeline(timeline) if timeline.hosts else b""
 
 
-async def _require_redundancy(context: LeaderContext, save: SaveId, segments: list[Segment], is_parked: bool) -> None:
+async def _require_redundancy(
+    context: LeaderContext, save: SaveId, segments: list[Segment], is_parked: Callable[[], bool]
+) -> None:
     registry, failing_since, mending = context.registry, math.inf, Mending(context, save, segments)
-    seconds = _CONFIRM_PARKED_SECONDS if is_parked else _CONFIRM_SECONDS
-    rebuilding = context.background.spawn(mending.run()) if is_parked else None
+    rebuilding = context.background.spawn(mending.run()) if is_parked() else None
     try:
         while not await registry.confirm(save, segments):
             failing_since = min(failing_since, clock.now())
+            seconds = _CONFIRM_PARKED_SECONDS if is_parked() else _CONFIRM_SECONDS
             if clock.now() > max(failing_since, mending.advanced_at) + seconds:
                 down = ", ".join(sorted(name for name, node in registry.nodes.items() if not node.up)[:_NAMES_MAX])
                 raise DataLossError(

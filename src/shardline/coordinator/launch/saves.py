@@ -420,8 +420,9 @@ class Saves:
             self.part_lost_at = now
         if host_save.is_urgent:
             save.stopping_agents.add(agent)
+        if not save.may_be_parked:  # a host that has gone can never take its request back
+            save.may_be_parked = all(self.membership.is_lost(each, now) for each in save.parking_agents)
         (save.parking_agents.add if host_save.asks_to_park else save.parking_agents.discard)(agent)
-        save.may_be_parked |= not save.parking_agents
         if host_save.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
             if save.state is StateOnLeader.COLLECTING:
                 save.sequence = host_save.status.sequence
