@@ -11,4 +11,4 @@ With a dead node in place of the full disks, the restart waited two minutes, tho
 
 **Tests.** `test_a_host_that_has_asked_and_gone_does_not_bar_the_second_try` and `test_its_commit_does_not_wait_for_a_node_if_the_hosts_can_upload_it_again` in `tests/simulation/cases/test_parking.py`.
 
-**Cost.** None.
+**Cost.** With that dead node, the second upload begins 10 s later than the only one did before snapshots were parked so soon.

@@ -14,7 +14,7 @@ from shardline.errors import NotSavedError
 from shardline.limits import MIB, RESERVED_BYTES
 from shardline.node.rebuild import Rebuilder
 from shardline.protocol.messages import Done
-from shardline.protocol.operator_api import Drain
+from shardline.protocol.operator_api import Drain, Remove
 from simulation.cases.test_drain import add_spare, drained
 from simulation.cases.test_kept import call
 from simulation.cases.test_outages import change_leader, cut_off, flush, restart, step_of, warnings_of
@@ -431,5 +431,23 @@ def test_its_commit_does_not_wait_for_a_node_if_the_hosts_can_upload_it_again() 
         heal(cluster)
         cluster.kill("node0")
         assert await step_of(restart(cluster, history), history, 30) == 2
+
+    play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=FileExistsError, reason="`rm --all` does nothing to a run with no commit.")
+def test_rm_frees_the_parked_parts_of_a_run_that_has_no_commit() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        program = Program([Action("snapshot"), FOR_GOOD], 4, uses_all_hosts=True)
+        await outcomes(job := Job(cluster, history, MODEL, program), 1)
+        cut_off(cluster, AWAY)
+        job.kill()
+        await asyncio.sleep(90)
+        assert is_parked(cluster)
+        await call(cluster, Remove(MODEL.run, [], is_dry_run=False, gives_up="run"), Done)
+        await asyncio.sleep(15)
+        if is_parked(cluster):
+            raise FileExistsError("The nodes still have the parts.")
+        heal(cluster)
 
     play(script, SHAPE)
