@@ -420,8 +420,9 @@ class Saves:
             self.part_lost_at = now
         if host_save.is_urgent:
             save.stopping_agents.add(agent)
+        if not save.may_be_parked:  # a host that has gone can never take its request back
+            save.may_be_parked = all(self.membership.is_lost(each, now) for each in save.parking_agents)
         (save.parking_agents.add if host_save.asks_to_park else save.parking_agents.discard)(agent)
-        save.may_be_parked |= not save.parking_agents
         if host_save.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
             if save.state is StateOnLeader.COLLECTING:
                 save.sequence = host_save.status.sequence
@@ -496,6 +497,9 @@ class Saves:
                 return None
             self._is_accepted = True
         if save.state is StateOnLeader.COLLECTING:  # a host's status may have moved it to STAGED during an await
+            if save.is_snapshot:  # or it would take the place of one that can commit
+                run, intent = self._records.run(self._launch.run), self.membership.intent(barrier.resumed)
+                rules.require_replaceable(run, save.attempt.step, intent)
             save.sequence = barrier.sequences.get(0, 0)
             save.move(StateOnLeader.STAGED)
         self._figures.stall_seconds = barrier.stall_seconds
