@@ -476,6 +476,7 @@ class Checkpointer:
         return save
 
     def _begin_save(self, copying: _Copying, is_snapshot: bool) -> tuple[list[_Copying], Flight | SaveOutcome]:
+        self._require_open()  # A signal handler may have closed it since, and nothing would then end this save.
         earlier = self._copyings_in_flight()
         self._copyings = [*earlier, copying]
         return earlier, self._protocol.begin_save(copying.save, is_snapshot)

@@ -140,3 +140,17 @@ def test_saves_go_on_between_the_ranks_restores_of_an_evaluator_on_a_thread(heal
     with subprocess.Popen([*argv, "0"]) as first, subprocess.Popen([*argv, "1"]) as second:
         assert (first.wait(PATIENCE), second.wait(PATIENCE)) == (0, 0)
     assert healthy.steps(run) == [2, 3, 4]
+
+
+@pytest.mark.parametrize("call", ["save", "snapshot"])
+def test_a_handler_s_close_refuses_the_save_that_it_has_interrupted(healthy: Cluster, call: str) -> None:
+    def close_first(state: Any, overlap: bool) -> Any:
+        ckpt.close()
+        return state
+
+    with (
+        open_one(healthy, secrets.token_hex(8)) as ckpt,
+        mock.patch.object(ckpt, "adapt", close_first),
+        pytest.raises(InvalidInputError, match="is closed"),
+    ):
+        getattr(ckpt, call)(1, {"w": np.ones(8)})
