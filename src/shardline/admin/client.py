@@ -210,8 +210,13 @@ class Admin:
         check_flags(dry_run=dry_run)
 
         async def remove(leader: LeaderClient) -> list[Checkpoint]:
-            await leader.call(Find(run, None), Found)  # this raises if the run has no checkpoint
-            steps = (await leader.call(ListSteps(run), Steps)).steps
+            try:
+                await leader.call(Find(run, None), Found)
+            except NotFoundError:  # the dry run raises that too, unless a dead job has left parked parts
+                await leader.call(Remove(run, [], True, "run", id=clock.new_id()), Done, self._held_seconds)
+                steps = []
+            else:
+                steps = (await leader.call(ListSteps(run), Steps)).steps
             found = [(await leader.call(Find(run, step), Found)).checkpoint for step in steps]
             request = Remove(run, [each.serial for each in found], dry_run, "run", id=clock.new_id())
             await leader.call(request, Done, self._held_seconds)

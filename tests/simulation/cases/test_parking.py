@@ -10,7 +10,7 @@ import pytest
 from shardline.agent.save import memory
 from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch import commit
-from shardline.errors import NotSavedError
+from shardline.errors import NotFoundError, NotSavedError
 from shardline.limits import MIB, RESERVED_BYTES
 from shardline.node.rebuild import Rebuilder
 from shardline.protocol.messages import Done
@@ -435,7 +435,6 @@ def test_its_commit_does_not_wait_for_a_node_if_the_hosts_can_upload_it_again() 
     play(script, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=FileExistsError, reason="`rm --all` does nothing to a run with no commit.")
 def test_rm_frees_the_parked_parts_of_a_run_that_has_no_commit() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         program = Program([Action("snapshot"), FOR_GOOD], 4, uses_all_hosts=True)
@@ -444,10 +443,38 @@ def test_rm_frees_the_parked_parts_of_a_run_that_has_no_commit() -> None:
         job.kill()
         await asyncio.sleep(90)
         assert is_parked(cluster)
-        await call(cluster, Remove(MODEL.run, [], is_dry_run=False, gives_up="run"), Done)
+        for is_dry_run in (True, False, False):
+            await call(cluster, Remove(MODEL.run, [], is_dry_run, "run"), Done)
         await asyncio.sleep(15)
-        if is_parked(cluster):
-            raise FileExistsError("The nodes still have the parts.")
+        assert not launches_on(cluster, "host0")
+        with pytest.raises(NotFoundError, match="has no checkpoint"):
+            await call(cluster, Remove(MODEL.run, [], True, "run"), Done)
         heal(cluster)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize(
+    "is_stranded",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=NotSavedError, reason="They yield late."))],
+)
+def test_parked_parts_do_not_fail_the_first_save_of_another_run(is_stranded: bool) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        model = Model("main", (1024, 1024))
+        if is_stranded:
+            program = Program([Action("snapshot"), FOR_GOOD], 4, uses_all_hosts=True)
+            await outcomes(job := Job(cluster, history, model, program), 1)
+            cut_off(cluster, AWAY)
+            job.kill()
+        await asyncio.sleep(30)
+        assert is_parked(cluster) == is_stranded
+        for drive in cluster.drives.values():
+            drive.capacity = RESERVED_BYTES + model.size * 9 // 16
+        cluster.network.delays["coordinator0"] = 0.4  # or the parts go before the writer gives up
+        cluster.hosts = ["host0"]
+        await asyncio.sleep(5)
+        outcome = await outcomes(Job(cluster, history, Model("other", model.shape), Program([Action("save")], 1)), 1)
+        if outcome != ["committed"]:
+            raise NotSavedError(outcome[0])
 
     play(script, SHAPE)
