@@ -607,3 +607,25 @@ and a drain let go of a node because a step only seemed lost (13014660). In the 
 
 Both fixes have a scripted case that fails without them. The first version of the second case passed on the old code too, because its state was too small for two fetches at once.
 After the fixes, the history checker ran once more on 509ac89 with `--seed 15000001 --faults 500`: 675 faults, 3,239 commits and no violation. The rate of failing seeds is still about 3 in 10,000.
+
+## Eleven stores of `make faults FIRST=41000000`, three at a time
+
+These ran once each on 14 cores, with the seeds and the 167 planned faults that `make faults` gives them. Each was judged alone, but for the first two with domains. No check was changed. They met 2,115 faults and made 9,086 commits, with no violation.
+
+| Run | Store | Commit | Faults | Commits | Minutes |
+|---|---|---|--:|--:|--:|
+| Seed 1 | 0, SQLite | f2d6fedc | 297 | 1,085 | 10.5 |
+| | 1, etcd | c235b142 | 170 | 795 | 8.3 |
+| Seed 3, with outages | 1, etcd | c235b142 | 174 | 997 | 11.3 |
+| | 2, SQLite | c235b142 | 183 | 1,157 | 11.2 |
+| | 3, etcd | c235b142 | 174 | 958 | 17.9 |
+| | 5, etcd | f2d6fedc | 191 | 717 | 10.4 |
+| Domains and low limits | 0 and 1 | c235b142 | 359 | 1,298 | 8.9 |
+| | 2, SQLite | f2d6fedc | 171 | 605 | 6.7 |
+| | 3, etcd | f2d6fedc | 189 | 596 | 7.6 |
+| | 4, SQLite | f2d6fedc | 207 | 878 | 9.1 |
+
+A twelfth, store 0 of seed 1 on c235b142, was stopped after two minutes, since four stores saturated the cores. Its first 61 faults had shown no violation. A store needs three to four cores.
+
+**The floor on held snapshots has little to spare on SQLite.** It asks for one in three faults, and three such stores had 61 for 57, 71 for 57 and 53 for 59 at about the end of their planned faults.
+The last then fell 17 behind, since the launches that aimed at its other floors have no mirror or take only two or three snapshots. It caught up after 297 faults, of the 667 that it may take.
