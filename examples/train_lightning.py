@@ -39,13 +39,17 @@ class ShardlineStrategy(ModelParallelStrategy):
         self.step_of_path: dict[str, int | None] = {}
         """Its keys are real paths. None stands for a path that has a file of its own."""
         self.saved_paths: set[str] = set()
+        self.held: tuple[int, list[int]] | None = None
+        """The step that the model was last saved as or loaded from, and the versions of its parameters then."""
 
     def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object = None) -> None:
         self.saved_paths.add(path := self.agreed_path(filepath))
-        if "optimizer_states" not in checkpoint:
-            # No job can resume from `save_weights_only`, so that goes to its path and leaves the run's steps alone.
+        if "optimizer_states" not in checkpoint or self.would_replace(checkpoint["global_step"], path):
+            # This goes to its path and leaves the run's steps alone. No job can resume from `save_weights_only`.
             self.step_of_path[path] = None
             checkpoint["state_dict"] = super().lightning_module_state_dict()
+            if "optimizer_states" in checkpoint:
+                checkpoint["optimizer_states"] = list(map(super().optimizer_state, self.optimizers))
             super().save_checkpoint(checkpoint, filepath, storage_options)
             if os.path.exists(path):
                 Path(path + MARK).touch()
@@ -56,6 +60,7 @@ class ShardlineStrategy(ModelParallelStrategy):
         self.step_of_path[path] = checkpoint["global_step"]
         checkpoint["step_of_path"] = self.step_of_path  # The callbacks still name these paths after a restart.
         save = self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
+        self.held = checkpoint["global_step"], self.versions()
         # The file stays the newest unless this save commits. To read `status` would keep a failure from being raised.
         if (mark := Path(path + MARK)).exists() and not save.wait().reason:
             mark.unlink(missing_ok=True)
@@ -74,10 +79,24 @@ class ShardlineStrategy(ModelParallelStrategy):
             if self.step_of_path.get(path) is None:
                 return self.load_file(path, weights_only)
         self.ckpt.restore(state := self.state_with(None), self.step_of_path.get(path))
+        self.held = state["rest"][0]["global_step"], self.versions()
         self.step_of_path = paths_in(state["rest"][0]) | self.step_of_path
         if path == LATEST:
             self.learn_paths(state["rest"][0])
         return state["rest"][0]
+
+    def would_replace(self, step: int, path: str) -> bool:
+        """Whether another path names this step, with other weights. Only a running `fit` may take a step again."""
+        state = self.lightning_module.trainer.state
+        if state.fn == "fit" and state.status == "running":
+            return False
+        is_named = any(other != path and each == step for other, each in self.step_of_path.items())
+        return bool(self.reduce_boolean_decision(is_named and self.held != (step, self.versions()), all=False))
+
+    def versions(self) -> list[int]:
+        """PyTorch counts the changes to a tensor. FSDP's `state_dict` has the shards, even after a forward pass."""
+        tensors = self.lightning_module.state_dict(keep_vars=True).values()
+        return [each._version for each in tensors if isinstance(each, torch.nn.Parameter) and not each.is_inference()]
 
     def agreed_path(self, path: object) -> str:
         """As in the base class, rank 0 says where a path leads. Other hosts may have other links."""
@@ -91,6 +110,7 @@ class ShardlineStrategy(ModelParallelStrategy):
         """After `fit`, the base class would look for the optimizers' state even in a checkpoint of only the weights."""
         if not os.path.exists(path):
             raise FileNotFoundError(f"No checkpoint was saved as {path}. For the run's latest step, give {LATEST!r}.")
+        self.held = None
         optimizers: list[Any] = self.optimizers
         self.optimizers: list[Any] = optimizers if self.lightning_module.trainer.state.fn == "fit" else []
         try:

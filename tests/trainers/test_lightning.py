@@ -226,6 +226,19 @@ CASES = {
         "    self.save(1, 'a'); self.save(2, 'b'); self.strategy.remove_checkpoint('a')",
         "print('right', load('b') == 2)",
     ),
+    "a save after a load of another step leaves its step to the paths that name it": (
+        "weight = lambda: self.lightning_module.net[1].bias.detach().full_tensor().tolist()",
+        "self.save(1, 'a'); first = weight(); self.lightning_module.net[1].bias.detach().add_(1)",
+        "self.save(2, 'b'); second = weight(); self.strategy.load_checkpoint('a', False); self.save(2, 'c')",
+        "print('right', [load(each) and weight() for each in ('b', 'c', 'shardline')] == [second, first, second])",
+    ),
+    "so does a save after a change of the weights, and no other": (
+        "bias = self.lightning_module.net[1].bias; weight = lambda: bias.detach().full_tensor().tolist()",
+        "self.save(1, 'a'); first = weight(); self.save(1, 'same')",
+        "with train_lightning.torch.no_grad(): bias.add_(1)",
+        "second = weight(); self.save(1, 'b')",
+        "print('right', [load(each) and weight() for each in 'ab'] == [first, second] and not os.path.exists('same'))",
+    ),
     "a path may be relative or a link": (
         "self.save(1, os.path.realpath('a')); self.save(2, 'b'); os.symlink('a', 'link')",
         "print('right', load('a') == load('link') == 1)",

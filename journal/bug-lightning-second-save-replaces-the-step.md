@@ -1,0 +1,11 @@
+# A second Lightning save replaced the step that another path named
+
+**How it showed.** A tester of the clients ran `fit`, saved `end.ckpt`, tested the best checkpoint and saved again under another path. The final weights were gone, and `end.ckpt` gave the best step's.
+
+**Cause.** The example's strategy saves as the step `global_step`, which a load for `test` does not change.
+
+**Fix.** The strategy remembers which step the model holds, and the versions of its parameters. Outside a running `fit`, a save whose step another path names goes to its own path, with the optimizers, unless the model still holds that step.
+
+**Test.** Two cases of `test_another_job_finds_what_a_path_stands_for` in `tests/trainers/test_lightning.py`: a save after a load of another step, and one after a change of the weights.
+
+**Cost.** Such a save needs a folder that all hosts share. A save outside `fit` makes one more collective. A change through `.data`, or to buffers alone, is not seen, and that save still replaces the step. A move between devices may count as a change.
