@@ -397,6 +397,11 @@ class Template(Tree):
                     self.flat[stored_as] = self.flat[stored_as] + cast(Sharder, self._sharder).shards(stored_as, moment)
                 continue
             if saved:  # Otherwise the whole optimizer is missing, and must keep its moments if it is skipped.
+                order = zip(numbers_of(state), parameter_order(optimizer, tensors), strict=True)
+                names = {f"{name}.state.{number}": parameter or "" for number, parameter in order}
+                saved = [
+                    self._fitted_like(names.get(each.name.rpartition(".")[0], ""), tensors, each) for each in saved
+                ]
                 shape_by_position(name, state, optimizer, saved)
             self._enter(name, state)
             keys, orders = {each.name.removeprefix(f"{name}.") for each in saved}, dict[str, Any]()

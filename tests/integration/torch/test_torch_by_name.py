@@ -231,3 +231,21 @@ def test_a_parameter_outside_the_state_does_not_get_the_state_of_one_that_moved(
     run.save(old)
     with pytest.raises(InvalidInputError, match="has a parameter that is not in the state"):
         run.restore({"model": model, "optimizer": torch.optim.AdamW([outside, model.weight])})
+
+
+def with_momentum(dtype: torch.dtype, rows: int = 3, is_trained: bool = False) -> Any:
+    model = nn.Linear(3, rows, dtype=dtype)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9)
+    if is_trained:
+        model(torch.ones(3, dtype=dtype)).sum().backward()
+        optimizer.step()
+    return model, optimizer
+
+
+def test_cast_and_resize_reach_an_optimizer_that_was_saved_by_position(ckpt: Checkpointer) -> None:
+    model, optimizer = with_momentum(torch.bfloat16, is_trained=True)
+    ckpt.commit(1, {"model": model, "optimizer": optimizer.state_dict()})
+    model, optimizer = with_momentum(torch.float32, rows=4)
+    ckpt.restore({"model": model, "optimizer": optimizer}, cast=True, resize=["*"])
+    moment = optimizer.state[model.bias]["momentum_buffer"]
+    assert (moment.dtype, moment.tolist()) == (torch.float32, [1, 1, 1, 0])
