@@ -526,7 +526,7 @@ class Template(Tree):
         if is_stateful(wrapper.value):
             state = from_plain(name, self.flat[name].value)
             require_safe_extra_state(name, state, names_of_other_modules(name, wrapper.value))
-            wrapper.value.load_state_dict(state)
+            load_state_dict_uncast(wrapper.value, state)
         else:
             wrapper.value = from_plain(name, self.flat[name].value, wrapper.value, self._filled)
             require_safe_extra_state(name, wrapper.value)

@@ -15,7 +15,7 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch_ranks import on_ranks, random_tensor
 
-from shardline import InvalidInputError
+from shardline import InvalidInputError, PerRank
 from shardline.torch import Checkpointer, by_name
 from shardline.worker.pinned import Pinned
 
@@ -249,3 +249,12 @@ def test_cast_and_resize_reach_an_optimizer_that_was_saved_by_position(ckpt: Che
     ckpt.restore({"model": model, "optimizer": optimizer}, cast=True, resize=["*"])
     moment = optimizer.state[model.bias]["momentum_buffer"]
     assert (moment.dtype, moment.tolist()) == (torch.float32, [1, 1, 1, 0])
+
+
+def test_an_optimizer_in_a_per_rank_keeps_the_dtype_of_its_state(ckpt: Checkpointer) -> None:
+    model, optimizer = with_momentum(torch.bfloat16)
+    optimizer.state[model.bias]["master"] = master = torch.full((3,), 1.0001)
+    ckpt.commit(1, {"optimizer": PerRank(optimizer)})
+    model, optimizer = with_momentum(torch.bfloat16)
+    ckpt.restore({"optimizer": PerRank(optimizer)})
+    torch.testing.assert_close(optimizer.state[model.bias]["master"], master, rtol=0, atol=0)
