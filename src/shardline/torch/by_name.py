@@ -195,6 +195,10 @@ class NamedTarget:
         }
         """Parameters that were tied may be sharded differently now, so each reads the saved moments for itself."""
         self.stored["param_groups"] = {key: self._blank_group(key, saved) for key in keys}
+        self._left_out = self._groups_left_out(keys, read_values)
+        """Their lists of parameters are not asked for, so the restore reports them with all that it passes over."""
+        for key in self._left_out:
+            del self.stored["param_groups"][key]["params"]
         if any(each.name == f"{name}.{_OTHER_STATE}" for each in saved):
             self.stored[_OTHER_STATE] = (state["state"],)  # Tensors that it has already are filled in place.
 
@@ -207,7 +211,10 @@ class NamedTarget:
     def state_dict(self) -> dict[str, Any]:
         """Return what the optimizer can load. Raise if one of its parameters or groups has no counterpart."""
         stored = dict(self.stored)
-        saved = [self._parse(key, options["params"]) for key, options in stored["param_groups"].items()]
+        saved = [
+            self._left_out.get(key) or self._parse(key, options["params"])
+            for key, options in stored["param_groups"].items()
+        ]
         sources = [self._sources_of(group, saved) for group in self._groups]
         (entries,) = stored.pop(_OTHER_STATE, ({},))
         for number, name in zip(self._numbers, self._saved_names, strict=True):
@@ -242,9 +249,21 @@ class NamedTarget:
         if all(_is_found(group, keys, with_state) for group in self._groups):
             lists = [names for group in self._groups for names in group.names]
             return [next((name for name in names if name in with_state), names[0]) for names in lists]
-        values = read_values([f"{self._name}.param_groups.{key}.params" for key in keys])
-        groups = [self._parse(key, values[f"{self._name}.param_groups.{key}.params"]) for key in keys]
+        groups = self._read_groups(keys, read_values)
         return [name for group in self._groups for _, name in self._sources_of(group, groups)]
+
+    def _read_groups(self, keys: list[str], read_values: ReadValues) -> list[Group]:
+        values = read_values([f"{self._name}.param_groups.{key}.params" for key in keys])
+        return [self._parse(key, values[f"{self._name}.param_groups.{key}.params"]) for key in keys]
+
+    def _groups_left_out(self, keys: list[str], read_values: ReadValues) -> dict[str, Group]:
+        """If the optimizer has fewer groups than it had, return the saved ones of which it has no parameter."""
+        if all(int(key.partition("-")[0]) < len(self._groups) for key in keys):
+            return {}
+        groups = self._read_groups(keys, read_values)
+        used = {source.key for group in self._groups for source, _ in self._sources_of(group, groups)}
+        used |= {key for key, options in self.stored["param_groups"].items() if len(options) == 1}  # None may be empty.
+        return {each.key: each for each in groups if each.names and each.key not in used}
 
     def _sources_of(self, group: Group, saved: list[Group]) -> list[tuple[Group, str]]:
         """Return, for each parameter, the saved group that had it and the name under which its state was stored."""

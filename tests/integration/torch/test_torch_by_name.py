@@ -258,3 +258,20 @@ def test_an_optimizer_in_a_per_rank_keeps_the_dtype_of_its_state(ckpt: Checkpoin
     model, optimizer = with_momentum(torch.bfloat16)
     ckpt.restore({"optimizer": PerRank(optimizer)})
     torch.testing.assert_close(optimizer.state[model.bias]["master"], master, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("kept", [0, 1])
+def test_a_saved_group_that_the_optimizer_lacks_is_reported(
+    ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, kept: int
+) -> None:
+    model = nn.Linear(3, 3)
+    groups = [{"params": [model.weight], "lr": 0.25}, {"params": [model.bias], "lr": 0.5}]
+    ckpt.commit(1, {"model": model, "optimizer": torch.optim.SGD(groups)})
+    ckpt.restore({"model": model, "optimizer": torch.optim.SGD(groups)})
+    assert "no place" not in caplog.text
+    state = {"model": model, "optimizer": (fresh := torch.optim.SGD([[model.weight, model.bias][kept]]))}
+    with pytest.raises(InvalidInputError, match=f"no place for 'optimizer.param_groups.{1 - kept}-"):
+        ckpt.restore(state, unexpected="raise")
+    ckpt.restore(state)
+    assert f"'optimizer.param_groups.{1 - kept}-" in caplog.text
+    assert fresh.param_groups[0]["lr"] == groups[kept]["lr"]
