@@ -1,18 +1,26 @@
 """Finds the buffers that DistributedDataParallel overwrites with its first rank's before each forward pass.
 
 Their copies differ after a pass, as batch-norm statistics do, but only the first rank's copy is ever used again. So
-that copy is saved, where copies that differ would otherwise fail the save.
+that copy is saved, where copies that differ would otherwise fail the save. If DDP runs in several groups, their first
+ranks must still agree, so each of those saves a digest beside the buffer.
 """
 
 import gc
-from collections.abc import Iterable, Mapping
+import hashlib
+from collections.abc import Container, Iterable, Mapping
 from typing import Any
 from weakref import WeakSet
 
+import numpy as np
 import torch
+import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
+from shardline.adapter import outline_key
 from shardline.torch.tensors import identity_of
+
+_DIGEST = f"{outline_key([])}-digest-in-its-DDP-group"
+"""No restore misses an entry with the key of an outline."""
 
 _wrappers: WeakSet[DistributedDataParallel] = WeakSet()
 """All DDP wrappers in the process, since neither `model.module` nor a `state_dict()` leads back to its wrapper."""
@@ -34,6 +42,40 @@ class BroadcastBuffers:
             names = frozenset(name for name in tensors if buffers and identity_of(tensors[name]) in buffers)
             self._last = seen, names
         return names
+
+    def digests(
+        self, tensors: Mapping[str, torch.Tensor], group: dist.ProcessGroup | None, may_differ: Container[str]
+    ) -> dict[str, Any]:
+        """Call this after `names_in`. Return an entry for each buffer that this rank sends to only part of `group`."""
+        if not (wrappers := [each for each in _wrappers if self._last[1] and _leads_part_of(group, each)]):
+            return {}
+        buffers = set().union(*map(_broadcast_by, wrappers))
+        return {
+            f"{name}.{_DIGEST}": _digest_of(tensors[name])
+            for name in sorted(self._last[1])
+            if name not in may_differ and "_extra_state" not in name and _is_ordinary(tensors[name])
+            if identity_of(tensors[name]) in buffers
+        }
+
+
+def _leads_part_of(group: dist.ProcessGroup | None, wrapper: DistributedDataParallel) -> bool:
+    own = getattr(wrapper, "process_group", None)
+    if own is None or own is (group := group or dist.group.WORLD) or own.rank() != 0:
+        return False
+    ranks = dist.distributed_c10d._world.pg_group_ranks  # It lacks the groups that have been destroyed.
+    return own in ranks and group in ranks and not ranks[group].keys() <= ranks[own].keys()
+
+
+def _is_ordinary(tensor: torch.Tensor) -> bool:
+    return (
+        type(tensor) is torch.Tensor and tensor.layout == torch.strided and not (tensor.is_meta or tensor.is_quantized)
+    )
+
+
+def _digest_of(tensor: torch.Tensor) -> Any:
+    """It is an array, since plain values that differ only cause a warning."""
+    items = torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu").copy_(tensor.detach())
+    return np.array(list(hashlib.sha256(items.view(-1).view(torch.uint8).numpy().data).digest()), np.uint8)
 
 
 def _broadcast_by(wrapper: DistributedDataParallel) -> set[object]:

@@ -172,7 +172,7 @@ class Checkpointer:
         member.keep_daily = _if_named("keep_daily", keep_daily, _PERIODS)
         member.commit_every, member.mirror = _seconds("commit_every", commit_every), bool(mirror)
         member.save_deadline = self._save_deadline
-        patterns = Patterns("may_differ", may_differ)
+        self._may_differ = patterns = Patterns("may_differ", may_differ)
         token = job_token(token_from_environment())
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
         self._copy_thread = CopyThread()

@@ -14,6 +14,7 @@ from torch.distributed.checkpoint.state_dict import get_model_state_dict
 from torch.nn.parallel import DistributedDataParallel
 from torch_ranks import on_ranks
 
+from shardline.admin.transfer.exporting import exporting
 from shardline.torch import Checkpointer
 
 
@@ -91,3 +92,37 @@ from shardline.torch.ddp import BroadcastBuffers
 assert "running_mean" in BroadcastBuffers().names_in(wrapper.module.state_dict(), [])
 """
     subprocess.run([sys.executable, "-c", program], check=True, timeout=PATIENCE)
+
+
+def save_in_two_groups(store: str, run: str) -> tuple[list[str], list[float], list[float]]:
+    stage = dist.get_rank() // 2
+    group = [dist.new_group([0, 1]), dist.new_group([2, 3])][stage]
+    torch.manual_seed(0)
+    model: Any = nn.BatchNorm1d(4)
+    fresh: Any = nn.BatchNorm1d(4)
+    wrapper = after_a_pass(DistributedDataParallel(model, process_group=group))
+    own, reasons = model.running_mean.tolist(), []
+    with Checkpointer(store, run) as ckpt:
+        for step, name in enumerate(["model", f"rank{dist.get_rank()}", f"stage{stage}"]):
+            reasons.append(ckpt.save(step, {name: model}, overlap=step == 1).wait(PATIENCE).reason or "")
+        ckpt.restore({name: fresh})
+    with Checkpointer(store, f"{run}-allowed", may_differ=["*.running_mean", "*.running_var"]) as ckpt:
+        ckpt.commit(1, {"model": model})
+    with Checkpointer(store, f"{run}-equal") as ckpt:
+        model.running_mean.fill_(dist.get_rank() % 2)
+        model.running_var.fill_(1)
+        ckpt.commit(1, {"model": model})
+        ckpt.restore({"model": model}, unexpected="raise")
+        assert not model.running_mean.any()
+    del wrapper
+    return reasons, own, fresh.running_mean.tolist()
+
+
+def test_one_group_s_buffers_do_not_replace_another_s(healthy: Cluster) -> None:
+    run = secrets.token_hex(8)
+    reasons, own, restored = zip(*on_ranks(healthy, 4, save_in_two_groups, run), strict=True)
+    assert "'model.running_mean" in reasons[0][0] and "differs between ranks 0, 2" in reasons[0][0]
+    assert reasons[0][1:] == ["", ""]
+    assert restored == (own[0], own[0], own[2], own[2]) and own[0] != own[1]
+    with exporting(healthy.store, f"{run}-equal", 1, PATIENCE, lambda *_: None) as exporter:
+        assert {each.name for each in exporter.tensors} == {f"model.{key}" for key in nn.BatchNorm1d(4).state_dict()}

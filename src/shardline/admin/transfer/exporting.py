@@ -18,6 +18,7 @@ from shardline.plan.boxes import Tensor
 from shardline.worker import Checkpointer, PerRank, Shard
 from shardline.worker.devices import Typed
 from shardline.worker.pinned import Pinned
+from shardline.worker.state import is_outline
 
 BATCH_BYTES = 128 * MIB
 
@@ -55,7 +56,8 @@ def cut_into_slabs(tensor: Tensor, itemsize: int, most_bytes: int) -> Iterator[S
 class Exporter:
     def __init__(self, pinned: Pinned, progress: Progress) -> None:
         self.step = pinned.step
-        self.tensors = pinned.contents().under("")
+        self.tensors = [each for each in pinned.contents().under("") if not (each.is_array and is_outline(each.name))]
+        """They lack the digests of DDP's buffers, for which a model would have no place."""
         self._pinned = pinned
         self._progress = progress
         self._done = self._total = 0
