@@ -34,7 +34,7 @@ from shardline.torch.optimizers import (
 )
 from shardline.torch.outlines import LONE_ARRAY
 from shardline.torch.searching import find_model, names_in
-from shardline.torch.tensors import identity_of
+from shardline.torch.tensors import identity_of, parts_of
 from shardline.torch.values import is_equal
 
 ReadValues = Callable[[list[str]], Mapping[str, Any]]
@@ -58,12 +58,24 @@ class Group(NamedTuple):
         return int(self.key.partition("-")[0])
 
 
-def name_groups(groups: Sequence[Sequence[Any]], tensors: Mapping[str, torch.Tensor]) -> list[Group]:
-    """Look up each group's parameters among `tensors`."""
+def name_groups(
+    groups: Sequence[Sequence[Any]], tensors: Mapping[str, torch.Tensor], objects: Mapping[str, Any]
+) -> list[Group]:
+    """Look up each group's parameters among `tensors`. Those that share memory get only their own names, or none."""
     known = defaultdict(list)
     for name in sorted(tensors):
         known[identity_of(tensors[name])].append(name)
     found = [[[] if each is None else known[identity_of(each)] for each in group] for group in groups]
+    holders = defaultdict[str, set[int]](set)
+    for parameter, all_names in zip(chain(*groups), chain(*found), strict=True):
+        if all_names:
+            holders[all_names[0]].add(id(parameter))
+    if shared := {name for name, held in holders.items() if len(held) > 1 and parts_of(tensors[name])[-1].numel()}:
+        owners = {name: id(tensor) for name, tensor in tensors.items()} | _parameters_in(objects)
+        for group, lists in zip(groups, found, strict=True):
+            for position, all_names in enumerate(lists):
+                if all_names and all_names[0] in shared:
+                    lists[position] = [name for name in all_names if owners[name] == id(group[position])]
     named = []
     for number, names in enumerate(found):
         # A group with no names would hash alike on every pipeline stage, so hash all groups' names instead.
@@ -74,23 +86,37 @@ def name_groups(groups: Sequence[Sequence[Any]], tensors: Mapping[str, torch.Ten
     return named
 
 
+def _parameters_in(objects: Mapping[str, Any]) -> dict[str, int]:
+    """Return the `id` of each parameter of the modules in a state, by name."""
+    return {
+        f"{prefix}.{name}".replace("._checkpoint_wrapped_module.", "."): identity
+        for prefix, each in objects.items()
+        if isinstance(each, torch.nn.Module)
+        for identity, name in names_in(each).items()
+    }
+
+
 class Naming:
     """The names of one optimizer's parameters. Looking them up takes milliseconds, so saves share the result."""
 
     _latest: WeakKeyDictionary[torch.optim.Optimizer, "Naming"] = WeakKeyDictionary()
 
-    def __init__(self, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> None:
+    def __init__(
+        self, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor], objects: Mapping[str, Any]
+    ) -> None:
         self._parameters = [list(group["params"]) for group in optimizer.param_groups]
         self._entries = list(tensors)
-        self._groups = name_groups(self._parameters, tensors)
+        self._groups = name_groups(self._parameters, tensors, objects)
         self._names = [names[0] for group in self._groups for names in group.names]
         self._has_names = not all(name.startswith(_UNNAMED) for name in self._names)
 
     @classmethod
-    def of(cls, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> "Naming":
+    def of(
+        cls, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor], objects: Mapping[str, Any]
+    ) -> "Naming":
         naming = cls._latest.get(optimizer)
         if naming is None or not naming._is_current(optimizer, tensors):
-            older, naming = naming, cls(optimizer, tensors)
+            older, naming = naming, cls(optimizer, tensors, objects)
             if older and "_model" in vars(older) and older._has_parameters_of(optimizer):
                 naming._model = older._model  # The search can take seconds.
             cls._latest[optimizer] = naming
@@ -170,6 +196,7 @@ class NamedTarget:
         saved: Sequence[Tensor],
         read_values: ReadValues,
         contents: Contents,
+        objects: Mapping[str, Any],
     ) -> None:
         """`optimizer` is None if the program gave only its `state_dict()`."""
         self._name, self._state, self._numbers = name, state, numbers_of(state)
@@ -177,7 +204,7 @@ class NamedTarget:
         parameters: list[Any] = parameters_of(optimizer) if optimizer else [None] * len(self._numbers)
         remaining = iter(parameters)
         self._groups = name_groups(
-            [[next(remaining) for _ in each["params"]] for each in state["param_groups"]], tensors
+            [[next(remaining) for _ in each["params"]] for each in state["param_groups"]], tensors, objects
         )
         keys = saved_group_keys(name, saved)
         self._has_positions_too = any(each.name == f"{name}.param_groups.0.params" for each in saved)

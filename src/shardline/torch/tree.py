@@ -199,7 +199,7 @@ class Tree:
         for name, (optimizer, state) in list(self._numbered.items()):
             if not state["state"]:
                 watch_first_step(optimizer)
-            self._enter(name, stored := Naming.of(optimizer, tensors).stored(state))
+            self._enter(name, stored := Naming.of(optimizer, tensors, self.objects).stored(state))
             for owner in irregular_entries(stored["state"]):
                 entries = stored["state"][owner]
                 self._add_outline(f"{name}.state.{owner}", entries, outline_of(entries))
@@ -390,7 +390,7 @@ class Template(Tree):
                 owners = (each.name.removeprefix(f"{name}.state.").rpartition(".")[0] for each in saved)
                 saved = [self._fitted_like(owner, tensors, each) for owner, each in zip(owners, saved, strict=True)]
                 self._named[name] = NamedTarget(
-                    name, state, optimizer, tensors, saved, self._read_values, self._checkpoint
+                    name, state, optimizer, tensors, saved, self._read_values, self._checkpoint, self.objects
                 )
                 self._enter(name, self._named[name].stored)
                 for stored_as, moment in self._named[name].untied_moments():

@@ -275,3 +275,26 @@ def test_a_saved_group_that_the_optimizer_lacks_is_reported(
     ckpt.restore(state)
     assert f"'optimizer.param_groups.{1 - kept}-" in caplog.text
     assert fresh.param_groups[0]["lr"] == groups[kept]["lr"]
+
+
+def with_own_moments(model: nn.Module, is_fresh: bool = False) -> torch.optim.Optimizer:
+    """A fresh one has its parameters in the opposite order."""
+    optimizer = torch.optim.SGD(list(model.parameters())[:: -1 if is_fresh else 1], 0.1, momentum=0.9)
+    for number, parameter in enumerate([] if is_fresh else model.parameters()):
+        optimizer.state[parameter]["momentum_buffer"] = torch.full_like(parameter, number)
+    return optimizer
+
+
+@pytest.mark.parametrize("is_transposed", [False, True])
+@pytest.mark.parametrize("is_state_dict", [False, True])
+def test_parameters_that_share_memory_keep_their_own_moments(
+    ckpt: Checkpointer, is_transposed: bool, is_state_dict: bool
+) -> None:
+    model, fresh = nn.Linear(2, 3), nn.Linear(2, 3)
+    for each in (model, fresh):
+        each.other = nn.Parameter(each.weight.t() if is_transposed else each.weight)
+    ckpt.commit(1, {"model": model.state_dict() if is_state_dict else model, "optimizer": with_own_moments(model)})
+    optimizer = torch.optim.SGD(fresh.parameters(), 0.1) if is_state_dict else with_own_moments(fresh, is_fresh=True)
+    ckpt.restore({"model": fresh, "optimizer": optimizer})
+    for number, parameter in enumerate(fresh.parameters()):
+        assert optimizer.state[parameter]["momentum_buffer"].equal(torch.full_like(parameter, number))
