@@ -13,7 +13,7 @@ import json
 import operator
 import re
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import chain
 from typing import Any, NamedTuple
@@ -96,6 +96,17 @@ def _parameters_in(objects: Mapping[str, Any]) -> dict[str, int]:
     }
 
 
+def _order_of_unnamed(
+    parameters: Iterable[Any], groups: list[Group], objects: Mapping[str, Any]
+) -> dict[str, tuple[str, ...]]:
+    """Return an entry like that of `order_in_model` for the modules' parameters that match no entry of the state."""
+    pairs = zip(parameters, (names for group in groups for names in group.names), strict=True)
+    unnamed = [id(parameter) for parameter, names in pairs if names[0].startswith(_UNNAMED)]
+    known = {identity: name for name, identity in _parameters_in(objects).items()} if len(unnamed) > 1 else {}
+    order = tuple(known[each] for each in unnamed if each in known)
+    return {outline_key(order): order} if order else {}
+
+
 class Naming:
     """The names of one optimizer's parameters. Looking them up takes milliseconds, so saves share the result."""
 
@@ -109,6 +120,7 @@ class Naming:
         self._groups = name_groups(self._parameters, tensors, objects)
         self._names = [names[0] for group in self._groups for names in group.names]
         self._has_names = not all(name.startswith(_UNNAMED) for name in self._names)
+        self._order = _order_of_unnamed(chain(*self._parameters), self._groups, objects)
 
     @classmethod
     def of(
@@ -137,7 +149,7 @@ class Naming:
         }
         if others:
             stored[_OTHER_STATE] = (others,)  # A tuple is one plain value, so the keys come back with their types.
-        return stored
+        return stored | self._order if self._order and state["state"] else stored
 
     @cached_property
     def _model(self) -> ref[torch.nn.Module] | None:
@@ -206,6 +218,7 @@ class NamedTarget:
         self._groups = name_groups(
             [[next(remaining) for _ in each["params"]] for each in state["param_groups"]], tensors, objects
         )
+        self.order = _order_of_unnamed(parameters, self._groups, objects)
         keys = saved_group_keys(name, saved)
         self._has_positions_too = any(each.name == f"{name}.param_groups.0.params" for each in saved)
         self._saved_names = self._find_saved_names(keys, saved, read_values)

@@ -395,6 +395,10 @@ class Template(Tree):
                 self._enter(name, self._named[name].stored)
                 for stored_as, moment in self._named[name].untied_moments():
                     self.flat[stored_as] = self.flat[stored_as] + cast(Sharder, self._sharder).shards(stored_as, moment)
+                for key, present in self._named[name].order.items():
+                    if self._checkpoint.get(entry := f"{name}.{key}"):
+                        self._orders[entry] = present
+                        self._add(entry, None)
                 continue
             if saved:  # Otherwise the whole optimizer is missing, and must keep its moments if it is skipped.
                 order = zip(numbers_of(state), parameter_order(optimizer, tensors), strict=True)

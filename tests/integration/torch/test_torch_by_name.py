@@ -298,3 +298,15 @@ def test_parameters_that_share_memory_keep_their_own_moments(
     ckpt.restore({"model": fresh, "optimizer": optimizer})
     for number, parameter in enumerate(fresh.parameters()):
         assert optimizer.state[parameter]["momentum_buffer"].equal(torch.full_like(parameter, number))
+
+
+def test_parameters_whose_entries_are_copies_may_not_change_places(ckpt: Checkpointer) -> None:
+    def copy_two(module: nn.Module, state: dict[str, Any], prefix: str, metadata: object) -> None:
+        state.update({key: state[key].clone() for key in "02"})
+
+    model = nn.ParameterList(torch.zeros(2) for _ in range(3))
+    model.register_state_dict_post_hook(copy_two)
+    ckpt.commit(1, state := {"model": model, "optimizer": with_own_moments(model)})
+    ckpt.restore(state, unexpected="raise")
+    with pytest.raises(InvalidInputError, match="would get another's state"):
+        ckpt.restore({"model": model, "optimizer": with_own_moments(model, is_fresh=True)})
