@@ -95,7 +95,7 @@ class ShardlineStrategy(ModelParallelStrategy):
 
     def versions(self) -> list[int]:
         """PyTorch counts the changes to a tensor. FSDP's `state_dict` has the shards, even after a forward pass."""
-        tensors = self.lightning_module.state_dict(keep_vars=True).values()
+        tensors = torch.nn.Module.state_dict(self.lightning_module, keep_vars=True).values()
         return [each._version for each in tensors if isinstance(each, torch.nn.Parameter) and not each.is_inference()]
 
     def agreed_path(self, path: object) -> str:

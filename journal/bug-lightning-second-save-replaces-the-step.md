@@ -8,4 +8,6 @@
 
 **Test.** Two cases of `test_another_job_finds_what_a_path_stands_for` in `tests/trainers/test_lightning.py`: a save after a load of another step, and one after a change of the weights.
 
+**A regression.** A tester of the fix found that every save raised if the module overrode `state_dict` with no options. The versions now come from torch's own method, and a third case of that test shows it.
+
 **Cost.** Such a save needs a folder that all hosts share. A save outside `fit` makes one more collective. A change through `.data`, or to buffers alone, is not seen, and that save still replaces the step. A move between devices may count as a change.

@@ -239,6 +239,11 @@ CASES = {
         "second = weight(); self.save(1, 'b')",
         "print('right', [load(each) and weight() for each in 'ab'] == [first, second] and not os.path.exists('same'))",
     ),
+    "the module may have a state_dict that takes no options": (
+        "usual = self.lightning_module.state_dict; self.lightning_module.state_dict = lambda: usual()",
+        "self.save(1, 'a'); self.save(1, 'b')",
+        "print('right', load('b') == 1 and not os.path.exists('b'))",
+    ),
     "a path may be relative or a link": (
         "self.save(1, os.path.realpath('a')); self.save(2, 'b'); os.symlink('a', 'link')",
         "print('right', load('a') == load('link') == 1)",
