@@ -8,4 +8,6 @@
 
 **Test.** `test_an_optimizer_in_a_per_rank_keeps_the_dtype_of_its_state` in `tests/integration/torch/test_torch_by_name.py`.
 
-**Cost.** None.
+**A regression.** A tester of the fix found that the optimizer could not step after a restore with `cast=True` into another dtype. With `cast`, torch's own conversion now stays. `test_cast_reaches_an_optimizer_in_a_per_rank` shows it.
+
+**Cost.** With `cast`, all such state takes its parameter's dtype, master weights too.

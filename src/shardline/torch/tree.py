@@ -234,6 +234,7 @@ class Template(Tree):
         """For extra state that has only some of its saved leaves, those leaves and the number of all."""
         self._contents, self._checkpoint = contents.under, contents
         self._missing: Container[str] = ()
+        self._may_cast = False
         self._read_values = read_values
         self._state_dicts: dict[str, Any] = {}
         self._branches: dict[str, Any] = {}
@@ -274,9 +275,9 @@ class Template(Tree):
         for name in self.parts:
             self._stand_ins[name].is_divided = name in names
 
-    def settle(self, missing: Collection[str] = ()) -> None:
+    def settle(self, missing: Collection[str] = (), may_cast: bool = False) -> None:
         """The entries that were `missing` from the checkpoint keep their values."""
-        self._missing = set(missing)
+        self._missing, self._may_cast = set(missing), may_cast
         entered = set(map(id, self._branches.values()))
         shared = {name: branch for name, branch in self._stood_in_for.items() if id(branch) in entered}
         refuse_different_values(self._branches | shared, self._values.difference(missing), self.flat)
@@ -530,7 +531,10 @@ class Template(Tree):
         if is_stateful(wrapper.value):
             state = from_plain(name, self.flat[name].value)
             require_safe_extra_state(name, state, names_of_other_modules(name, wrapper.value))
-            load_state_dict_uncast(wrapper.value, state)
+            if self._may_cast:  # Only torch's own cast gives an optimizer's moments here their parameters' new dtype.
+                wrapper.value.load_state_dict(state)
+            else:
+                load_state_dict_uncast(wrapper.value, state)
         else:
             wrapper.value = from_plain(name, self.flat[name].value, wrapper.value, self._filled)
             require_safe_extra_state(name, wrapper.value)

@@ -260,6 +260,14 @@ def test_an_optimizer_in_a_per_rank_keeps_the_dtype_of_its_state(ckpt: Checkpoin
     torch.testing.assert_close(optimizer.state[model.bias]["master"], master, rtol=0, atol=0)
 
 
+def test_cast_reaches_an_optimizer_in_a_per_rank(ckpt: Checkpointer) -> None:
+    model, optimizer = with_momentum(torch.bfloat16, is_trained=True)
+    ckpt.commit(1, {"model": model, "optimizer": PerRank(optimizer)})
+    model, optimizer = with_momentum(torch.float32)
+    ckpt.restore({"model": model, "optimizer": PerRank(optimizer)}, cast=True)
+    assert optimizer.state[model.bias]["momentum_buffer"].dtype == torch.float32
+
+
 @pytest.mark.parametrize("kept", [0, 1])
 def test_a_saved_group_that_the_optimizer_lacks_is_reported(
     ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, kept: int
