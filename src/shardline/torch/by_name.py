@@ -13,7 +13,7 @@ import json
 import operator
 import re
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import chain
 from typing import Any, NamedTuple
@@ -34,7 +34,7 @@ from shardline.torch.optimizers import (
 )
 from shardline.torch.outlines import LONE_ARRAY
 from shardline.torch.searching import find_model, names_in
-from shardline.torch.tensors import identity_of
+from shardline.torch.tensors import identity_of, parts_of
 from shardline.torch.values import is_equal
 
 ReadValues = Callable[[list[str]], Mapping[str, Any]]
@@ -58,12 +58,24 @@ class Group(NamedTuple):
         return int(self.key.partition("-")[0])
 
 
-def name_groups(groups: Sequence[Sequence[Any]], tensors: Mapping[str, torch.Tensor]) -> list[Group]:
-    """Look up each group's parameters among `tensors`."""
+def name_groups(
+    groups: Sequence[Sequence[Any]], tensors: Mapping[str, torch.Tensor], objects: Mapping[str, Any]
+) -> list[Group]:
+    """Look up each group's parameters among `tensors`. Those that share memory get only their own names, or none."""
     known = defaultdict(list)
     for name in sorted(tensors):
         known[identity_of(tensors[name])].append(name)
     found = [[[] if each is None else known[identity_of(each)] for each in group] for group in groups]
+    holders = defaultdict[str, set[int]](set)
+    for parameter, all_names in zip(chain(*groups), chain(*found), strict=True):
+        if all_names:
+            holders[all_names[0]].add(id(parameter))
+    if shared := {name for name, held in holders.items() if len(held) > 1 and parts_of(tensors[name])[-1].numel()}:
+        owners = {name: id(tensor) for name, tensor in tensors.items()} | _parameters_in(objects)
+        for group, lists in zip(groups, found, strict=True):
+            for position, all_names in enumerate(lists):
+                if all_names and all_names[0] in shared:
+                    lists[position] = [name for name in all_names if owners[name] == id(group[position])]
     named = []
     for number, names in enumerate(found):
         # A group with no names would hash alike on every pipeline stage, so hash all groups' names instead.
@@ -74,23 +86,49 @@ def name_groups(groups: Sequence[Sequence[Any]], tensors: Mapping[str, torch.Ten
     return named
 
 
+def _parameters_in(objects: Mapping[str, Any]) -> dict[str, int]:
+    """Return the `id` of each parameter of the modules in a state, by name."""
+    return {
+        f"{prefix}.{name}".replace("._checkpoint_wrapped_module.", "."): identity
+        for prefix, each in objects.items()
+        if isinstance(each, torch.nn.Module)
+        for identity, name in names_in(each).items()
+    }
+
+
+def _order_of_unnamed(
+    parameters: Iterable[Any], groups: list[Group], objects: Mapping[str, Any]
+) -> dict[str, tuple[str, ...]]:
+    """Return an entry like that of `order_in_model` for the modules' parameters that match no entry of the state."""
+    pairs = zip(parameters, (names for group in groups for names in group.names), strict=True)
+    unnamed = [id(parameter) for parameter, names in pairs if names[0].startswith(_UNNAMED)]
+    known = {identity: name for name, identity in _parameters_in(objects).items()} if len(unnamed) > 1 else {}
+    order = tuple(known[each] for each in unnamed if each in known)
+    return {outline_key(order): order} if order else {}
+
+
 class Naming:
     """The names of one optimizer's parameters. Looking them up takes milliseconds, so saves share the result."""
 
     _latest: WeakKeyDictionary[torch.optim.Optimizer, "Naming"] = WeakKeyDictionary()
 
-    def __init__(self, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> None:
+    def __init__(
+        self, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor], objects: Mapping[str, Any]
+    ) -> None:
         self._parameters = [list(group["params"]) for group in optimizer.param_groups]
         self._entries = list(tensors)
-        self._groups = name_groups(self._parameters, tensors)
+        self._groups = name_groups(self._parameters, tensors, objects)
         self._names = [names[0] for group in self._groups for names in group.names]
         self._has_names = not all(name.startswith(_UNNAMED) for name in self._names)
+        self._order = _order_of_unnamed(chain(*self._parameters), self._groups, objects)
 
     @classmethod
-    def of(cls, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> "Naming":
+    def of(
+        cls, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor], objects: Mapping[str, Any]
+    ) -> "Naming":
         naming = cls._latest.get(optimizer)
         if naming is None or not naming._is_current(optimizer, tensors):
-            older, naming = naming, cls(optimizer, tensors)
+            older, naming = naming, cls(optimizer, tensors, objects)
             if older and "_model" in vars(older) and older._has_parameters_of(optimizer):
                 naming._model = older._model  # The search can take seconds.
             cls._latest[optimizer] = naming
@@ -111,7 +149,7 @@ class Naming:
         }
         if others:
             stored[_OTHER_STATE] = (others,)  # A tuple is one plain value, so the keys come back with their types.
-        return stored
+        return stored | self._order if self._order and state["state"] else stored
 
     @cached_property
     def _model(self) -> ref[torch.nn.Module] | None:
@@ -170,6 +208,7 @@ class NamedTarget:
         saved: Sequence[Tensor],
         read_values: ReadValues,
         contents: Contents,
+        objects: Mapping[str, Any],
     ) -> None:
         """`optimizer` is None if the program gave only its `state_dict()`."""
         self._name, self._state, self._numbers = name, state, numbers_of(state)
@@ -177,8 +216,9 @@ class NamedTarget:
         parameters: list[Any] = parameters_of(optimizer) if optimizer else [None] * len(self._numbers)
         remaining = iter(parameters)
         self._groups = name_groups(
-            [[next(remaining) for _ in each["params"]] for each in state["param_groups"]], tensors
+            [[next(remaining) for _ in each["params"]] for each in state["param_groups"]], tensors, objects
         )
+        self.order = _order_of_unnamed(parameters, self._groups, objects)
         keys = saved_group_keys(name, saved)
         self._has_positions_too = any(each.name == f"{name}.param_groups.0.params" for each in saved)
         self._saved_names = self._find_saved_names(keys, saved, read_values)
@@ -195,6 +235,10 @@ class NamedTarget:
         }
         """Parameters that were tied may be sharded differently now, so each reads the saved moments for itself."""
         self.stored["param_groups"] = {key: self._blank_group(key, saved) for key in keys}
+        self._left_out = self._groups_left_out(keys, read_values)
+        """Their lists of parameters are not asked for, so the restore reports them with all that it passes over."""
+        for key in self._left_out:
+            del self.stored["param_groups"][key]["params"]
         if any(each.name == f"{name}.{_OTHER_STATE}" for each in saved):
             self.stored[_OTHER_STATE] = (state["state"],)  # Tensors that it has already are filled in place.
 
@@ -207,7 +251,10 @@ class NamedTarget:
     def state_dict(self) -> dict[str, Any]:
         """Return what the optimizer can load. Raise if one of its parameters or groups has no counterpart."""
         stored = dict(self.stored)
-        saved = [self._parse(key, options["params"]) for key, options in stored["param_groups"].items()]
+        saved = [
+            self._left_out.get(key) or self._parse(key, options["params"])
+            for key, options in stored["param_groups"].items()
+        ]
         sources = [self._sources_of(group, saved) for group in self._groups]
         (entries,) = stored.pop(_OTHER_STATE, ({},))
         for number, name in zip(self._numbers, self._saved_names, strict=True):
@@ -242,9 +289,21 @@ class NamedTarget:
         if all(_is_found(group, keys, with_state) for group in self._groups):
             lists = [names for group in self._groups for names in group.names]
             return [next((name for name in names if name in with_state), names[0]) for names in lists]
-        values = read_values([f"{self._name}.param_groups.{key}.params" for key in keys])
-        groups = [self._parse(key, values[f"{self._name}.param_groups.{key}.params"]) for key in keys]
+        groups = self._read_groups(keys, read_values)
         return [name for group in self._groups for _, name in self._sources_of(group, groups)]
+
+    def _read_groups(self, keys: list[str], read_values: ReadValues) -> list[Group]:
+        values = read_values([f"{self._name}.param_groups.{key}.params" for key in keys])
+        return [self._parse(key, values[f"{self._name}.param_groups.{key}.params"]) for key in keys]
+
+    def _groups_left_out(self, keys: list[str], read_values: ReadValues) -> dict[str, Group]:
+        """If the optimizer has fewer groups than it had, return the saved ones of which it has no parameter."""
+        if all(int(key.partition("-")[0]) < len(self._groups) for key in keys):
+            return {}
+        groups = self._read_groups(keys, read_values)
+        used = {source.key for group in self._groups for source, _ in self._sources_of(group, groups)}
+        used |= {key for key, options in self.stored["param_groups"].items() if len(options) == 1}  # None may be empty.
+        return {each.key: each for each in groups if each.names and each.key not in used}
 
     def _sources_of(self, group: Group, saved: list[Group]) -> list[tuple[Group, str]]:
         """Return, for each parameter, the saved group that had it and the name under which its state was stored."""

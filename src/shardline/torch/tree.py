@@ -199,7 +199,7 @@ class Tree:
         for name, (optimizer, state) in list(self._numbered.items()):
             if not state["state"]:
                 watch_first_step(optimizer)
-            self._enter(name, stored := Naming.of(optimizer, tensors).stored(state))
+            self._enter(name, stored := Naming.of(optimizer, tensors, self.objects).stored(state))
             for owner in irregular_entries(stored["state"]):
                 entries = stored["state"][owner]
                 self._add_outline(f"{name}.state.{owner}", entries, outline_of(entries))
@@ -234,6 +234,7 @@ class Template(Tree):
         """For extra state that has only some of its saved leaves, those leaves and the number of all."""
         self._contents, self._checkpoint = contents.under, contents
         self._missing: Container[str] = ()
+        self._may_cast = False
         self._read_values = read_values
         self._state_dicts: dict[str, Any] = {}
         self._branches: dict[str, Any] = {}
@@ -274,9 +275,9 @@ class Template(Tree):
         for name in self.parts:
             self._stand_ins[name].is_divided = name in names
 
-    def settle(self, missing: Collection[str] = ()) -> None:
+    def settle(self, missing: Collection[str] = (), may_cast: bool = False) -> None:
         """The entries that were `missing` from the checkpoint keep their values."""
-        self._missing = set(missing)
+        self._missing, self._may_cast = set(missing), may_cast
         entered = set(map(id, self._branches.values()))
         shared = {name: branch for name, branch in self._stood_in_for.items() if id(branch) in entered}
         refuse_different_values(self._branches | shared, self._values.difference(missing), self.flat)
@@ -390,13 +391,22 @@ class Template(Tree):
                 owners = (each.name.removeprefix(f"{name}.state.").rpartition(".")[0] for each in saved)
                 saved = [self._fitted_like(owner, tensors, each) for owner, each in zip(owners, saved, strict=True)]
                 self._named[name] = NamedTarget(
-                    name, state, optimizer, tensors, saved, self._read_values, self._checkpoint
+                    name, state, optimizer, tensors, saved, self._read_values, self._checkpoint, self.objects
                 )
                 self._enter(name, self._named[name].stored)
                 for stored_as, moment in self._named[name].untied_moments():
                     self.flat[stored_as] = self.flat[stored_as] + cast(Sharder, self._sharder).shards(stored_as, moment)
+                for key, present in self._named[name].order.items():
+                    if self._checkpoint.get(entry := f"{name}.{key}"):
+                        self._orders[entry] = present
+                        self._add(entry, None)
                 continue
             if saved:  # Otherwise the whole optimizer is missing, and must keep its moments if it is skipped.
+                order = zip(numbers_of(state), parameter_order(optimizer, tensors), strict=True)
+                names = {f"{name}.state.{number}": parameter or "" for number, parameter in order}
+                saved = [
+                    self._fitted_like(names.get(each.name.rpartition(".")[0], ""), tensors, each) for each in saved
+                ]
                 shape_by_position(name, state, optimizer, saved)
             self._enter(name, state)
             keys, orders = {each.name.removeprefix(f"{name}.") for each in saved}, dict[str, Any]()
@@ -521,7 +531,10 @@ class Template(Tree):
         if is_stateful(wrapper.value):
             state = from_plain(name, self.flat[name].value)
             require_safe_extra_state(name, state, names_of_other_modules(name, wrapper.value))
-            wrapper.value.load_state_dict(state)
+            if self._may_cast:  # Only torch's own cast gives an optimizer's moments here their parameters' new dtype.
+                wrapper.value.load_state_dict(state)
+            else:
+                load_state_dict_uncast(wrapper.value, state)
         else:
             wrapper.value = from_plain(name, self.flat[name].value, wrapper.value, self._filled)
             require_safe_extra_state(name, wrapper.value)

@@ -15,7 +15,7 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch_ranks import on_ranks, random_tensor
 
-from shardline import InvalidInputError
+from shardline import InvalidInputError, PerRank
 from shardline.torch import Checkpointer, by_name
 from shardline.worker.pinned import Pinned
 
@@ -231,3 +231,90 @@ def test_a_parameter_outside_the_state_does_not_get_the_state_of_one_that_moved(
     run.save(old)
     with pytest.raises(InvalidInputError, match="has a parameter that is not in the state"):
         run.restore({"model": model, "optimizer": torch.optim.AdamW([outside, model.weight])})
+
+
+def with_momentum(dtype: torch.dtype, rows: int = 3, is_trained: bool = False) -> Any:
+    model = nn.Linear(3, rows, dtype=dtype)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9)
+    if is_trained:
+        model(torch.ones(3, dtype=dtype)).sum().backward()
+        optimizer.step()
+    return model, optimizer
+
+
+def test_cast_and_resize_reach_an_optimizer_that_was_saved_by_position(ckpt: Checkpointer) -> None:
+    model, optimizer = with_momentum(torch.bfloat16, is_trained=True)
+    ckpt.commit(1, {"model": model, "optimizer": optimizer.state_dict()})
+    model, optimizer = with_momentum(torch.float32, rows=4)
+    ckpt.restore({"model": model, "optimizer": optimizer}, cast=True, resize=["*"])
+    moment = optimizer.state[model.bias]["momentum_buffer"]
+    assert (moment.dtype, moment.tolist()) == (torch.float32, [1, 1, 1, 0])
+
+
+def test_an_optimizer_in_a_per_rank_keeps_the_dtype_of_its_state(ckpt: Checkpointer) -> None:
+    model, optimizer = with_momentum(torch.bfloat16)
+    optimizer.state[model.bias]["master"] = master = torch.full((3,), 1.0001)
+    ckpt.commit(1, {"optimizer": PerRank(optimizer)})
+    model, optimizer = with_momentum(torch.bfloat16)
+    ckpt.restore({"optimizer": PerRank(optimizer)})
+    torch.testing.assert_close(optimizer.state[model.bias]["master"], master, rtol=0, atol=0)
+
+
+def test_cast_reaches_an_optimizer_in_a_per_rank(ckpt: Checkpointer) -> None:
+    model, optimizer = with_momentum(torch.bfloat16, is_trained=True)
+    ckpt.commit(1, {"model": model, "optimizer": PerRank(optimizer)})
+    model, optimizer = with_momentum(torch.float32)
+    ckpt.restore({"model": model, "optimizer": PerRank(optimizer)}, cast=True)
+    assert optimizer.state[model.bias]["momentum_buffer"].dtype == torch.float32
+
+
+@pytest.mark.parametrize("kept", [0, 1])
+def test_a_saved_group_that_the_optimizer_lacks_is_reported(
+    ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, kept: int
+) -> None:
+    model = nn.Linear(3, 3)
+    groups = [{"params": [model.weight], "lr": 0.25}, {"params": [model.bias], "lr": 0.5}]
+    ckpt.commit(1, {"model": model, "optimizer": torch.optim.SGD(groups)})
+    ckpt.restore({"model": model, "optimizer": torch.optim.SGD(groups)})
+    assert "no place" not in caplog.text
+    state = {"model": model, "optimizer": (fresh := torch.optim.SGD([[model.weight, model.bias][kept]]))}
+    with pytest.raises(InvalidInputError, match=f"no place for 'optimizer.param_groups.{1 - kept}-"):
+        ckpt.restore(state, unexpected="raise")
+    ckpt.restore(state)
+    assert f"'optimizer.param_groups.{1 - kept}-" in caplog.text
+    assert fresh.param_groups[0]["lr"] == groups[kept]["lr"]
+
+
+def with_own_moments(model: nn.Module, is_fresh: bool = False) -> torch.optim.Optimizer:
+    """A fresh one has its parameters in the opposite order."""
+    optimizer = torch.optim.SGD(list(model.parameters())[:: -1 if is_fresh else 1], 0.1, momentum=0.9)
+    for number, parameter in enumerate([] if is_fresh else model.parameters()):
+        optimizer.state[parameter]["momentum_buffer"] = torch.full_like(parameter, number)
+    return optimizer
+
+
+@pytest.mark.parametrize("is_transposed", [False, True])
+@pytest.mark.parametrize("is_state_dict", [False, True])
+def test_parameters_that_share_memory_keep_their_own_moments(
+    ckpt: Checkpointer, is_transposed: bool, is_state_dict: bool
+) -> None:
+    model, fresh = nn.Linear(2, 3), nn.Linear(2, 3)
+    for each in (model, fresh):
+        each.other = nn.Parameter(each.weight.t() if is_transposed else each.weight)
+    ckpt.commit(1, {"model": model.state_dict() if is_state_dict else model, "optimizer": with_own_moments(model)})
+    optimizer = torch.optim.SGD(fresh.parameters(), 0.1) if is_state_dict else with_own_moments(fresh, is_fresh=True)
+    ckpt.restore({"model": fresh, "optimizer": optimizer})
+    for number, parameter in enumerate(fresh.parameters()):
+        assert optimizer.state[parameter]["momentum_buffer"].equal(torch.full_like(parameter, number))
+
+
+def test_parameters_whose_entries_are_copies_may_not_change_places(ckpt: Checkpointer) -> None:
+    def copy_two(module: nn.Module, state: dict[str, Any], prefix: str, metadata: object) -> None:
+        state.update({key: state[key].clone() for key in "02"})
+
+    model = nn.ParameterList(torch.zeros(2) for _ in range(3))
+    model.register_state_dict_post_hook(copy_two)
+    ckpt.commit(1, state := {"model": model, "optimizer": with_own_moments(model)})
+    ckpt.restore(state, unexpected="raise")
+    with pytest.raises(InvalidInputError, match="would get another's state"):
+        ckpt.restore({"model": model, "optimizer": with_own_moments(model, is_fresh=True)})
