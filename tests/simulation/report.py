@@ -3,11 +3,13 @@
 import contextlib
 import gc
 import multiprocessing
+import os
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import partial
 from itertools import zip_longest
+from multiprocessing.queues import SimpleQueue
 from typing import TypeVar
 
 from simulation.cluster import format_trace
@@ -17,6 +19,7 @@ T = TypeVar("T")
 
 _SEEDS_PER_PROCESS = 200
 """Killed processes leave descriptors and shared memory behind, which only an exit is sure to free."""
+_free_cores: "SimpleQueue[int]"
 
 
 def run_seeds(seeds: Iterable[int], jobs: int, aftermath: str = "") -> Iterator[Result]:
@@ -27,8 +30,28 @@ def run_seeds(seeds: Iterable[int], jobs: int, aftermath: str = "") -> Iterator[
 def map_seeds(run: Callable[[int], T], seeds: Iterable[int], jobs: int) -> Iterator[T]:
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["simulation.scenario"])
-    with contextlib.closing(pool := context.Pool(jobs, gc.freeze, maxtasksperchild=_SEEDS_PER_PROCESS)), pool:
+    cores, free_cores = os.sched_getaffinity(0), context.SimpleQueue()
+    if jobs == len(cores):  # With fewer, two sweeps might crowd onto the same cores and leave others idle.
+        run = partial(_on_one_core, run)
+        for core in cores:
+            free_cores.put(core)
+    with contextlib.closing(pool := context.Pool(jobs, _prepare, [free_cores], _SEEDS_PER_PROCESS)), pool:
         yield from pool.imap(run, seeds)
+
+
+def _prepare(free_cores: "SimpleQueue[int]") -> None:
+    global _free_cores
+    _free_cores = free_cores
+    gc.freeze()
+
+
+def _on_one_core(run: Callable[[int], T], seed: int) -> T:
+    """A seed's threads take turns, and to wake each other on different cores costs almost as much as their work."""
+    os.sched_setaffinity(0, [core := _free_cores.get()])
+    try:
+        return run(seed)
+    finally:
+        _free_cores.put(core)
 
 
 def _run_briefly(seed: int, aftermath: str) -> Result:
