@@ -11,3 +11,5 @@
 **A regression.** A tester of the fix found that every save raised if the module overrode `state_dict` with no options. The versions now come from torch's own method, and a third case of that test shows it.
 
 **Cost.** Such a save needs a folder that all hosts share. A save outside `fit` makes one more collective. A change through `.data`, or to buffers alone, is not seen, and that save still replaces the step. A move between devices may count as a change.
+
+**Still open.** `test_a_save_after_a_write_through_data_replaces_no_step` shows that case, and is expected to fail. To see it, the strategy would have to hash the weights at every save, or send every second save after `fit` to a shared folder. Neither has been tried.

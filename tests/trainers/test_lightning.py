@@ -279,3 +279,20 @@ def test_another_job_finds_what_a_path_stands_for(
     options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
     with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
         assert "right True" in output_of(launcher)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lightning-second-save-replaces-the-step.md")
+def test_a_save_after_a_write_through_data_replaces_no_step(
+    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    case = (
+        "bias = self.lightning_module.net[1].bias; weight = lambda: bias.detach().full_tensor().tolist()",
+        "self.save(1, 'a'); first = weight(); bias.data.add_(1); self.save(1, 'b'); self.strategy.ckpt.wait()",
+        "print('right', load('a') and weight() == first)",
+    )
+    (program := tmp_path / "program.py").write_text(WITH_ANOTHER_JOB.replace("CASE", "\n        ".join(case)))
+    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
+    with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
+        output = output_of(launcher)
+    assert output.split("right ")[1].startswith("True")
