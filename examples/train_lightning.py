@@ -58,7 +58,8 @@ class ShardlineStrategy(ModelParallelStrategy):
         # waited for the save before it, it is not skipped.
         self.ckpt.wait()
         self.step_of_path[path] = checkpoint["global_step"]
-        checkpoint["step_of_path"] = self.step_of_path  # The callbacks still name these paths after a restart.
+        # The callbacks still name these paths after a restart. Other hosts may spell them otherwise than rank 0.
+        checkpoint["step_of_path"] = self.broadcast(self.step_of_path)
         save = self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
         self.held = checkpoint["global_step"], self.versions()
         # The file stays the newest unless this save commits. To read `status` would keep a failure from being raised.

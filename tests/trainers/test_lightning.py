@@ -281,6 +281,20 @@ def test_another_job_finds_what_a_path_stands_for(
         assert "right True" in output_of(launcher)
 
 
+def test_all_ranks_save_rank_0_s_paths(healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    case = (
+        "self.strategy.ckpt, self.strategy.step_of_path = mock.Mock(), {f'rank {self.global_rank}': 0}",
+        "self.save(1, 'a')",
+        "assert 'rank 0' in self.strategy.ckpt.save.call_args.args[1]['rest'][0]['step_of_path']",
+        "print('right', flush=True)",
+    )
+    (program := tmp_path / "program.py").write_text(WITH_ANOTHER_JOB.replace("CASE", "\n        ".join(case)))
+    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
+    with torchrun(healthy, 2, program, ROOT / "examples", *options) as launcher:
+        assert output_of(launcher).count("right") == 2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lightning-second-save-replaces-the-step.md")
 def test_a_save_after_a_write_through_data_replaces_no_step(
     healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
