@@ -30,7 +30,7 @@ _watches: dict[int, _Watch] = {}
 
 def watch_first_step(optimizer: torch.optim.Optimizer) -> _Watch:
     """Call this for an optimizer that is saved with no state, or restored to none."""
-    _hook_all_optimizers()
+    hook_all_optimizers()
     if id(optimizer) not in _watches:
         weakref.finalize(optimizer, _watches.pop, id(optimizer), None)
     return _watches.setdefault(id(optimizer), _Watch(set(), []))
@@ -52,7 +52,7 @@ def forget_first_step(name: str, state: Any, optimizer: Any, saved: Sequence[Ten
 
 
 @cache
-def _hook_all_optimizers() -> None:
+def hook_all_optimizers() -> None:
     """An optimizer's own hooks would not do, since they may add options too, and cannot grow while one of them saves.
 
     These do nothing in a compiled step, which must not get another graph for them.

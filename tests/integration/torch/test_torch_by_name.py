@@ -13,10 +13,11 @@ from harness import PATIENCE, Cluster
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
+from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch_ranks import on_ranks, random_tensor
 
 from shardline import InvalidInputError, PerRank
-from shardline.torch import Checkpointer, by_name
+from shardline.torch import Checkpointer, by_name, first_step
 from shardline.worker.pinned import Pinned
 
 
@@ -318,3 +319,21 @@ def test_parameters_whose_entries_are_copies_may_not_change_places(ckpt: Checkpo
     ckpt.restore(state, unexpected="raise")
     with pytest.raises(InvalidInputError, match="would get another's state"):
         ckpt.restore({"model": model, "optimizer": with_own_moments(model, is_fresh=True)})
+
+
+def save_within_a_global_hook(store: str, run: str) -> list[int]:
+    first_step.hook_all_optimizers.cache_clear()  # An earlier test in this process may have registered them.
+    model = nn.Linear(2, 2)
+    state: Any = {"model": model, "optimizer": torch.optim.SGD(model.parameters())}
+
+    def commit(*_: object) -> None:
+        ckpt.commit(1, state)
+
+    with Checkpointer(store, run) as ckpt:
+        with register_optimizer_step_post_hook(commit), register_optimizer_step_post_hook(lambda *_: None):
+            state["optimizer"].step()
+        return ckpt.steps()
+
+
+def test_a_hook_of_all_optimizers_may_save_one_that_has_no_state(healthy: Cluster) -> None:
+    assert on_ranks(healthy, 1, save_within_a_global_hook, secrets.token_hex(8)) == [[1]]
