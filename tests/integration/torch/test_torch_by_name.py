@@ -337,3 +337,25 @@ def save_within_a_global_hook(store: str, run: str) -> list[int]:
 
 def test_a_hook_of_all_optimizers_may_save_one_that_has_no_state(healthy: Cluster) -> None:
     assert on_ranks(healthy, 1, save_within_a_global_hook, secrets.token_hex(8)) == [[1]]
+
+
+class NotesItsRateOnce(torch.optim.SGD):
+    is_ready = False
+
+    def step(self, closure: Any = None) -> Any:
+        (group,) = self.param_groups
+        if not self.is_ready:
+            self.is_ready, group["base_lr"] = True, group["lr"]
+        group["lr"] = group["base_lr"] / 2
+        return super().step(closure)
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="The flag is in no `state_dict()`, so no rollback resets it.")
+def test_an_optimizer_with_a_flag_of_its_own_steps_after_a_rollback_to_its_start(ckpt: Checkpointer) -> None:
+    model = nn.Linear(2, 2)
+    optimizer = NotesItsRateOnce(model.parameters(), 0.1, momentum=0.9)
+    ckpt.commit(0, state := {"model": model, "optimizer": optimizer})
+    model(torch.ones(2)).sum().backward()
+    optimizer.step()
+    ckpt.restore(state)
+    optimizer.step()
