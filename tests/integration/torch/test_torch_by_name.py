@@ -326,10 +326,11 @@ def save_within_a_global_hook(store: str, run: str) -> list[int]:
     model = nn.Linear(2, 2)
     state: Any = {"model": model, "optimizer": torch.optim.SGD(model.parameters())}
 
-    def commit(*_: object) -> None:
-        ckpt.commit(1, state)
-
     with Checkpointer(store, run) as ckpt:
+
+        def commit(*_: object) -> None:
+            ckpt.commit(1, state)
+
         with register_optimizer_step_post_hook(commit), register_optimizer_step_post_hook(lambda *_: None):
             state["optimizer"].step()
         return ckpt.steps()
