@@ -144,9 +144,12 @@ def real_path(path: object) -> str:
 
 
 def paths_in(checkpoint: dict[str, Any]) -> dict[str, int | None]:
-    """An older table may have several spellings of a path. The highest of their steps counts."""
+    """An older table may have several spellings of a path. The highest of their steps counts.
+
+    A link that has since been made at a path takes the place of what was saved there.
+    """
     pairs = sorted(checkpoint.get("step_of_path", {}).items(), key=lambda pair: pair[1] or 0)
-    return {real_path(path): step for path, step in pairs}
+    return {real_path(path): step for path, step in pairs if not os.path.islink(path)}
 
 
 class Model(lightning.LightningModule):

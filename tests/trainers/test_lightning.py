@@ -244,6 +244,10 @@ CASES = {
         "self.save(1, 'a'); self.save(1, 'b')",
         "print('right', load('b') == 1 and not os.path.exists('b'))",
     ),
+    "a link that is made over a path does not give that path's step to its target": (
+        "self.save(1, 'a'); self.save(2, 'b'); os.symlink('a', 'b')",
+        "print('right', load('a') == load('b') == 1)",
+    ),
     "a path may be relative or a link": (
         "self.save(1, os.path.realpath('a')); self.save(2, 'b'); os.symlink('a', 'link')",
         "print('right', load('a') == load('link') == 1)",
