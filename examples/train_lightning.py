@@ -87,9 +87,9 @@ class ShardlineStrategy(ModelParallelStrategy):
         return state["rest"][0]
 
     def would_replace(self, step: int, path: str) -> bool:
-        """Whether another path names this step, with other weights. Only a running `fit` may take a step again."""
+        """Whether another path names this step, with other weights. Only `fit` may come to a step anew."""
         state = self.lightning_module.trainer.state
-        if state.fn == "fit" and state.status == "running":
+        if state.fn == "fit" and state.status == "running" and (self.held is None or self.held[0] != step):
             return False
         is_named = any(other != path and each == step for other, each in self.step_of_path.items())
         return bool(self.reduce_boolean_decision(is_named and self.held != (step, self.versions()), all=False))

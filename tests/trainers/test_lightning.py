@@ -248,6 +248,13 @@ CASES = {
         "self.save(1, 'a'); self.save(2, 'b'); os.symlink('a', 'b')",
         "print('right', load('a') == load('b') == 1)",
     ),
+    "a callback that saves other weights within fit replaces no step": (
+        "bias = self.lightning_module.net[1].bias; weight = lambda: bias.detach().full_tensor().tolist()",
+        "self.state.fn, self.state.status = 'fit', 'running'; self.save(1, 'a'); first = weight()",
+        "with train_lightning.torch.no_grad(): bias.add_(1)",
+        "second = weight(); self.save(1, 'b')",
+        "print('right', [load(each) and weight() for each in 'ab'] == [first, second])",
+    ),
     "a path may be relative or a link": (
         "self.save(1, os.path.realpath('a')); self.save(2, 'b'); os.symlink('a', 'link')",
         "print('right', load('a') == load('link') == 1)",
