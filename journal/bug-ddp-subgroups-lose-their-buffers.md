@@ -8,4 +8,4 @@
 
 **Test.** `test_one_group_s_buffers_do_not_replace_another_s` in `tests/integration/torch/test_torch_ddp.py`.
 
-**Cost.** Those first ranks copy and hash the buffers within each call to save, and `describe` lists the digests. There is no check of buffers that are DTensors, sparse, quantized or extra state, nor if the Checkpointer's ranks are not those of its process group.
+**Cost.** Those first ranks copy and hash the buffers within each call to save. There is no check of buffers that are DTensors, sparse, quantized or extra state, nor if the Checkpointer's ranks are not those of its process group.

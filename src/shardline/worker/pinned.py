@@ -14,14 +14,14 @@ from msgspec.structs import replace
 from shardline.errors import InvalidInputError
 from shardline.format.records import Checkpoint
 from shardline.format.tables import pack_layout
-from shardline.plan.boxes import EMPTY_LIST, VALUE, Tensor
+from shardline.plan.boxes import EMPTY_LIST, PER_RANK, VALUE, Tensor
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.filling import Arrays, being_filled
 from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
 from shardline.worker.restore import RestoreTarget
-from shardline.worker.state import FlatState, State, gains_keys, outline_key, require_saved_keys
+from shardline.worker.state import FlatState, State, gains_keys, is_outline, outline_key, require_saved_keys
 from shardline.worker.wholes import WholeArrays
 
 log = logging.getLogger("shardline")
@@ -86,7 +86,8 @@ class Pinned:
 
     @cached_property
     def tensors(self) -> Mapping[str, SavedTensor]:
-        return {each.name: SavedTensor(each.shape, numpy_dtype(each.dtype)) for each in self._saved if each.is_array}
+        arrays = (each for each in self._saved if each.is_array and not is_outline(each.name))
+        return {each.name: SavedTensor(each.shape, numpy_dtype(each.dtype)) for each in arrays}
 
     @cached_property
     def values(self) -> frozenset[str]:
@@ -95,6 +96,7 @@ class Pinned:
     def describe(self) -> Description:
         mark = f".{outline_key([])}"  # A save puts it among some Keyed values, and it is none of the program's keys.
         values = frozenset(name for name in self.values if not name.endswith(mark))
+        values -= {each.name for each in self._saved if each.dtype == PER_RANK and is_outline(each.name)}
         return Description(self.step, self.world_size, self.tensors, values)
 
     def contents(self, **options: Unpack[RestoreOptions]) -> Contents:

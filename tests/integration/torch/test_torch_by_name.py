@@ -360,3 +360,11 @@ def test_an_optimizer_with_a_flag_of_its_own_steps_after_a_rollback_to_its_start
     optimizer.step()
     ckpt.restore(state)
     optimizer.step()
+
+
+def test_describe_lists_no_per_rank_value_that_the_program_has_not_made(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"model": {"_extra_state": {"a": {}}}})
+    described: Any = ckpt.describe()
+    with ckpt.pin() as pinned:
+        assert pinned
+        pinned.fill(dict.fromkeys(described.values))

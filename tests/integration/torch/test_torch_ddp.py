@@ -114,6 +114,8 @@ def save_in_two_groups(store: str, run: str) -> tuple[list[str], list[float], li
         ckpt.commit(1, {"model": model})
         ckpt.restore({"model": model}, unexpected="raise")
         assert not model.running_mean.any()
+        described: Any = ckpt.describe()
+        assert set(described.tensors) == {f"model.{key}" for key in model.state_dict()}
     del wrapper
     return reasons, own, fresh.running_mean.tolist()
 
