@@ -58,7 +58,8 @@ class ShardlineStrategy(ModelParallelStrategy):
         # waited for the save before it, it is not skipped.
         self.ckpt.wait()
         self.step_of_path[path] = checkpoint["global_step"]
-        checkpoint["step_of_path"] = self.step_of_path  # The callbacks still name these paths after a restart.
+        # The callbacks still name these paths after a restart. Other hosts may spell them otherwise than rank 0.
+        checkpoint["step_of_path"] = self.broadcast(self.step_of_path)
         save = self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
         self.held = checkpoint["global_step"], self.versions()
         # The file stays the newest unless this save commits. To read `status` would keep a failure from being raised.
@@ -86,9 +87,9 @@ class ShardlineStrategy(ModelParallelStrategy):
         return state["rest"][0]
 
     def would_replace(self, step: int, path: str) -> bool:
-        """Whether another path names this step, with other weights. Only a running `fit` may take a step again."""
+        """Whether another path names this step, with other weights. Only `fit` may come to a step anew."""
         state = self.lightning_module.trainer.state
-        if state.fn == "fit" and state.status == "running":
+        if state.fn == "fit" and state.status == "running" and (self.held is None or self.held[0] != step):
             return False
         is_named = any(other != path and each == step for other, each in self.step_of_path.items())
         return bool(self.reduce_boolean_decision(is_named and self.held != (step, self.versions()), all=False))
@@ -143,9 +144,12 @@ def real_path(path: object) -> str:
 
 
 def paths_in(checkpoint: dict[str, Any]) -> dict[str, int | None]:
-    """An older table may have several spellings of a path. The highest of their steps counts."""
+    """An older table may have several spellings of a path. The highest of their steps counts.
+
+    A link that has since been made at a path takes the place of what was saved there.
+    """
     pairs = sorted(checkpoint.get("step_of_path", {}).items(), key=lambda pair: pair[1] or 0)
-    return {real_path(path): step for path, step in pairs}
+    return {real_path(path): step for path, step in pairs if not os.path.islink(path)}
 
 
 class Model(lightning.LightningModule):

@@ -244,6 +244,17 @@ CASES = {
         "self.save(1, 'a'); self.save(1, 'b')",
         "print('right', load('b') == 1 and not os.path.exists('b'))",
     ),
+    "a link that is made over a path does not give that path's step to its target": (
+        "self.save(1, 'a'); self.save(2, 'b'); os.symlink('a', 'b')",
+        "print('right', load('a') == load('b') == 1)",
+    ),
+    "a callback that saves other weights within fit replaces no step": (
+        "bias = self.lightning_module.net[1].bias; weight = lambda: bias.detach().full_tensor().tolist()",
+        "self.state.fn, self.state.status = 'fit', 'running'; self.save(1, 'a'); first = weight()",
+        "with train_lightning.torch.no_grad(): bias.add_(1)",
+        "second = weight(); self.save(1, 'b')",
+        "print('right', [load(each) and weight() for each in 'ab'] == [first, second])",
+    ),
     "a path may be relative or a link": (
         "self.save(1, os.path.realpath('a')); self.save(2, 'b'); os.symlink('a', 'link')",
         "print('right', load('a') == load('link') == 1)",
@@ -279,3 +290,34 @@ def test_another_job_finds_what_a_path_stands_for(
     options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
     with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
         assert "right True" in output_of(launcher)
+
+
+def test_all_ranks_save_rank_0_s_paths(healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    case = (
+        "self.strategy.ckpt, self.strategy.step_of_path = mock.Mock(), {f'rank {self.global_rank}': 0}",
+        "self.save(1, 'a')",
+        "assert 'rank 0' in self.strategy.ckpt.save.call_args.args[1]['rest'][0]['step_of_path']",
+        "print('right', flush=True)",
+    )
+    (program := tmp_path / "program.py").write_text(WITH_ANOTHER_JOB.replace("CASE", "\n        ".join(case)))
+    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
+    with torchrun(healthy, 2, program, ROOT / "examples", *options) as launcher:
+        assert output_of(launcher).count("right") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lightning-second-save-replaces-the-step.md")
+def test_a_save_after_a_write_through_data_replaces_no_step(
+    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    case = (
+        "bias = self.lightning_module.net[1].bias; weight = lambda: bias.detach().full_tensor().tolist()",
+        "self.save(1, 'a'); first = weight(); bias.data.add_(1); self.save(1, 'b'); self.strategy.ckpt.wait()",
+        "print('right', load('a') and weight() == first)",
+    )
+    (program := tmp_path / "program.py").write_text(WITH_ANOTHER_JOB.replace("CASE", "\n        ".join(case)))
+    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
+    with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
+        output = output_of(launcher)
+    assert output.split("right ")[1].startswith("True")

@@ -13,10 +13,11 @@ from harness import PATIENCE, Cluster
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
+from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch_ranks import on_ranks, random_tensor
 
 from shardline import InvalidInputError, PerRank
-from shardline.torch import Checkpointer, by_name
+from shardline.torch import Checkpointer, by_name, first_step
 from shardline.worker.pinned import Pinned
 
 
@@ -318,3 +319,52 @@ def test_parameters_whose_entries_are_copies_may_not_change_places(ckpt: Checkpo
     ckpt.restore(state, unexpected="raise")
     with pytest.raises(InvalidInputError, match="would get another's state"):
         ckpt.restore({"model": model, "optimizer": with_own_moments(model, is_fresh=True)})
+
+
+def save_within_a_global_hook(store: str, run: str) -> list[int]:
+    first_step.hook_all_optimizers.cache_clear()  # An earlier test in this process may have registered them.
+    model = nn.Linear(2, 2)
+    state: Any = {"model": model, "optimizer": torch.optim.SGD(model.parameters())}
+
+    with Checkpointer(store, run) as ckpt:
+
+        def commit(*_: object) -> None:
+            ckpt.commit(1, state)
+
+        with register_optimizer_step_post_hook(commit), register_optimizer_step_post_hook(lambda *_: None):
+            state["optimizer"].step()
+        return ckpt.steps()
+
+
+def test_a_hook_of_all_optimizers_may_save_one_that_has_no_state(healthy: Cluster) -> None:
+    assert on_ranks(healthy, 1, save_within_a_global_hook, secrets.token_hex(8)) == [[1]]
+
+
+class NotesItsRateOnce(torch.optim.SGD):
+    is_ready = False
+
+    def step(self, closure: Any = None) -> Any:
+        (group,) = self.param_groups
+        if not self.is_ready:
+            self.is_ready, group["base_lr"] = True, group["lr"]
+        group["lr"] = group["base_lr"] / 2
+        return super().step(closure)
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="The flag is in no `state_dict()`, so no rollback resets it.")
+def test_an_optimizer_with_a_flag_of_its_own_steps_after_a_rollback_to_its_start(ckpt: Checkpointer) -> None:
+    model = nn.Linear(2, 2)
+    optimizer = NotesItsRateOnce(model.parameters(), 0.1, momentum=0.9)
+    ckpt.commit(0, state := {"model": model, "optimizer": optimizer})
+    model(torch.ones(2)).sum().backward()
+    optimizer.step()
+    ckpt.restore(state)
+    optimizer.step()
+
+
+def test_describe_lists_no_per_rank_value_that_the_program_has_not_made(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"model": {"_extra_state": {"a": {}}}})
+    described: Any = ckpt.describe()
+    with ckpt.pin() as pinned:
+        assert pinned
+        pinned.fill(dict.fromkeys(described.values))
