@@ -9,3 +9,5 @@
 **Test.** `test_one_group_s_buffers_do_not_replace_another_s` in `tests/integration/torch/test_torch_ddp.py`.
 
 **Cost.** Those first ranks copy and hash the buffers within each call to save. There is no check of buffers that are DTensors, sparse, quantized or extra state, nor if the Checkpointer's ranks are not those of its process group.
+
+**A regression.** A tester of the fix wrapped a model anew over all ranks and kept the older wrapper, and every save failed. Buffers now get no digest if the state has a wrapper over all ranks. If it has only the module, delete the older wrapper or use `may_differ`.

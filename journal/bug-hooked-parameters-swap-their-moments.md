@@ -9,3 +9,5 @@
 **Test.** `test_parameters_whose_entries_are_copies_may_not_change_places` in `tests/integration/torch/test_torch_by_name.py`.
 
 **Cost.** One more small value in such a checkpoint. Earlier checkpoints lack it, and are not checked.
+
+**A regression.** A tester of the fix found that frozen parameters were refused in another order too. The order is now saved only if one of those parameters has state.

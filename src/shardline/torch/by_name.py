@@ -149,7 +149,9 @@ class Naming:
         }
         if others:
             stored[_OTHER_STATE] = (others,)  # A tuple is one plain value, so the keys come back with their types.
-        return stored | self._order if self._order and state["state"] else stored
+        if self._order and any(name.startswith(_UNNAMED) for name in stored["state"]):
+            stored |= self._order
+        return stored
 
     @cached_property
     def _model(self) -> ref[torch.nn.Module] | None:

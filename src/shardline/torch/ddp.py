@@ -44,12 +44,19 @@ class BroadcastBuffers:
         return names
 
     def digests(
-        self, tensors: Mapping[str, torch.Tensor], group: dist.ProcessGroup | None, may_differ: Container[str]
+        self,
+        tensors: Mapping[str, torch.Tensor],
+        group: dist.ProcessGroup | None,
+        may_differ: Container[str],
+        objects: Iterable[Any],
     ) -> dict[str, Any]:
         """Call this after `names_in`. Return an entry for each buffer that this rank sends to only part of `group`."""
         if not (wrappers := [each for each in _wrappers if self._last[1] and _leads_part_of(group, each)]):
             return {}
         buffers = set().union(*map(_broadcast_by, wrappers))
+        for each in objects:  # A wrapper over all ranks that is in the state counts more than an older one.
+            if issubclass(type(each), DistributedDataParallel) and each.process_group is (group or dist.group.WORLD):
+                buffers -= _broadcast_by(each)
         return {
             f"{name}.{_DIGEST}": _digest_of(tensors[name])
             for name in sorted(self._last[1])

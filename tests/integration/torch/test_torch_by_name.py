@@ -315,10 +315,14 @@ def test_parameters_whose_entries_are_copies_may_not_change_places(ckpt: Checkpo
 
     model = nn.ParameterList(torch.zeros(2) for _ in range(3))
     model.register_state_dict_post_hook(copy_two)
-    ckpt.commit(1, state := {"model": model, "optimizer": with_own_moments(model)})
+    state: Any = {"model": model, "optimizer": with_own_moments(model)}
+    ckpt.commit(1, state)
     ckpt.restore(state, unexpected="raise")
     with pytest.raises(InvalidInputError, match="would get another's state"):
         ckpt.restore({"model": model, "optimizer": with_own_moments(model, is_fresh=True)})
+    del state["optimizer"].state[model[0]], state["optimizer"].state[model[2]]  # With no state, any order will do.
+    ckpt.commit(2, state)
+    ckpt.restore({"model": model, "optimizer": with_own_moments(model, is_fresh=True)})
 
 
 def save_within_a_global_hook(store: str, run: str) -> list[int]:

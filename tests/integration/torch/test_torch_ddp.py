@@ -116,6 +116,8 @@ def save_in_two_groups(store: str, run: str) -> tuple[list[str], list[float], li
         assert not model.running_mean.any()
         described: Any = ckpt.describe()
         assert set(described.tensors) == {f"model.{key}" for key in model.state_dict()}
+    with Checkpointer(store, f"{run}-wrapped-anew") as ckpt:
+        ckpt.commit(1, {"model": after_a_pass(DistributedDataParallel(model))})
     del wrapper
     return reasons, own, fresh.running_mean.tolist()
 
