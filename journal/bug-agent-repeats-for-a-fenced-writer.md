@@ -11,3 +11,6 @@ It was known from reading [the fix that records closed ranks](bug-readers-fail-a
 **Test.** `tests/simulation/cases/test_fenced_close.py`.
 
 **Cost.** One write to the catalog when a launch is fenced of which only some ranks have closed.
+
+A tester also measured a slower restore after a change of leader, in a fenced job of which one host had a closed rank and a dead one: 13 s, where it had been 3 s.
+By reading, that comes from this fix. The repeating kept that host's agent in the launch for 30 s after its last worker had left, so it told the new leader of both ranks. Now it leaves at once, and the record names only the closed rank, so the new leader waits its 10 s for the dead one. Before the fix it did so too once those 30 s were over.
