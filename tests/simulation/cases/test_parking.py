@@ -252,10 +252,11 @@ def test_it_outlasts_a_lack_of_both_memory_and_disk(monkeypatch: pytest.MonkeyPa
     play(script, SHAPE)
 
 
-def test_it_outlasts_a_change_of_leader_before_its_upload(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_it_outlasts_a_change_of_leader_before_the_memory_is_needed(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await strand(cluster, history)
         await asyncio.sleep(30)
+        assert is_parked(cluster)
         change_leader(cluster)
         await lack_memory(cluster, monkeypatch)
         await require_the_snapshot(cluster, history)
@@ -263,22 +264,40 @@ def test_it_outlasts_a_change_of_leader_before_its_upload(monkeypatch: pytest.Mo
     play(script, SHAPE)
 
 
-def test_it_outlasts_a_job_that_needs_the_memory_in_mid_upload(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize(
+    "upload_seconds",
+    [
+        pytest.param(100, id="its upload has ended"),
+        pytest.param(
+            400,
+            id="its upload still runs",
+            marks=pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A job does not wait for the upload."),
+        ),
+    ],
+)
+def test_it_outlasts_a_slow_upload_and_a_need_for_memory(upload_seconds: int, monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         async def upload_slowly(*arguments: Any) -> Any:
-            await asyncio.sleep(30)
+            await asyncio.sleep(upload_seconds)
             return await upload(*arguments)
 
         def available_bytes() -> int:
             return memory._RESERVE_BYTES + (3 if bytes_held_on(cluster, "host0", MODEL.run) else 64) * MIB
 
+        def is_uploading() -> bool:
+            return any(each.saves.is_uploading for each in launches_on(cluster, "host0"))
+
         await strand(cluster, history, mirror=False)
-        await asyncio.sleep(650)
         upload, cluster.hosts = Uploader.upload, ["host0"]
         monkeypatch.setattr(Uploader, "upload", upload_slowly)
+        await asyncio.sleep(330)
+        assert is_uploading()
+        await asyncio.sleep(320)
         monkeypatch.setattr(memory, "available_bytes", available_bytes)
+        assert is_uploading() == (upload_seconds > 350)
         job = Job(cluster, history, Model("other", (512, 512)), Program([Action("snapshot", after_seconds=5)], 1))
-        assert await outcomes(job, 1) == ["held"]
+        assert await outcomes(job, 1) == ["held"] and not bytes_held_on(cluster, "host0", MODEL.run)
+        monkeypatch.setattr(Uploader, "upload", upload)
         await require_the_snapshot(cluster, history)
 
     play(script, SHAPE)
