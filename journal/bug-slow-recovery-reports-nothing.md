@@ -11,3 +11,5 @@ A tester of the operator's tools found this.
 **Test.** `test_a_recovery_that_takes_long_still_says_what_it_has_recovered` in `tests/simulation/cases/test_slow_recovery.py`.
 
 **Cost.** `recover` can outlast its `--timeout` while the leader is at work on it. If the answer itself is lost, or a standby relays the request, the next try still says only that the store serves.
+
+**Open: it never times out while a SQLite catalog's disk hangs.** A tester of this fix found that. The keepalives could stop while a write is stuck, which was not tried. `test_a_recovery_that_is_stuck_times_out` is the expected failure.

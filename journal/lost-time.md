@@ -8,7 +8,7 @@ that. There are also two simpler rivals to the mirror. `python benchmarks/lost_t
 
 ## After the fixes
 
-One whole run of c235b14 took 817 s, with the default options on 32 cores. Only single tests ran beside it. No job broke down or restored a wrong byte, and **both ratios missed their targets.** The results file and the plot are of this run.
+One whole run of c235b14 took 817 s, with the default options on 32 cores. Single tests ran beside it, and one small store for three minutes. No job broke down or restored a wrong byte, and **both ratios missed their targets.** The results file and the plot are of this run.
 
 | | A call (ms) | Stalls | Redone | Waits | Lost a day | On c2004cb |
 |---|--:|--:|--:|--:|--:|--:|

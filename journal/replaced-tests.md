@@ -540,3 +540,9 @@ On e70d2184 this seed failed its check of progress, "hosts split between coordin
 The check already let its reader start one new launch in that case, within the same time. The seed's reader had run on another host, so the writer was the first to meet the cut. The writer now has the same excuse, on the same conditions and with the same limit.
 Its second reader found it slightly looser, since both may now be excused in one probe, and justified. The seed passes with it on e70d2184.
 The same reader found the case that 8b7865d7 replaced in `test_raised_restores.py` as strict on the outcome, though its fault is another: news that was sent but not read is no longer tested. Another found the two tests that 6b2b7f84 changed as strict as before, and a third the test of an emptied node that 967234a8 changed, which four planted bugs fail or pass just as before.
+
+## The changes since c235b14
+
+A reader who had written none of them checked the edits up to f48705f, and found no limit, timing or seed loosened. The test of a kept step in `test_snapshots_mended.py` now keeps the step after the snapshot, since the snapshot would otherwise fail. A tester found that two tests in `test_parking.py` no longer reached their cases, and they were replaced.
+
+Two tests failed on ee4e09c because a fix had changed the behaviour. The test of counted snapshots in `test_monitoring.py` now keeps the step after the snapshot too, and has `flush` make the commit that fails. The test in `test_transfer_dtypes.py` now saves a dtype in the encoding that an import writes, and still compares every byte.

@@ -19,6 +19,7 @@ from proxy import PUT, before_nodes, holding
 
 from integration.save.test_snapshots import begin, crashing, snapshot
 from shardline import Admin
+from shardline.errors import ShardlineError
 from shardline.local.ports import Ports
 from shardline.worker.staging import Copy
 
@@ -122,10 +123,12 @@ def test_snapshots_are_counted_apart_from_saves_and_their_failed_commits_with_th
         expected = {"snapshots_total run held": 3, "snapshots_total run skipped": 1, "saves_total run skipped": 0}
         eventually(lambda: expected.items() <= scrape(coordinator.metrics_port).items())
 
-    with crashing(cluster.launch("kept", 2, mirror=False, commit_every=0.01)) as job:
+    with crashing(cluster.launch("kept", 2, mirror=False)) as job:
         job.commit(1)
-        Admin(cluster.store, cluster.token, PATIENCE).keep("kept", 1)
-        assert snapshot(job, 1) == {"staged"}
+        assert snapshot(job, 1) == {"staged"}  # after the `keep`, the snapshot itself would fail
+        (admin := Admin(cluster.store, cluster.token, PATIENCE)).keep("kept", 1)
+        with pytest.raises(ShardlineError):
+            admin.flush("kept")
 
         def counts_each_failed_commit() -> bool:
             failures = cluster.log(coordinator.name).count("Run 'kept' aborted step 1")

@@ -35,7 +35,7 @@ def entries() -> dict[str, Any]:
         tensor = torch.from_numpy(items.view(np.uint8)).view(kind)
         state[f"torch {name_of(kind)}"] = Shard(Typed(items, name_of(kind)), items.shape, (0,))
         if not name_of(kind).startswith("q"):  # A save refuses a quantized tensor.
-            state[f"torch value {name_of(kind)}"] = to_plain("", (tensor, kind))
+            state[f"torch value {name_of(kind)}"] = to_plain("", (tensor, kind), is_for_any_reader=True)
     return state
 
 

@@ -81,3 +81,24 @@ def test_a_recovery_that_takes_long_still_says_what_it_has_recovered(monkeypatch
     monkeypatch.setattr(Records, "recover", recover_slowly)
     cluster, history = Cluster(Loop(0), Shape(domains=3)), History()
     cluster.loop.run(script())
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="The leader sends keepalives though it is stuck.")
+def test_a_recovery_that_is_stuck_times_out(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def hang(*arguments: object) -> None:
+        await asyncio.Event().wait()
+
+    async def script() -> None:
+        cluster.start_servers()
+        await commit(cluster, history)
+        cluster.kill("coordinator0")
+        cluster.etcd.keys = {}
+        cluster.start("coordinator0")
+        await asyncio.sleep(10)
+        with contextlib.suppress(UnavailableError):
+            async with asyncio.timeout(120):
+                await call(cluster, Recover(force=False), Recovered)
+
+    monkeypatch.setattr(Records, "recover", hang)
+    cluster, history = Cluster(Loop(0), Shape(domains=3)), History()
+    cluster.loop.run(script())

@@ -1,0 +1,9 @@
+# Open: with the Lightning example, the latest step can stay behind
+
+A tester of the fix for a callback's second save found this. Commit c235b14 does not have it.
+
+**How it showed.** A module stepped the raw optimizer, so `global_step` never moved. Every save after the first went to a folder, with no warning, and the run's latest step kept the first epoch's weights. A save also goes to a folder if a hook has changed a parameter since another save of that step.
+
+**Cause.** The strategy takes a second save of one `global_step` with other weights for a save on the side.
+
+**It is not fixed, and has no test.** The strategy could exempt a running `fit` whose count of batches has moved, which was not tried. The earlier fix stays, since without it a callback's save destroys committed weights, whereas here every path still loads what was saved under it.
