@@ -45,7 +45,7 @@ every matrix is larger than it. It is there because for about 1 ms it makes the 
 **Wrong guess.** I began with 1,024 items for every box and a budget of 32 MiB, thinking that a prefetched item costs next to nothing. It costs 37 ns,
 which by arithmetic is 4 ms for the benchmark's 100 boxes. So boxes under 8 MiB get fewer items, and the budget was halved.
 
-A difference that the sample missed was still saved as a blend. [That has since been fixed](bug-replicas-saved-as-a-blend.md).
+A difference that the sample missed was still saved as a blend. [That has since been fixed](bugs/replicas-saved-as-a-blend.md).
 
 **Only reasoned about.**
 - Each replica could hash its neighbour's part too, so that every saved byte is seen on two ranks. With two replicas that reads everything, and on an

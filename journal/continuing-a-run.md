@@ -33,7 +33,7 @@ A launch that turns out to be fenced by its inherited age must be recorded as su
 | Keep the first checkpoint of each hour. | Its reason never changes, but a clock that is set back lands in hours that have theirs, and nothing new is kept until it has caught up. |
 | **Keep the last of each of the last N hours that have one, in order of commit.** | Chosen, as restic does. Any jump only begins a new hour, so it costs one hourly and one daily checkpoint. |
 
-A clock that jumped at every commit still wore the old checkpoints away one by one, until [the leader compared it with its monotonic clock](bug-a-jumping-clock-wears-old-steps-away.md).
+A clock that jumped at every commit still wore the old checkpoints away one by one, until [the leader compared it with its monotonic clock](bugs/a-jumping-clock-wears-old-steps-away.md).
 
 A rescued commit goes once `keep_last` ordinary commits have followed it, which is when it would have gone had it been ordinary. Keeping the last three for good would hold 18 TB for a failure of months ago.
 

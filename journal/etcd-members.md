@@ -50,7 +50,7 @@ and repeats it only after 7 s. Now a learner that has a snapshot and does not se
 
 ## A restart while another member is down
 
-**The shortcut in this section has been taken out again,** since it [let an old disk vote](bug-old-etcd-disk-votes.md). Members wait for C.
+**The shortcut in this section has been taken out again,** since it [let an old disk vote](bugs/old-etcd-disk-votes.md). Members wait for C.
 
 At first no member ever trusted its directory. So with C down, say for a repair that takes days, a plain restart of B stopped the store until C was back.
 

@@ -602,7 +602,7 @@ and a drain let go of a node because a step only seemed lost (13014660). In the 
 | Seed | Cause | Fix |
 |---|---|---|
 | 14003272 | A host lost power after its ranks had staged a launch's first snapshot, and before it sent its layout. A flush waited for that snapshot until its deadline. | The flush stops waiting once that host counts as lost. |
-| 14005610 | The only reachable leader was restarting, so one fetch failed to renew the placements. The fetches beside it took the old ones for confirmed, and raised `DataLossError` for a step that was intact. | Until a renewal succeeds, they raise `UnavailableError` and try again. Its second reader found that this [missed a silent leader](bug-loss-reported-while-the-leader-is-silent.md). |
+| 14005610 | The only reachable leader was restarting, so one fetch failed to renew the placements. The fetches beside it took the old ones for confirmed, and raised `DataLossError` for a step that was intact. | Until a renewal succeeds, they raise `UnavailableError` and try again. Its second reader found that this [missed a silent leader](bugs/loss-reported-while-the-leader-is-silent.md). |
 | 14004238 | A rescue committed while a check took the store for idle. | [The check allows the rescue its writes](replaced-tests.md#a-rescue-in-a-store-that-should-be-idle). |
 
 Both fixes have a scripted case that fails without them. The first version of the second case passed on the old code too, because its state was too small for two fetches at once.

@@ -22,6 +22,6 @@ Signals excuse no error. Without the option, a seed draws the faults that it dre
 The first three need new rules for the errors that are then right. Root is exempt from the limit on threads, and a running process's calendar cannot be moved from outside.
 
 **What it found.** One run on etcd had 171 faults and 606 commits, and no wrong answer. Two ranks' restores raised `InternalError` while the leader had no memory. That is the documented error, so the judge now allows it while that fault is in force.
-`make faults` has no lane for these. Its runs of the history checker already take turns, and [a server without memory can crash](bug-node-exits-when-short-of-memory.md), which the checker reports.
+`make faults` has no lane for these. Its runs of the history checker already take turns, and [a server without memory can crash](bugs/node-exits-when-short-of-memory.md), which the checker reports.
 
 **A wrong first try.** A limit of no descriptors at all also fails `poll` with EINVAL, which gave over a thousand false violations. No real shortage does that.

@@ -16,7 +16,7 @@ Waiting for `save_deadline` would cost each of those restarts ten minutes, and a
 it may still commit, and the restart has then read the step that was the latest when it asked (`test_serving.py`).
 
 **Ten seconds for a host that was lost in the middle of a `save`.** The mirrors may hold every part of the last snapshot, but only that host knows whether its ranks had staged the later save too.
-9c4015d waited half a second, and so [went back behind a staged save](bug-restart-skips-a-staged-save.md). With no such save, a restart does not wait for a host whose part is mirrored, and takes as long as on 9c4015d (`test_short_waits.py`).
+9c4015d waited half a second, and so [went back behind a staged save](bugs/restart-skips-a-staged-save.md). With no such save, a restart does not wait for a host whose part is mirrored, and takes as long as on 9c4015d (`test_short_waits.py`).
 
 ## Losses that no store can avoid
 

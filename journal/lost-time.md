@@ -19,7 +19,7 @@ One whole run of c235b14 took 817 s, with the default options on 32 cores. Singl
 | No mirror, and a commit every 4 minutes | 116 | 502 | 86 | 21 | 609 | 137 |
 | The mirror, and a commit every 20 minutes | 129 | 559 | 36 | 11 | 606 | 80 |
 
-The call grew because it [watches the pages](bug-overlap-misses-a-write-through-numpy.md) of tensors on the host. That fix stays, since without it a save can commit values that the state did not have at the call.
+The call grew because it [watches the pages](bugs/overlap-misses-a-write-through-numpy.md) of tensors on the host. That fix stays, since without it a save can commit values that the state did not have at the call.
 The waits are a restart's 10 s for a lost host, which count as 50 s at this speed-up. The rest of this page is about c2004cb.
 
 ## The result

@@ -17,7 +17,7 @@ A reader who had written none of the checks then went through the rest. [A secon
 | A rewind without witnesses | For any partition of a coordinator, and any two faults of nodes. | If two domains were down, full or cut off from a coordinator together, a coordinator was paused, or the nodes had an outage. |
 | Such a rewind may have had an effect | If it had `overwrite`. | Only if, besides, a launch that its first try had not fenced may have changed the run while the command ran. |
 
-One excuse is new, for [the minute in which a new leader waits for lost ranks](bug-pin-expires-before-its-minute.md).
+One excuse is new, for [the minute in which a new leader waits for lost ranks](bugs/pin-expires-before-its-minute.md).
 
 **The share of a run that an outage excuses has hardly fallen.** It used to be given as the time from a fault to the next commit, which left out that a call lasts 15 s. A run now prints the share of its seconds in which a restore could raise unblamed.
 That was 80% for one record under both the old rule and the new, where the old figure was 58%. Two more runs had 81% and 83%. Faults are in force for about half of a run, and come in bursts of nine, so nearly any 15 s have one that matters.
@@ -36,7 +36,7 @@ The record now says who leads, which the conductor reads in the coordinators' lo
 | An outage, for a join or a restore | If a fault had been in force within 20 s of the error, or 35 s for a cut. | If besides, faults account for the call's last 15 s, with no gap of over 5 s. A fault counts for its own time, twice that again, and 3 s, or 12 s if something may have to start anew. |
 | | For any coordinator. | Not for one that stood by from before the fault until after the error. |
 | A rewind without witnesses | For a pause or a partition of any coordinator. | Likewise not for a standby. |
-| A later restore lifts the claim on a held snapshot | Always. | Only if some rank began it and did not raise. Otherwise the snapshot must be rescued, unless one of its hosts is lost or out of reach, which is [a known issue](bug-raised-restore-and-lost-host-lose-a-snapshot.md). |
+| A later restore lifts the claim on a held snapshot | Always. | Only if some rank began it and did not raise. Otherwise the snapshot must be rescued, unless one of its hosts is lost or out of reach, which is [a known issue](bugs/raised-restore-and-lost-host-lose-a-snapshot.md). |
 
 A restore that says that it waits for another launch keeps the earlier rule of 20 or 35 s, since each break begins its wait of 10 s anew. So do a command, a `close` and a `flush`. Each has its own line in a run's figures.
 
@@ -61,7 +61,7 @@ In "old rot and another node that is away" the restore now raises 15 s after the
 
 | Excuse | It held | It now holds |
 |---|---|---|
-| Bits flipped during the restore | For `DataLossError` after any flipped bit. | Never. [It hid a bug.](bug-loss-reported-for-bits-flipped-on-the-way.md) |
+| Bits flipped during the restore | For `DataLossError` after any flipped bit. | Never. [It hid a bug.](bugs/loss-reported-for-bits-flipped-on-the-way.md) |
 | A later restore of the job lifts the claim on its snapshot | Unless its step was not there. | Not if it raised on every rank, and was no rewind. A lost host then excuses the loss only if the catalog had allowed that restore to return, which is a known issue. |
 | Every copy out of reach | A restore that had raised or died counted as waiting for ever, and so did any agent that had ever been told to stop. | Only while that restore or agent was there. |
 | No commit possible for five minutes | For two sick domains, however many were well. | If the others are too few for a commit. |

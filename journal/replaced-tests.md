@@ -73,7 +73,7 @@ raises. In both cases below such a script committed step 1 over the run. Both ar
 - A job counted as restored if any rank had. Now all must have. The price is that a job which loads on one rank alone counts as a fresh start, so the checkpoints that it finds become kept.
 
 Three more are beyond the store's sight, and are now limits in [the promises](../docs/promises.md): a `load_state_dict` that raises inside `dcp.load`, a rollback that does not
-go through the saving Checkpointer, and a rewind before a `StorageWriter`'s first save. The first [was fixed later](bug-failed-dcp-load-counts-as-a-restore.md).
+go through the saving Checkpointer, and a rewind before a `StorageWriter`'s first save. The first [was fixed later](bugs/failed-dcp-load-counts-as-a-restore.md).
 
 ## The probe that found an empty run
 
@@ -427,12 +427,12 @@ Three more tests had only their stand-ins changed. The status in `test_drain_ver
 
 ## Checks of snapshots that were given back or stranded
 
-The fixes for [a restore that raised](bug-raised-restore-and-lost-host-lose-a-snapshot.md) and for [hosts that are cut off](bug-cut-off-hosts-cost-a-held-snapshot.md) each widened a check of the simulator.
+The fixes for [a restore that raised](bugs/raised-restore-and-lost-host-lose-a-snapshot.md) and for [hosts that are cut off](bugs/cut-off-hosts-cost-a-held-snapshot.md) each widened a check of the simulator.
 A tester who wrote neither read them, and found both wider than the fixes needed. A second developer read the tester's narrower checks, and applied them unchanged.
 
 | Check | What it let through | What it requires now |
 |---|---|---|
-| A snapshot that commits after a later restore was answered | That restore could still return afterwards, which hid [a wrong answer](bug-rollback-returns-after-its-snapshot-committed.md). | It returns on no rank, before or after the commit. |
+| A snapshot that commits after a later restore was answered | That restore could still return afterwards, which hid [a wrong answer](bugs/rollback-returns-after-its-snapshot-committed.md). | It returns on no rank, before or after the commit. |
 | When a restore counts as abandoned | It was enough that any other launch began to restore. | The job has lost a rank, or the other launch's restore has waited for 5 s. |
 | A snapshot that lacks a part and stays in memory | Any that had once been whole could stay for ever. | Beyond ten minutes, the launch is not fenced and the leader still lists the snapshot. |
 
@@ -452,14 +452,14 @@ A reader who had written none of them checked these, up to 595cfb8. Verdicts com
 | Its excuse for full disks now counts domains as well as nodes | Looser in form only. It takes five minutes, and the checker fills no disk for more than 8 s. |
 | Launches that aim at a save behind snapshots take one snapshot, and not four | **An easier workload, and accepted.** Launches aim only after the planned faults, so the planned run is as it was, with its bursts of four. The floor and the judge of skips are unchanged, and the skip after four snapshots is documented. The floor no longer shows that a save ever commits behind more than one. |
 | The simulator: flipped bits, copies out of reach, five minutes without a commit, and the incidents that now look at their jobs' errors | Stricter. |
-| The simulator: a host lost after its job's restore had raised | Stricter, but **wider than it needed to be, and narrowed.** It excused the whole of [a bug that has been fixed](bug-raised-restore-and-lost-host-lose-a-snapshot.md). It now holds only if the catalog had allowed that restore to return. A planted leader that never gives a snapshot back passed before, and is caught now. |
+| The simulator: a host lost after its job's restore had raised | Stricter, but **wider than it needed to be, and narrowed.** It excused the whole of [a bug that has been fixed](bugs/raised-restore-and-lost-host-lose-a-snapshot.md). It now holds only if the catalog had allowed that restore to return. A planted leader that never gives a snapshot back passed before, and is caught now. |
 | The auditor joins pieces with the store's own `pieces.join` | As strict. It reads the pieces from the catalog itself, and the result must pass the record's checksum. It caught three planted bugs: pieces in use that are deleted, pieces in the wrong order, and a `join` that returns the head. Only `test_large_records.py` has records that are large enough for pieces. |
 | The simulator adds up the nodes' lists of changes, has a fixed amount of free memory, and replays more failures | As strict. No draw has changed, and a violation counts whether or not it replays. |
 | The soak fills etcd's log after the warm-up, with entries of the real size | As strict, with the same limits, faults and seed. The old filler made a bounded log look like a leak. |
 | The soak leaves out the holes in Go's heap | **Looser, and narrowed.** Live objects count in full, but holes could have grown without any bound. The whole resident memory is checked again, in a line of its own that allows 20 MB where the old one allowed 1 MB. That is still looser than at cc5024c, and it is a figure taken from the runs that failed, which grew by 10, 12 and 19 MB. What justifies it is one run of 2,400 saves that levelled off. |
 | The soak counts the database's bytes in use, and not its file | **Looser, and put back.** The file's size had not failed. Both are now checked, with the old limit. |
 
-**The soak on etcd [failed its one run](bug-etcd-soak-does-not-level-off.md) after this,** on both of those lines and on two that the reader had not touched. The simulator's seeds 0 to 168 pass with its narrowed excuse.
+**The soak on etcd [failed its one run](bugs/etcd-soak-does-not-level-off.md) after this,** on both of those lines and on two that the reader had not touched. The simulator's seeds 0 to 168 pass with its narrowed excuse.
 
 ### Other tests
 
@@ -474,7 +474,7 @@ A reader who had written none of them checked these, up to 595cfb8. Verdicts com
 | `test_a_run_can_keep_a_year_of_commits` | **Looser, and mended.** It scaled the year and etcd's limit down by 256, but not the record's new bound, so it would have passed with a bound far too small for a year. It now scales that too, and passes. |
 | `test_record_format.py` | As strict. It has a count for the new format, and the released one is unchanged. |
 | `test_nodes_that_were_drained_long_ago_do_not_outvote_the_real_ones` | Stricter. Its steps and assertions have moved into helpers unchanged, and its second case must now pass. |
-| Three cases that expect a stranded snapshot's memory back, in `test_after_trouble.py`, `test_snapshots_mended.py` and `test_serving.py` | Looser, and forced: [the rule changed](bug-cut-off-hosts-cost-a-held-snapshot.md), so they first make memory short. None waits longer than it did. |
+| Three cases that expect a stranded snapshot's memory back, in `test_after_trouble.py`, `test_snapshots_mended.py` and `test_serving.py` | Looser, and forced: [the rule changed](bugs/cut-off-hosts-cost-a-held-snapshot.md), so they first make memory short. None waits longer than it did. |
 | `test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_the_runs` | As strict. Its timing has changed, but only so that no poll mends the disk before the test looks. |
 | `test_restore_partitions.py`, `test_exits.py`, and the tests that lost an `xfail` mark | Stricter. The first keeps its seed and adds five. |
 | The stand-ins in `test_slow_leader.py`, `test_meanwhile.py`, `test_drain_verb.py` and `test_late_rewind.py` | As strict. |
@@ -504,8 +504,8 @@ Four records of real runs were judged again with both narrowings, and none has a
 |---|---|
 | The checks that came to use `bytes_held_on`, in `test_stranded.py`, `test_after_trouble.py` and `test_snapshots_mended.py` | Forced, since a parked snapshot keeps its launch. Those that ask for memory to be held are stricter. The four that ask for it back were **looser, and are mended:** they would have passed with a launch or a part that stayed for no reason. `has_freed_all` allows only parked parts, with no arena. No wait has changed. |
 | `carry` in `test_extra_state.py` | **Looser, and mended.** It hid Transformer Engine from every save, so a save that refused a sound state would have passed. Now only a state that the restore must refuse is saved in that way, as in `test_megatron.py`. |
-| `test_neither_leader_gives_an_older_step_…`, which replaces an expected failure | Stricter about answers, since it asks both leaders, with the job on either side. **Looser about time, and accepted:** the successor must commit only once the partition has healed. One of the two leaders must wait, and [another case rules out the old one](bug-a-new-leader-does-not-displace-the-old-one.md). |
-| `test_failing_leaders.py` (07d0e41) | It dropped the two cases in which large packets are lost both ways. Both pass, and **are back.** A later fix added a standby that lacks a node, and moved the test from three domains to six. It now has both sizes. With that standby, the case that is back **showed [a bug](bug-a-failing-leader-starves-the-standby.md), which is fixed.** |
+| `test_neither_leader_gives_an_older_step_…`, which replaces an expected failure | Stricter about answers, since it asks both leaders, with the job on either side. **Looser about time, and accepted:** the successor must commit only once the partition has healed. One of the two leaders must wait, and [another case rules out the old one](bugs/a-new-leader-does-not-displace-the-old-one.md). |
+| `test_failing_leaders.py` (07d0e41) | It dropped the two cases in which large packets are lost both ways. Both pass, and **are back.** A later fix added a standby that lacks a node, and moved the test from three domains to six. It now has both sizes. With that standby, the case that is back **showed [a bug](bugs/a-failing-leader-starves-the-standby.md), which is fixed.** |
 | `test_nor_does_it_go_back_to_the_step_of_a_rewind_that_was_undone` (11167d4) | The dropped assertion was wrong, since the list still names the removed step. **It now asks that no remaining step is abandoned.** |
 | `test_silent_readers.py` | As strict. A reader's end is recorded in another way, and the counts are the same. |
 | `test_more_ranks_divide_the_keys_that_one_has_saved` | Stricter. The case that was expected to fail must pass. |

@@ -228,4 +228,4 @@ Once each, as part of `make faults`, at a load of about 70 on 32 cores. The cold
 | The catalog's records, kB | 7.9 | 9.9 | 10.1 | 10.2 | 10.9 |
 
 The records are level, and etcd's log shows compactions throughout the run. The database's file never shrinks, so one late compaction could explain its single step, but we have not shown that.
-The memory rises in every quarter, and that is not explained. The run was not repeated. [It was explained later](bug-etcd-soak-does-not-level-off.md), and the check was replaced.
+The memory rises in every quarter, and that is not explained. The run was not repeated. [It was explained later](bugs/etcd-soak-does-not-level-off.md), and the check was replaced.

@@ -70,7 +70,7 @@ What was given up:
 - Recovering into a catalog at another location needs `recover --move-catalog`, if the nodes list several coordinators. The command ignores the flag while the store serves.
 - Two lists of etcd URLs that share one are the same location.
 - `status` names a refused coordinator only if it is in `--store`. Any other says so in its own log. The leader does not know of either, so its `refused` metric counts only nodes.
-- Two empty etcds could divide the nodes of a store at its very first start, [which now takes a pause too](bug-two-empty-etcds-divide-the-nodes.md).
+- Two empty etcds could divide the nodes of a store at its very first start, [which now takes a pause too](bugs/two-empty-etcds-divide-the-nodes.md).
 
 Of 150 seeds of the simulator, one failed, with a `KeyError` in the checker of witnesses after `recover --force`. That fault of the checker had been mended separately, and the same run passes with the mended one.
 

@@ -4,14 +4,14 @@ The review of 9c4015d left these untried. The worst come first.
 
 | Suspicion | How it was judged | Result |
 |---|---|---|
-| A Slurm epilog kills the service agent during a rescue. | By reading the unit and several sites' published epilogs. No epilog was run. | Real. [The guide now has a recipe](bug-schedulers-end-the-agent-first.md), which is all that can be done. |
-| The DaemonSet has no priority. | By reading. No Kubernetes was run. | Real, and [fixed in the example](bug-schedulers-end-the-agent-first.md). |
-| Touching an arena raises SIGBUS with `vm.overcommit_memory=2`. | By reading, and on a made-up `/proc`. The setting is the whole machine's, and was left alone. | Real by reading, and [fixed](bug-strict-overcommit-kills-a-worker.md). |
-| `prepare` waits only 3 s for an eviction. | With an agent that is paused for 4 s. | Shown, and [fixed](bug-prepare-gives-up-on-an-eviction.md). |
+| A Slurm epilog kills the service agent during a rescue. | By reading the unit and several sites' published epilogs. No epilog was run. | Real. [The guide now has a recipe](bugs/schedulers-end-the-agent-first.md), which is all that can be done. |
+| The DaemonSet has no priority. | By reading. No Kubernetes was run. | Real, and [fixed in the example](bugs/schedulers-end-the-agent-first.md). |
+| Touching an arena raises SIGBUS with `vm.overcommit_memory=2`. | By reading, and on a made-up `/proc`. The setting is the whole machine's, and was left alone. | Real by reading, and [fixed](bugs/strict-overcommit-kills-a-worker.md). |
+| `prepare` waits only 3 s for an eviction. | With an agent that is paused for 4 s. | Shown, and [fixed](bugs/prepare-gives-up-on-an-eviction.md). |
 | Repair on 512 nodes deposes the leader. | By a measurement and by reading. See below. | Dismissed, but not tried on real nodes. |
-| Mirrors are freed on the agent's loop. | | [Fixed earlier](bug-freeing-arenas-loses-held-snapshot.md). |
-| A restore by columns costs the leader 52 s, and a large demand is dropped. | | [Fixed earlier](bug-resharding-overflows-the-owners-answer.md). |
-| A stranger chooses costly groups in TLS. | | [It has its own page](bug-costly-groups-in-tls.md). |
+| Mirrors are freed on the agent's loop. | | [Fixed earlier](bugs/freeing-arenas-loses-held-snapshot.md). |
+| A restore by columns costs the leader 52 s, and a large demand is dropped. | | [Fixed earlier](bugs/resharding-overflows-the-owners-answer.md). |
+| A stranger chooses costly groups in TLS. | | [It has its own page](bugs/costly-groups-in-tls.md). |
 | A coordinator, `many_names.py` and `lost_time.py` ended or hung for no known reason. | No log or trigger is known. | Not settled. Both soaks and the history checker report a server that ends by itself. |
 
 ## Repair on 512 nodes

@@ -58,6 +58,6 @@ Sending all records each time would cost their size at every change of the witne
 
 ## What is open
 
-- `recover --force` believes the nodes that answer. On a blank catalog those may be another store's, if [no real one answers](bug-forced-recovery-chooses-another-store.md). A copy's disk at a real node's address still looks like a rollback, and only the operator's consent guards against it.
-- If real nodes are refused although they have the only record copies of a commit, `recover --force` follows the others unless the operator has stopped those first, as the manual says. It names the nodes that it leaves out, and [lists their checkpoints as deletions](bug-forced-recovery-drops-a-commit-without-asking.md).
+- `recover --force` believes the nodes that answer. On a blank catalog those may be another store's, if [no real one answers](bugs/forced-recovery-chooses-another-store.md). A copy's disk at a real node's address still looks like a rollback, and only the operator's consent guards against it.
+- If real nodes are refused although they have the only record copies of a commit, `recover --force` follows the others unless the operator has stopped those first, as the manual says. It names the nodes that it leaves out, and [lists their checkpoints as deletions](bugs/forced-recovery-drops-a-commit-without-asking.md).
 - If a disk is emptied during the write of the store's record, and the node dies before its second look, that record stays alone until a leader refills the node. A run's record copy that has rotted leaves the same state.

@@ -306,7 +306,7 @@ def test_all_ranks_save_rank_0_s_paths(healthy: Cluster, tmp_path: Path, monkeyp
         assert output_of(launcher).count("right") == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lightning-second-save-replaces-the-step.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lightning-second-save-replaces-the-step.md")
 def test_a_save_after_a_write_through_data_replaces_no_step(
     healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -1,4 +1,4 @@
-"""Faulty programs whose calls are those of sound ones. See journal/bug-changes-that-no-call-shows.md."""
+"""Faulty programs whose calls are those of sound ones. See journal/bugs/changes-that-no-call-shows.md."""
 
 import secrets
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""Faults that leave nothing in reach which knows better. journal/bug-no-trace-left.md has the proofs."""
+"""Faults that leave nothing in reach which knows better. journal/bugs/no-trace-left.md has the proofs."""
 
 import asyncio
 

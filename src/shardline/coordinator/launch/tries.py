@@ -1,7 +1,7 @@
 """Keeps a save from before a rollback through another Checkpointer apart from one after it. It does no I/O.
 
 A save fails if one rank had made a restore before it that another rank makes only after it. Such a restore may be a
-rollback or only an evaluator's. journal/bug-rollback-by-a-reader-mixes-two-tries.md shows what can be told apart.
+rollback or only an evaluator's. journal/bugs/rollback-by-a-reader-mixes-two-tries.md shows what can be told apart.
 A rollback from memory shows only where it makes the ranks' calls go back to an earlier step.
 """
 

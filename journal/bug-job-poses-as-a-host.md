@@ -1,19 +1,0 @@
-# A job that knows a launch's name can pose as one of its hosts
-
-**This is open.** It cannot be closed while all jobs share one credential.
-
-**How it showed.** A tester of the fixes to the catalog suspected it. In the simulator, another job replaces a held mirror with `BeginMirror` and `PutMirror`. The part's own host is lost, the rescue commits the forged bytes, and the restart restores them.
-By reading, such a job can also tell the leader that it holds a part, or join a restore's `Demand` and become an owner.
-
-**Cause.** All that makes a process a host of a launch is the job token and the launch's name. The name is often a scheduler's job number, it crosses the network, and warnings give it to other launches of the run.
-
-**Why there is no fix within one job token.**
-1. An agent may die at any time, and a new process with a new key then takes its place. It has what its workers give it: the token, the run, the launch's name and their ranks. A hostile process with the same inputs can send the same messages, so no rule can admit the one and refuse the other.
-2. Guarding the mirrors alone gains nothing. A partner could demand that the sender is the agent whom the leader names, but by 1 the forger can be that agent, or can offer the leader a mirror of its own.
-3. Digests in the manifest would stop a forged owner, and not a forged mirror, which comes before the manifest. Nor would they keep a job from choosing what another restores. P103 lets any job launch any run and commit any step anew, with any bytes, and the next restore must return those.
-
-So it takes a credential for each run, which this version does not have. Until then, teams that do not trust each other need a store each.
-
-**What is closed.** A job that does not pose as a host cannot get between others: see [posing as a server](bug-job-poses-as-a-server.md) and [an agent's cache](bug-job-poisons-an-agents-cache.md).
-
-**Test.** `test_a_rescue_commits_no_mirror_that_another_job_has_sent` in `tests/simulation/cases/test_posing_as_a_host.py` is the expected failure. Its other case leaves the forger out, and passes.
