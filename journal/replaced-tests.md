@@ -343,7 +343,7 @@ The check now subtracts four writes for each rescue that commits in those 10 s. 
 
 ## The changes since 9c4015d
 
-A second reader, who wrote none of them, read every change to a test, check or excuse that existed on 9c4015d. Each `bug-*.md` has its author's reasons.
+A second reader, who wrote none of them, read every change to a test, check or excuse that existed on 9c4015d. Each page in `bugs/` has its author's reasons.
 "Narrowed" means that the change was needed but allowed more than it had to, and that the reader has made it stricter.
 
 | Change | Why the old one had to go | Verdict |

@@ -2,7 +2,7 @@
 
 This covers `odd_values`, which the review of 9c4015d found.
 
-**How it showed.** An array whose items have no bytes could not be restored. A bfloat16 scalar could be read only where ml_dtypes was loaded. A bfloat16 field came back as raw bytes. `cast` rounded a big-endian int64 and wrapped a date. The fifth is in bug-empty-list-differs-without-a-warning.md.
+**How it showed.** An array whose items have no bytes could not be restored. A bfloat16 scalar could be read only where ml_dtypes was loaded. A bfloat16 field came back as raw bytes. `cast` rounded a big-endian int64 and wrapped a date. The fifth is in empty-list-differs-without-a-warning.md.
 
 **Cause.** The restore asked for chunks that were never stored, NumPy describes such fields as raw bytes, and the test of a cast went by the dtype's spelling.
 

@@ -4,7 +4,7 @@ A tester of the fixes to programs found this, as `one_rank_reading_stops_all_sav
 
 **How it showed.** All ranks opened a read-only Checkpointer, and only rank 0 restored. Every later save failed with "could mix two tries".
 
-**Cause.** The fix in bug-rollback-by-a-reader-mixes-two-tries.md took the other ranks for ones that had yet to make that restore.
+**Cause.** The fix in rollback-by-a-reader-mixes-two-tries.md took the other ranks for ones that had yet to make that restore.
 
 **Fix.** A save also says which launches its process has closed. A rank that has closed the reader can make none of its restores any more, so its save is not from before one.
 

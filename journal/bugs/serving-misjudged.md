@@ -1,6 +1,6 @@
 # The leader misjudged whether the store was serving
 
-Found by a tester of the fixes to snapshots. The rule is in bug-outage-loses-held-snapshot.md. The tests are in `tests/simulation/cases/test_serving.py`.
+Found by a tester of the fixes to snapshots. The rule is in outage-loses-held-snapshot.md. The tests are in `tests/simulation/cases/test_serving.py`.
 
 | Script | How it showed | Cause | Fix |
 |---|---|---|---|

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_restart_after_the_last_commit_writes_the_final_weights` in `tests/trainers/test_torchtitan_restarts.py`.
 
-**Cost.** Starting a finished job again rewrote its final weights, until bug-torchtitan-restart-rewrites-whole-weights.md.
+**Cost.** Starting a finished job again rewrote its final weights, until torchtitan-restart-rewrites-whole-weights.md.
