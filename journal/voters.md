@@ -1,0 +1,66 @@
+# Fixed voters
+
+## The problem
+
+The catalog elects the leader and orders the changes, but it can be lost, put back or copied. So the nodes keep copies of the records. Up to 2346c71 they did so under a second
+consensus protocol: a list of witnesses that shrank and grew by itself, quorums smaller than a majority, and exceptions for pins, removals, stuck commits and a lone coordinator.
+Each exception was a wrong answer, and each patch (tenures, rivals, former quorums, the change mark) stalled some sound store. It explained 21 of 67 known issues.
+
+## The design
+
+The nodes only fence. One node in each failure domain is a *voter*, and everything takes a majority of them.
+
+**Records** (`format/store.py`). `Store.voters` lists the voters' names. A `RecordCopy` has a version, whose high bits are its term's number, the term's random id, and `follows`:
+the last version of that record in each earlier term. The store's copy has the lineage of terms. So a leader can tell exactly whether a node's copy is an ancestor of its own
+(`records/lineage.py`). Any other copy is *unknown*.
+
+**A node** (`node/records.py`) keeps its copies in `notes/`, the term that it has taken in `shardline-term`, unknown copies in `aside/`, and room for all these in `shardline-reserve`.
+It has *caught up* if it holds the store's record, which is always sent last, and has lost no file since. Its *life* is a random number that changes when it starts or finds a file gone.
+Every request that writes records names the life that the leader saw, so nothing meant for one disk reaches its replacement.
+
+| Message | The node |
+|---|---|
+| `ListRecords` | says which copies it has. |
+| `TakeTerm` | durably takes the term and then says the same. It refuses an older term, and an equal one with another id. |
+| `PutRecordCopies` | sets the unknown copies aside and stores these, if the term is exactly the one that it has taken. It deletes nothing. |
+| `DeleteDead` | deletes the saves that a record on a majority has declared dead, except those that a copy in `aside/` lists. |
+| `GetOrigin` | says from memory which term it has taken. This is the roll call. |
+
+**A leader's start** (`voters/opening.py`, judged by `voters/verdict.py`):
+
+1. It lists the nodes' records. If one knows more than the catalog, it stops until `recover`, and has disturbed nobody.
+2. It has the nodes take a term above all that it has seen, and judges their records again.
+3. A roll call shows that a majority of the voters, all caught up, still have the term, in the same lives.
+4. It writes the store's record in its term. It serves once a majority holds that, and so holds every record.
+
+An unknown copy from before the catalog's last term stops nothing if a majority has none. That is the late node of an earlier start. A catalog that shows a term to have served needs one voter that holds that term,
+or it may be a clone's, which would delete what the clone has retired.
+
+**A change** (`records/store.py`) is one write to the catalog, and then `Fence.make_durable`. Only after that is it shown, and only then are the nodes told what is dead. A voter counts only once it holds
+the store's record of this term. A read calls `Fence.confirm`. The record store knows nothing else of nodes: `voters/fence.py` implements that interface, over `voters/replicas.py`.
+
+**The list** changes by one name at a time (`voters/majority.py`), and the change needs a majority of the list before it and of the list after it. A domain gets a seat when one of its nodes has caught up. A draining node loses its seat. A failed voter's seat moves
+to another node of its domain in two steps, out and then in, since majorities of {A, B, C} and {A', B, C} need not meet. A dead domain keeps its seat until it is drained.
+
+**An empty voter** is sent records only after a roll call that began after the leader had seen that life empty.
+
+**A young store,** whose catalog has no run, may also begin when *all* of its voters have taken the term, empty or not. A blank catalog takes its first voters from `--nodes` empty nodes. It counts as lost if a node names that very catalog, or if half of the nodes belong to one store.
+Any other disk is a stranger's, and is left alone.
+
+**`recover`** fences n - majority + 2 of the n voters that the newest store record names. It takes the newest copies among the holders of the newest term, and goes on as that term's leader. It passes over a term that so many voters lack, as a clone's.
+**`recover --force`** does with the nodes that answer. They become the voters, under a new store id. Nodes with a former id rejoin like empty ones. Each run's serials jump to `Store.first_serial`, and those that were skipped or open are never declared dead.
+
+## The proofs, in short
+
+A change is *durable* once a majority holds it, together with the store's record of its leader's term.
+
+1. **One leader at a time.** At step 3 a majority had term T at one instant. Any majority of an earlier leader includes one of them, which refuses. If that one loses its disk, an earlier leader can make it count again only after a roll call without it, which meets another of them.
+   Without step 3 this fails: C takes T and is emptied, the old leader confirms with A and B and refills C, and only then B takes T.
+2. **A leader that serves has every durable change.** Its majority includes a voter that stored the change before it took T, or that has since caught up from a leader which had it. That voter listed it at step 2, and no voter of that majority had an unknown copy.
+3. **Changes of the list keep 1 and 2.** Majorities of lists that differ by one name meet. A leader changes the list only after its own term's record is durable, and one change at a time. A catalog that is further behind names a list of which every majority includes a holder of a later store record, which stops it.
+   A holder of a store record holds all records from before it, so a new list inherits every durable change.
+4. **No wrong deletion.** A node deletes only what a durable record declares dead, and by 2 every later leader has that record.
+5. **No old step as the latest.** The roll call begins after the request has arrived. By 1, no later leader had begun by then. A pin is a change, so its own majority shows the same.
+6. **`recover` survives one old disk.** Every majority includes two of the fenced voters, so one that tells the truth. So the newest term that they hold is at least the last that served, its holders have all durable changes of earlier terms by 2, and each of its own is on one of them.
+   A term that all of so many voters lack made nothing durable. `recover` returns only when as many hold its own record, so every earlier catalog is found to be behind.
+7. **Save ids are never reused.** Hosts learn a serial only when the record that issues it is durable. A forced recovery may lack that record, and goes on from its own term's number times 2^32.
