@@ -69,7 +69,7 @@ CASES = {
     "leader-has-only-nodes": Case(1, _APART + both_ways(HOSTS, [LEADER])),
     "leader-lacks-standby-and-a-host": Case(1, _APART + both_ways(HOSTS[:1], [LEADER])),
     "standby-lacks-leader-and-a-host": Case(0, _APART + both_ways(HOSTS[:1], [STANDBY])),
-    "a-host-flaps-between-parted-coordinators": Case(1, _APART, in_turn=_FLAPPING_HOST[:3]),
+    "a-host-flaps-between-parted-coordinators": Case(3, _APART, in_turn=_FLAPPING_HOST[:3]),
 }
 
 

@@ -18,7 +18,7 @@ def test_a_new_address_every_hour_leaves_no_growing_table(monkeypatch: pytest.Mo
     clock = SimpleNamespace(now=0.0)
     monkeypatch.setattr(runtime, "now", lambda: clock.now)
     check = IdentityCheck(cast(Catalog, None), LeaderSettings("c:1", 1, 600))
-    transfer = LeadershipTransfer(lambda *_: Connections(6, True, 1), lambda: Connections(5, True, 1))
+    transfer = LeadershipTransfer(lambda *_: Connections(True, 1), lambda: Connections(False, 1))
     for hour in range(100):
         clock.now = 3600.0 * hour
         check.hear(NodeHeartbeat("node", f"host{hour}:1", Origin(), ["c:1"], "", 1))

@@ -13,12 +13,11 @@ from shardline.coordinator import handlers
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.election.connectivity import Connectivity
 from shardline.coordinator.election.leadership import Leadership
-from shardline.coordinator.election.transfer import Connections, LeadershipTransfer
+from shardline.coordinator.election.transfer import Connections, LeadershipTransfer, count_lacking
 from shardline.coordinator.nodes.health import count_domains
 from shardline.coordinator.nodes.registry import fetch_record_copies
 from shardline.coordinator.records import lineage, quorum, recovery
 from shardline.coordinator.records.pieces import RECORD_BYTES_MAX
-from shardline.coordinator.records.quorum import WITNESSES_MIN
 from shardline.coordinator.records.store import STUCK_SECONDS
 from shardline.coordinator.status import problems
 from shardline.coordinator.upkeep.garbage import GarbageCollector
@@ -367,9 +366,9 @@ class Leader:
         """Count only the store's own nodes, since a node that was drained still calls the standbys."""
         members = self._records.store.nodes
         names = [name for name in nodes if name in members or not members]
-        has_enough = self._records.would_hear_enough(names, self._settings.nodes)
-        domains = {self._records.store.domains.get(name, name) for name in names}
-        return Connections(len(names), has_enough, hosts, can_commit=len(domains) >= WITNESSES_MIN)
+        is_spread = len(set(map(self._records.store.domain_of, names))) > 1
+        has_majority = is_spread and self._records.would_hear_enough(names, self._settings.nodes)
+        return Connections(has_majority, hosts, count_lacking(self._records.store.domains, names))
 
     def _measure_own(self) -> Connections:
         """Measure the leader's own connections. It also counts the nodes that answer its polls but cannot call it."""

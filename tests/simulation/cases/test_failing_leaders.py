@@ -23,40 +23,14 @@ async def commit_within(cluster: Cluster, history: History, seconds: float) -> N
     job.kill()
 
 
-class TakesTheLeadBack(Exception):
-    pass
-
-
-GETS_IT_BACK = pytest.mark.xfail(strict=True, raises=TakesTheLeadBack, reason="One ended term holds nobody off.")
-
-
-@pytest.mark.parametrize(
-    ("direction", "domains", "standby_lacks_a_node"),
-    [
-        *((direction, domains, False) for direction in ("both ways", "outwards") for domains in (3, 6)),
-        ("outwards", 6, True),
-        pytest.param("both ways", 6, True, marks=GETS_IT_BACK),
-    ],
-)
+@pytest.mark.parametrize("direction", ["both ways", "outwards"])
+@pytest.mark.parametrize(("domains", "standby_lacks", "seconds"), [(3, 0, 30), (6, 0, 30), (6, 1, 700)])
 def test_if_its_path_to_etcd_drops_large_packets(
-    direction: str, domains: int, standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch
+    direction: str, domains: int, standby_lacks: int, seconds: float, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    if not keeps_the_lead(30, direction, standby_lacks_a_node, monkeypatch, domains):
-        raise TakesTheLeadBack
+    """It never gets the lead back, even if it reaches more nodes."""
 
-
-@pytest.mark.xfail(strict=True, raises=TakesTheLeadBack, reason="It is held off for only ten minutes.")
-def test_a_better_connected_one_that_still_cannot_use_etcd_never_gets_the_lead_back(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    if not keeps_the_lead(700, "outwards", True, monkeypatch):
-        raise TakesTheLeadBack
-
-
-def keeps_the_lead(
-    seconds: float, direction: str, standby_lacks_a_node: bool, monkeypatch: pytest.MonkeyPatch, domains: int = 6
-) -> bool:
-    async def script() -> bool:
+    async def script() -> None:
         cluster.start_servers()
         leader, standby = await first_commit(cluster, history)
         for _ in range(5):
@@ -69,14 +43,13 @@ def keeps_the_lead(
             if http._machine == leader and direction == "both ways" and len(http.read()) > 1500:
                 http._time_out()
 
-        if standby_lacks_a_node:
-            cut(cluster, [standby], ["server5"])
+        cut(cluster, [standby], ["server5", "server4"][:standby_lacks])
         monkeypatch.setattr(etcd._Http, "request", request_if_small)
         await commit_within(cluster, history, 150)
-        return await watch_leaders(cluster, seconds) == [standby]
+        assert await watch_leaders(cluster, seconds) == [standby]
 
     cluster, history, request = Cluster(Loop(0), Shape(domains=domains, coordinators=2)), History(), etcd._Http.request
-    return cluster.loop.run(script())
+    cluster.loop.run(script())
 
 
 @pytest.mark.parametrize("direction", ["both ways", "outwards"])
@@ -128,7 +101,7 @@ def test_if_it_is_of_an_earlier_release_and_claims_its_key_again_after_each_term
     cluster.loop.run(script())
 
 
-def test_a_coordinator_that_was_paused_once_gets_the_lead_back_from_one_that_is_worse_connected() -> None:
+def test_a_coordinator_that_was_paused_once_gets_the_lead_back_from_one_that_lacks_two_domains() -> None:
     async def script() -> None:
         cluster.start_servers()
         leader, standby = await first_commit(cluster, history)
@@ -137,7 +110,7 @@ def test_a_coordinator_that_was_paused_once_gets_the_lead_back_from_one_that_is_
         cluster.processes[leader].resume()
         await asyncio.sleep(10)
         assert cluster.leader() == standby
-        cut(cluster, [standby], ["server5"])
+        cut(cluster, [standby], ["server4", "server5"])
         await asyncio.sleep(30)
         assert cluster.leader() == leader
 
@@ -153,7 +126,7 @@ async def pause_until_deposed(cluster: Cluster, name: str) -> None:
     assert cluster.leader() != name
 
 
-def test_one_that_is_held_off_gets_the_lead_from_a_leader_that_reaches_too_few_domains_to_save() -> None:
+def test_one_whose_terms_have_ended_gets_the_lead_from_a_leader_that_reaches_too_few_domains_to_save() -> None:
     async def script() -> None:
         cluster.nodes |= {"node2": "server0", "node3": "server0", "node4": "server1"}
         cluster.start_servers()
@@ -169,14 +142,7 @@ def test_one_that_is_held_off_gets_the_lead_from_a_leader_that_reaches_too_few_d
     cluster.loop.run(script())
 
 
-class Stalls(Exception):
-    pass
-
-
-STALLS = pytest.mark.xfail(strict=True, raises=Stalls, reason="Two ended terms hold a coordinator off for ten minutes.")
-
-
-@pytest.mark.parametrize("ended_terms", [1, pytest.param(2, marks=STALLS)])
+@pytest.mark.parametrize("ended_terms", [1, 2])
 def test_one_whose_terms_have_ended_gets_the_lead_from_a_leader_that_a_host_has_lost(ended_terms: int) -> None:
     async def script() -> None:
         cluster.start_servers()
@@ -185,9 +151,7 @@ def test_one_whose_terms_have_ended_gets_the_lead_from_a_leader_that_a_host_has_
             await pause_until_deposed(cluster, name)
         cut(cluster, [standby], [leader, "host0"])
         job = Job(cluster, history, MODEL, Program([Action("save", 2)] * 60, 3, overwrite=True, save_deadline=20))
-        if not await job.changed.until(lambda: "committed" in job.outcomes, 120):
-            assert cluster.leader() == standby
-            raise Stalls
+        assert await job.changed.until(lambda: "committed" in job.outcomes, 120)
 
     cluster, history = Cluster(Loop(0), Shape(domains=3, coordinators=2, hosts=3)), History()
     cluster.loop.run(script())

@@ -63,36 +63,53 @@ def test_a_leader_with_the_hosts_gives_way_to_a_standby_with_the_nodes_and_then_
     play(script, Shape(domains=6, coordinators=2, hosts=3))
 
 
-def test_a_leader_that_can_still_commit_stays_if_its_standby_could_not_begin() -> None:
+def test_a_leader_that_can_still_commit_stays_if_its_standby_lacks_as_much() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         (leader, standby), servers = await settle(cluster)
-        cut(cluster, [leader, standby], servers[:2])
-        cut(cluster, [leader], servers[2:4])  # too many for the leader to drop them as witnesses
+        cut(cluster, [leader], servers[:2])
+        cut(cluster, [standby], servers[2:4])
         assert await commit_in_time_and_watch(cluster, history) == [leader]
 
     play(script, Shape(domains=6, coordinators=2))
 
 
-def test_a_standby_that_reaches_more_nodes_takes_over_once_the_others_are_no_longer_witnesses() -> None:
+@pytest.mark.parametrize("more", [1])
+def test_a_leader_without_a_majority_gives_way_to_a_standby_that_just_has_one(more: int) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         (leader, standby), servers = await settle(cluster)
         cut(cluster, [leader, standby], servers[:2])
-        cut(cluster, [leader], servers[2:3])
+        cut(cluster, [leader], servers[2 : 2 + more])
         assert await commit_in_time_and_watch(cluster, history) == [leader, standby]
 
     play(script, Shape(domains=6, coordinators=2))
 
 
-def test_a_node_whose_link_to_whoever_leads_keeps_failing_moves_the_lead_once() -> None:
+@pytest.mark.parametrize("seed", range(3))
+def test_a_leader_with_a_majority_gives_way_if_it_may_be_unable_to_read_a_manifest(seed: int) -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        (leader, standby), servers = await settle(cluster)
+        (leader, _), servers = await settle(cluster)
+        job = Job(cluster, history, Model("main"), Program([Action("save")], 1))
+        assert await job.changed.until(lambda: job.is_over, OUTAGE_SECONDS)
+        cut(cluster, [leader], servers[:4])
+        job = Job(cluster, history, Model("main"), Program([Action("restore")], 1, read_only=True))
+        assert await job.changed.until(lambda: job.is_over, OUTAGE_SECONDS)
+        assert not job.errors
+        await asyncio.sleep(OUTAGE_SECONDS)
+        assert cluster.leader() != leader
+
+    play(script, Shape(domains=9, coordinators=2), seed)
+
+
+def test_a_node_whose_link_to_whoever_leads_keeps_failing_does_not_move_the_lead() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        (leader, _), servers = await settle(cluster)
         watching = asyncio.create_task(commit_in_time_and_watch(cluster, history))
         while not watching.done():
             cluster.network.cuts.clear()
             cluster.network.retransmit()
             cut(cluster, [cluster.leader()], servers[:1])
             await asyncio.sleep(20)
-        assert watching.result() == [leader, standby]
+        assert watching.result() == [leader]
 
     play(script, Shape(domains=6, coordinators=2))
 

@@ -30,6 +30,8 @@ log = logging.getLogger(__name__)
 
 _LEADER, _CHALLENGE = "leader", "leader-challenge"
 _PROBE_PREFIX = "probe/"
+_PADDING = "padding/" + "-" * 10_000
+"""Each claim deletes this key, which is never written. So a path that drops large packets carries no claim."""
 _LOOK_SECONDS = 0.5
 _CHALLENGE_SECONDS = 2.0
 _CATALOG_SILENCE_SECONDS, _CATALOG_MISSES = 10.0, 3
@@ -177,7 +179,7 @@ async def campaign(
             me = describe() if describe else CandidateInfo(address)
             expect = await _find_opening(catalog, client, me, known, may_challenge, last)
             value = f"{address} {clock.new_name(8)}"
-            claim = {_LEADER: value.encode(), _CHALLENGE: None}
+            claim = {_LEADER: value.encode(), _CHALLENGE: None, _PADDING: None}
             if (
                 expect
                 and (may_claim is None or await may_claim())

@@ -1,15 +1,14 @@
 """When a leader that is alive lets a standby take over. It does no I/O. journal/giving-way.md has the reasons.
 
-The leader steps down only for a standby that is better connected, and both measure that in the same way. The same
-comparison then keeps the old leader from taking the lead back while the network stays as it is. Safety does not depend
-on any of this, but only on the leader key (leadership.py).
-
-Hosts count only if the standby cannot reach the leader. Otherwise it relays for them, which disturbs nobody (relay.py).
+A leader resigns only if it cannot do its whole job, and only to a standby that can do more of it. Both are measured in
+the same way, so the lead cannot go back while the network stays as it is. Safety does not depend on any of this, but
+only on the leader key (leadership.py) and on the voters.
 """
 
 import logging
 import math
-from collections.abc import Callable, Collection
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
 
 from shardline.protocol.coordinator_api import CandidateInfo
@@ -17,10 +16,8 @@ from shardline.runtime import clock
 
 log = logging.getLogger(__name__)
 
-HOLD_OFF_SECONDS = 600.0
-"""For this long, a coordinator that has stepped down gets the lead back only if its successor is nearly cut off."""
 _LASTING_SECONDS = 3.0
-"""The standby must be better for this long, since two coordinators never notice a change at the same instant."""
+"""The reason must last this long, since two coordinators never notice a change at the same instant."""
 _IN_TOUCH_SECONDS = 5.0
 """A standby that has called within this time can relay, even if a busy leader answered it too late."""
 _GAP_SECONDS = 20.0
@@ -28,42 +25,36 @@ _GAP_SECONDS = 20.0
 
 
 class Connections(NamedTuple):
-    nodes: int
-    has_enough_nodes: bool
-    """Whether a leader could begin with just these."""
+    has_majority: bool
+    """Whether a coordinator reaches enough voters to serve."""
     hosts: int
-    can_commit: bool = True
-    """Whether these nodes are in enough failure domains."""
+    nodes_lacking: int = 0
+    """See `count_lacking`."""
 
 
-def why_step_down(ours: Connections, theirs: Connections, has_stepped_down_lately: bool) -> str:
+def count_lacking(domains: Mapping[str, str], reached: Collection[str]) -> int:
+    """Count the nodes that are out of reach, leaving out one failure domain, which every checkpoint can spare."""
+    missing = Counter(domains[name] for name in domains.keys() - reached)
+    return missing.total() - max(missing.values(), default=0)
+
+
+def why_resign(ours: Connections, theirs: Connections) -> str:
     """Return "" if the leader should stay."""
-    fewer_nodes = f"it reaches {theirs.nodes} storage nodes, and this coordinator {ours.nodes}"
-    fewer_hosts = f"{theirs.hosts} hosts reach it, and {ours.hosts} this coordinator"
-    if not theirs.has_enough_nodes:
+    if not theirs.has_majority:
         return ""
-    if theirs.hosts < ours.hosts and (ours.has_enough_nodes or 2 * theirs.hosts < ours.hosts):
-        return ""
-    if not ours.has_enough_nodes:
-        return fewer_nodes
-    if 2 * ours.hosts < theirs.hosts:
-        return fewer_hosts
-    if 2 * ours.nodes <= theirs.nodes:  # a short list of witnesses can make one node enough to begin, but not to save
-        return fewer_nodes
-    if theirs.can_commit and not ours.can_commit and ours.nodes <= theirs.nodes:
-        return "it reaches storage nodes in two failure domains, and this coordinator in only one"
-    if has_stepped_down_lately:
-        return ""
+    if not ours.has_majority:
+        return "it reaches a majority of the voters, and this coordinator does not"
     if ours.hosts < theirs.hosts:
-        return fewer_hosts
-    return fewer_nodes if ours.nodes < theirs.nodes else ""
+        return f"{theirs.hosts} hosts reach it, and {ours.hosts} this coordinator"
+    if ours.hosts == theirs.hosts and theirs.nodes_lacking < ours.nodes_lacking:
+        return "this coordinator lacks nodes in several failure domains, and the standby lacks fewer"
+    return ""
 
 
 class LeadershipTransfer:
-    """Decides whether to step down for a standby. Both the event loop and `Leadership.defend`'s thread call it."""
+    """Decides whether to resign to a standby. Both the event loop and `Leadership.defend`'s thread call it."""
 
     def __init__(self, measure: Callable[[Collection[str], int], Connections], own: Callable[[], Connections]) -> None:
-        self.stepped_down_at: float | None = None
         self._measure = measure
         self._own = own
         self._better: dict[str, tuple[float, float]] = {}
@@ -78,17 +69,15 @@ class LeadershipTransfer:
         return self.gives_way_to(standby)
 
     def gives_way_to(self, standby: CandidateInfo) -> bool:
+        """Hosts count only if the standby cannot relay for them, which would disturb nobody (relay.py)."""
         now, ours = clock.now(), self._own()
         can_relay = now - self._called_at.get(standby.address, -math.inf) < _IN_TOUCH_SECONDS
         theirs = self._measure(standby.nodes, ours.hosts if can_relay else standby.hosts)
         self._better = {address: each for address, each in self._better.copy().items() if now - each[1] < _GAP_SECONDS}
-        first, _ = self._better.pop(standby.address, (now, now))
-        if not (reason := why_step_down(ours, theirs, standby.has_stepped_down_lately)):
+        first, last = self._better.pop(standby.address, (now, now))
+        if not (reason := why_resign(ours, theirs)):
             return False
         self._better[standby.address] = first, now
-        if now - first < _LASTING_SECONDS:
-            return False
-        if self.stepped_down_at is None or now - self.stepped_down_at > _GAP_SECONDS:
+        if last - first < _LASTING_SECONDS <= now - first:
             log.warning("Giving way to the standby at %s: %s", standby.address, reason)
-        self.stepped_down_at = now
-        return True
+        return now - first >= _LASTING_SECONDS
