@@ -50,14 +50,6 @@ def bytes_held_on(cluster: Cluster, host: str, run: str) -> int:
     return sum(arena.capacity for arena in {*own, *cached}) + sum(each.mirrors.size for each in saves)
 
 
-def has_freed_all(cluster: Cluster, host: str, run: str) -> bool:
-    """Whether the agent has no memory for that run, and keeps a launch of it only for parts that it has parked."""
-    launches = [each.saves.parts() for each in launches_on(cluster, host) if each.id.run == run]
-    are_parked = all(parts and all(each.is_parked for each in parts) for parts in launches)
-    arenas = [staging.arena for parts in launches for part in parts for staging in part.stagings.values()]
-    return are_parked and not any(arenas) and not bytes_held_on(cluster, host, run)
-
-
 def check_skip(cluster: Cluster, calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_mirrored: bool) -> None:
     """The rank has skipped the last of its `calls` at once, while the others `in_flight` had no outcome."""
     if not calls[-1].is_snapshot:

@@ -212,7 +212,7 @@ class Admin:
         async def remove(leader: LeaderClient) -> list[Checkpoint]:
             try:
                 await leader.call(Find(run, None), Found)
-            except NotFoundError:  # the dry run raises that too, unless a dead job has left parked parts
+            except NotFoundError:  # the dry run raises that too, unless a dead job has left a snapshot
                 await leader.call(Remove(run, [], True, "run", id=clock.new_id()), Done, self._held_seconds)
                 steps = []
             else:

@@ -35,14 +35,10 @@ class AgentContext:
         self.coding_buffers = coding_buffers()
         self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
         """Whether another launch has snapshots on this host, whose memory may soon be free."""
-        self.another_run_saves: Callable[[str], bool] = lambda _: False
-        """Whether a job of another run than this one has workers on this host, and may save."""
-        self.free_stranded_snapshots: Callable[[], None] = lambda: None
         self._background = TaskScope()
 
     def free_spare_memory(self) -> None:
         """Call this when a live job lacks memory."""
-        self.free_stranded_snapshots()
         self.warm_cache.forget_ended_launches()
 
     @property

@@ -7,7 +7,6 @@ from dataclasses import dataclass, field
 
 from shardline.agent.context import AgentContext
 from shardline.agent.reach import NodeReach
-from shardline.agent.save import memory
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import WorkerChannel
@@ -17,7 +16,6 @@ from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
 from shardline.protocol.agent_api import Contents, Decided, Fenced, LaunchNews, Resolve, RollCall
 from shardline.protocol.coordinator_api import (
-    CommitFailure,
     HostStatus,
     HostStatusReply,
     LaunchId,
@@ -41,12 +39,6 @@ _ROLL_CALL_SECONDS = 0.05
 _REFUSALS_KEPT = 4096
 _ABANDON_SECONDS = 30.0
 _CALL_AGAIN_SECONDS = 2.0
-_PARKING_SHARE = 0.5
-"""After this share of the time for which it must keep a stranded snapshot, a host asks to upload its parts."""
-_PARKING_HELD_SHARE = 0.02
-"""The same for a held one. Any other is stranded by each loss of a host, so its upload would mostly be in vain."""
-_PARKING_SECONDS = 2.0
-"""How long a host that lacks memory waits for the leader to begin the upload of a stranded snapshot."""
 _VIEWS_MISSED_MAX = 8
 """A view lists only recent outcomes. A host that has missed more views than this asks for its own again."""
 
@@ -105,10 +97,6 @@ class HostLaunch:
         self._last_worker_left = clock.now()
         self._seconds_counted = 0.0
         """How much time has counted against the launch's snapshots since its last worker left this host."""
-        self._seconds_stranded = 0.0
-        """For how long the store has served this host, but not others that a snapshot needs."""
-        self._memory_needed_at: float | None = None
-        self._failure_before_parking: CommitFailure | None = None
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -131,43 +119,6 @@ class HostLaunch:
         self._background.keep_running(lambda: self._context.leader.send_heartbeats(self._hold_seconds))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
             self._fail_stranded_saves()
-            self._ask_to_park()
-            if self._may_give_way() and not self._is_parking() and memory.is_short(self._bytes_to_leave_free()):
-                self.give_way()
-
-    def give_way(self) -> None:
-        """The host lacks memory. Free a dead job's snapshots now, if they are only kept for hosts that may be lost."""
-        if self._may_give_way():
-            log.warning("This host lacks memory, and frees a snapshot of run %r that lacks other hosts", self.id.run)
-            self.saves.free_parts()
-            self._context.warm_cache.mark_launch_ended(self.id)
-            self._context.warm_cache.forget_ended_launches()
-            self.changed.fire()
-
-    def _ask_to_park(self) -> None:
-        """Have the nodes take this host's parts of a stranded snapshot, well before it may have to free them.
-
-        It asks before the memory is needed, since a job would not wait for the upload, and the next leader could not
-        plan it. If that fails, it stops asking until the memory is needed, so that the leader then allows one more try.
-        """
-        failure = self.view.commit_failure if self.view else None
-        is_held = any(part.status and part.status.outcome == "held" for part in self.saves.parts())
-        if not (is_due := self._may_give_way(_PARKING_HELD_SHARE if is_held else _PARKING_SHARE)):
-            self._failure_before_parking = failure
-        if not self._may_give_way(_PARKING_SHARE):
-            self._memory_needed_at = None
-        elif self._memory_needed_at is None and (
-            self._context.another_run_saves(self.id.run) or memory.is_short(self._bytes_to_leave_free())
-        ):
-            self._memory_needed_at = clock.now()
-        asks = is_due and (self._memory_needed_at is not None or failure in (None, self._failure_before_parking))
-        if asks != self.saves.asks_to_park:
-            self.saves.asks_to_park = asks
-            self.report_status(urgently=True)
-
-    def _is_parking(self) -> bool:
-        waited = 0 if self._memory_needed_at is None else clock.now() - self._memory_needed_at
-        return waited < (_PARKING_SHARE * self._seconds_to_keep() if self.saves.is_uploading else _PARKING_SECONDS)
 
     async def close(self) -> None:
         await self._background.close()
@@ -199,7 +150,7 @@ class HostLaunch:
     def _remove(self, worker: Worker) -> None:
         worker.member.left = True
         worker.member.has_hung_up = worker.channel.has_failed and not worker.member.has_closed
-        self._last_worker_left, self._seconds_counted, self._seconds_stranded = clock.now(), 0.0, 0.0
+        self._last_worker_left, self._seconds_counted = clock.now(), 0.0
         self.report_status(urgently=not self.present())
 
     def stage(self, worker: Worker, staging: Staging, trouble: Exception | None = None) -> None:
@@ -331,16 +282,14 @@ class HostLaunch:
             watch.untold_seconds = 0 if self._untold_since is None else clock.now() - self._untold_since
             if old and old.upload:
                 watch.uploaded = old.upload.serial, self.saves.bytes_uploaded(old.upload)
-            asked_at, time_counts, is_stranded = clock.now(), False, False
+            asked_at, time_counts = clock.now(), False
             try:
                 told = self._statuses_told
                 watched = await self._context.leader.call(watch, Watched, held_seconds=hold)
                 self._statuses_in_view = told
                 self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
                 answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
-                is_stranded, received_at = watched.is_stranded, clock.now()
-                if not is_stranded and old and old.snapshots and old.session == (watched.view or old).session:
-                    self._seconds_stranded = 0.0  # the other hosts are back, says a leader that knew of the snapshot
+                received_at = clock.now()
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()
@@ -352,9 +301,7 @@ class HostLaunch:
                 self._note_trouble(error)
                 time_counts = isinstance(error, AuthenticationError | VersionError)  # it serves, but never this agent
                 await asyncio.sleep(self._pause(RETRY_SECONDS))
-            seconds = min(clock.now() - asked_at, 2 * hold) if time_counts else 0
-            self._seconds_counted += 0 if is_stranded else seconds
-            self._seconds_stranded += seconds if is_stranded else 0
+            self._seconds_counted += min(clock.now() - asked_at, 2 * hold) if time_counts else 0
             self.changed.fire()
 
     async def _call_the_roll(self) -> None:
@@ -431,18 +378,6 @@ class HostLaunch:
 
     def _seconds_to_keep(self) -> float:
         return max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
-
-    def _may_give_way(self, share: float = 1.0) -> bool:
-        """An outage of other hosts counts only if the memory is needed. They look the same as hosts that are lost."""
-        in_memory = (part.attempt.is_snapshot and not part.is_parked for part in self.saves.parts())
-        if not self._seconds_stranded or self.present() or not any(in_memory):
-            return False
-        return self._seconds_counted + self._seconds_stranded >= share * self._seconds_to_keep()
-
-    def _bytes_to_leave_free(self) -> int:
-        """A job that is about to save must find room at once. Any other program needs only time for us to notice."""
-        sizes = [sum(arena.capacity for arena in part.arenas.values()) for part in self.saves.parts()]
-        return 2 * sum(sizes) if self._context.another_run_saves(self.id.run) else max(sizes)
 
     def _is_finished(self) -> bool:
         if self.present():

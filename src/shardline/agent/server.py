@@ -74,17 +74,9 @@ class Agent:
         self._stop_by: float | None = None
         self._stopping = Notifier()
         self._context.others_hold_memory = lambda own: any(
-            not all(part.is_parked for part in launch.saves.parts())
-            or (launch.saves.mirrors.size and not launch.present())
+            launch.saves.parts() or (launch.saves.mirrors.size and not launch.present())
             for name, launch in self._launches.items()
             if name != own
-        )
-        self._context.free_stranded_snapshots = self._free_stranded_snapshots
-        self._context.another_run_saves = lambda run: any(
-            not worker.member.read_only
-            for name, launch in self._launches.items()
-            if name.run != run
-            for worker in launch.present()
         )
 
     def stop(self) -> None:
@@ -135,10 +127,6 @@ class Agent:
         yield Metric("agent_fetched_bytes_total", "For restores, from nodes and peers.", traffic.bytes_in)
         yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
         yield Metric("agent_warm_bytes_total", "Read from a save kept in memory.", traffic.bytes_warm, "run")
-
-    def _free_stranded_snapshots(self) -> None:
-        for launch in self._launches.values():
-            launch.give_way()
 
     def _news_for_a_stop(self) -> Notifier:
         """A job that saves without a pause leaves only the moment after each outcome in which to stop."""

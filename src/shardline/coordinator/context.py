@@ -34,7 +34,6 @@ class LeaderContext:
         self.leadership = leadership
         self.inherited_launches: dict[str, frozenset[str]] = {}
         """By run, the tokens of the launches that had not ended as the term began, while their hosts may find it."""
-        self.client = client
         self.background = background
         self.registry = NodeRegistry(client, background)
         self.registry.claim = leadership.claim.value

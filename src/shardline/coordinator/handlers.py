@@ -233,7 +233,8 @@ class Handlers:
             states = self._launch_states.items()
             vanished = {launch.token for launch, state in states if launch.run == name and state.is_deserted}
             if request.gives_up == "run":
-                if request.is_dry_run and not (serials or run.checkpoints or rules.has_parked_parts(run, vanished)):
+                has_something = serials or run.checkpoints or rules.may_have_left_a_snapshot(run, vanished)
+                if request.is_dry_run and not has_something:
                     raise NotFoundError(f"Run {name!r} has no checkpoint.")
                 rules.remove_run(run, serials, vanished)
             else:

@@ -150,8 +150,6 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """Those of each rank that has any."""
     fingerprints: Fingerprints | None = None
     """A snapshot's. They come with its `layout_digest`, until the host hears that the snapshot is whole."""
-    asks_to_park: bool = False
-    """The snapshot lacks other hosts, and this one may soon need its memory, or has freed it after uploading it."""
 
 
 class SlowHost(msgspec.Struct):
@@ -324,8 +322,6 @@ class LaunchView(msgspec.Struct):
 
     It would replace a kept step, or it waits for silent hosts.
     """
-    is_upload_parked: bool = False
-    """The upload stays open though some hosts fail at it, so those must try again by themselves."""
     summons: int = 0
     """A change ends the hosts' held calls, so that their next ones tell somebody who waits that they have no news."""
     returning: int = 0
@@ -343,9 +339,10 @@ class Watched(Message):
     answered_at: float = 0
     """By the leader's clock."""
     time_counts: bool = False
-    """Whether the store is serving, while nobody waits for the launch's snapshots and their commit gets no further."""
-    is_stranded: bool = False
-    """A snapshot needs other hosts, which do not reach the store."""
+    """Whether the store is serving, while nobody waits for the launch's snapshots and their commit gets no further.
+
+    It is false while a snapshot is stranded, since hosts that are cut off look the same as hosts that are lost.
+    """
 
 
 class GetUploadAssignment(Message):

@@ -14,7 +14,7 @@ from simulation.history import History
 from simulation.outages import end_outage
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
-from simulation.snapshot_checks import has_freed_all, launches_on
+from simulation.snapshot_checks import launches_on
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -53,8 +53,10 @@ def test_a_snapshot_with_a_damaged_mirror_is_kept_while_the_host_of_that_part_ma
         else:
             await Drill(cluster, history, MODEL).run([])  # its check of memory took the damaged mirror for a copy
             monkeypatch.setattr(memory, "available_bytes", lambda: 0)
-            await asyncio.sleep(575)  # the host may only be cut off, so the other keeps its part until memory is short
-            assert has_freed_all(cluster, "host0", MODEL.run)
+            await asyncio.sleep(575)
+            assert launches_on(cluster, "host0")  # the host may only be cut off
+            cluster.hosts.remove("host1")
+            assert await restored_step(cluster, history) == 1
 
     play(script, SHAPE)
 

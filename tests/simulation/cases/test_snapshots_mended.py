@@ -6,7 +6,6 @@ from collections.abc import Callable
 import pytest
 
 from shardline.admin.client import until_committed
-from shardline.agent.save import memory
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.records.store import Records
 from shardline.errors import NotSavedError
@@ -24,7 +23,7 @@ from simulation.faults import next_message, rot_snapshot
 from simulation.history import History
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
-from simulation.snapshot_checks import has_freed_all, launches_on
+from simulation.snapshot_checks import launches_on
 
 
 def test_an_agent_and_its_replacement_do_not_count_as_two_hosts() -> None:
@@ -218,23 +217,6 @@ def test_a_rescue_turns_to_the_held_snapshot_as_soon_as_the_newest_lacks_a_host(
         assert await restored_step(cluster, history) == 1
 
     play(script, Shape(domains=3, hosts=3))
-
-
-def test_hosts_give_back_the_memory_of_a_snapshot_that_no_host_can_complete(monkeypatch: pytest.MonkeyPatch) -> None:
-    """The drills excuse such a snapshot, since their hosts never lack memory."""
-
-    async def script(cluster: Cluster, history: History) -> None:
-        program = Program([Action("snapshot"), FOR_GOOD], 2, mirror=False, save_deadline=60, uses_all_hosts=True)
-        await outcomes(job := Job(cluster, history, MODEL, program), 1)
-        cluster.power_off("host0")
-        job.kill()
-        await asyncio.sleep(5)
-        assert any(launch.saves.parts() for launch in launches_on(cluster, "host1"))
-        monkeypatch.setattr(memory, "available_bytes", lambda: 0)
-        await asyncio.sleep(630)
-        assert has_freed_all(cluster, "host1", MODEL.run)
-
-    play(script, Shape(domains=3, hosts=2))
 
 
 def test_a_whole_snapshot_is_not_called_failed_by_a_host_that_is_cut_off_past_its_deadline() -> None:

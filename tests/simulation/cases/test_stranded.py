@@ -1,18 +1,16 @@
-"""A dead job's snapshot that lacks some hosts stays on the others until its memory is needed."""
+"""A dead job's snapshot that lacks some hosts stays on the others until a restart or an operator gives it up."""
 
 import asyncio
-import errno
-import os
 
 import pytest
 
 from shardline.agent.save import memory
-from shardline.errors import NotSavedError, RefusedError
+from shardline.errors import NotFoundError, NotSavedError, RefusedError
 from shardline.limits import MIB
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Remove
 from simulation.cases.test_kept import call
-from simulation.cases.test_outages import change_leader, cut_off, hold_step_2, restart, step_of
+from simulation.cases.test_outages import change_leader, cut_off, hold_step_2, restart, step_of, warnings_of
 from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Cluster, Shape
@@ -20,7 +18,7 @@ from simulation.history import History
 from simulation.outages import begin_outage
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
-from simulation.snapshot_checks import bytes_held_on, has_freed_all, launches_on
+from simulation.snapshot_checks import bytes_held_on, launches_on
 
 SHAPE = Shape(domains=3, hosts=3)
 
@@ -52,32 +50,23 @@ def test_a_snapshot_outlasts_a_long_outage_of_some_hosts(mirror: bool, seconds: 
     play(script, SHAPE)
 
 
-def test_it_is_freed_once_the_host_lacks_memory_but_not_before_ten_minutes(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_it_is_freed_once_a_restart_gives_it_up_and_not_for_lack_of_memory(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await strand(cluster, history, 20)
-        monkeypatch.setattr(memory, "available_bytes", lambda: 0)
-        await asyncio.sleep(570)
+        with monkeypatch.context() as patch:
+            patch.setattr(memory, "available_bytes", lambda: 0)
+            await asyncio.sleep(650)
         assert has_a_snapshot(cluster)
-        await asyncio.sleep(45)
-        assert has_freed_all(cluster, "host0", MODEL.run)
+        for host in ("host1", "host2"):
+            cluster.power_off(host)
+        assert await step_of(new := restart(cluster, history), history, 15) == 1 and warnings_of(cluster, new)
+        await asyncio.sleep(5)
+        assert not launches_on(cluster, "host0")
 
     play(script, SHAPE)
 
 
-def test_it_is_freed_for_another_run_that_may_not_fit_beside_it(monkeypatch: pytest.MonkeyPatch) -> None:
-    async def script(cluster: Cluster, history: History) -> None:
-        await strand(cluster, history, 20)
-        monkeypatch.setattr(memory, "available_bytes", lambda: memory._RESERVE_BYTES + MIB // 2)
-        await asyncio.sleep(630)
-        assert has_a_snapshot(cluster)
-        Job(cluster, history, Model("other"), Program([Action("save", after_seconds=5)], 1))
-        await asyncio.sleep(3)
-        assert has_freed_all(cluster, "host0", MODEL.run)
-
-    play(script, SHAPE)
-
-
-def test_the_first_snapshot_of_a_much_larger_job_gets_its_memory(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_it_outlasts_a_job_that_needs_its_memory(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         def available_bytes() -> int:
             return memory._RESERVE_BYTES + (3 if has_a_snapshot(cluster) else 64) * MIB
@@ -87,21 +76,9 @@ def test_the_first_snapshot_of_a_much_larger_job_gets_its_memory(monkeypatch: py
         job = Job(cluster, history, Model("other", (512, 512)), Program([Action("snapshot", after_seconds=5)], 1))
         await asyncio.sleep(4)
         assert has_a_snapshot(cluster)
-        assert await outcomes(job, 1) == ["held"]
-
-    play(script, SHAPE)
-
-
-def test_an_agent_that_cannot_read_how_much_memory_is_free_keeps_it(monkeypatch: pytest.MonkeyPatch) -> None:
-    async def script(cluster: Cluster, history: History) -> None:
-        def fail() -> int:
-            raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
-
-        await strand(cluster, history, 20)
-        monkeypatch.setattr(memory, "available_bytes", fail)
-        await asyncio.sleep(630)
-        assert has_a_snapshot(cluster)
+        assert "MiB of memory on this host" in (await outcomes(job, 1))[0]
         heal(cluster)
+        assert await step_of(restart(cluster, history), history, 60) == 2
 
     play(script, SHAPE)
 
@@ -156,6 +133,25 @@ def test_the_run_can_be_removed_a_minute_after_its_job_has_died_and_a_host_is_lo
         await asyncio.sleep(3)
         assert not launches_on(cluster, "host0")
         assert "step 1 of main is gone" in str(cluster.violations.pop())  # the auditor knows nothing of `rm --all`
+
+    play(script, SHAPE)
+
+
+def test_rm_frees_it_in_a_run_that_has_no_commit() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        program = Program([Action("snapshot"), FOR_GOOD], 3, uses_all_hosts=True)
+        await outcomes(job := Job(cluster, history, MODEL, program), 1)
+        cut_off(cluster, ["host1", "host2"])
+        job.kill()
+        await asyncio.sleep(90)
+        assert has_a_snapshot(cluster)
+        for is_dry_run in (True, False, False):
+            await call(cluster, Remove(MODEL.run, [], is_dry_run, "run"), Done)
+        await asyncio.sleep(15)
+        assert not launches_on(cluster, "host0")
+        with pytest.raises(NotFoundError, match="has no checkpoint"):
+            await call(cluster, Remove(MODEL.run, [], True, "run"), Done)
+        heal(cluster)
 
     play(script, SHAPE)
 

@@ -8,14 +8,6 @@ from shardline.runtime.memory import available_bytes
 _RESERVE_BYTES = 64 * MIB
 
 
-def is_short(size: int) -> bool:
-    """Whether `size` more bytes would not fit. An agent that cannot find out must not give a snapshot up for that."""
-    try:
-        return size > freeing.pending_bytes() + available_bytes() - _RESERVE_BYTES
-    except OSError:
-        return False
-
-
 async def until_room(size: int) -> None:
     """Wait for memory that is being freed, if `size` more bytes do not fit without it."""
     if freeing.pending_bytes() and size > available_bytes() - _RESERVE_BYTES:

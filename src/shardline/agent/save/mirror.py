@@ -5,7 +5,6 @@ source makes them, and the partner checks them when the bytes arrive and again a
 """
 
 from collections import Counter
-from collections.abc import Container
 
 import msgspec
 
@@ -148,8 +147,8 @@ class Mirrors:
         self._recycle_if_idle(part)
         self._dropped.fire()
 
-    def close(self, spared: Container[HostSaveState] = ()) -> None:
-        for part in [each for each in self.parts if each not in spared]:
+    def close(self) -> None:
+        for part in list(self.parts):
             self.drop(part)
         self._spare.clear()
 

@@ -30,14 +30,11 @@ from shardline.protocol.coordinator_api import (
     UploadGrant,
 )
 from shardline.protocol.messages import as_shardline_error
-from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
 
 _TAKEN = "A save found no free arena, and took that of this snapshot."
-_FREED = "A host needed its memory while other hosts were out of reach, and the nodes do not have its part."
-_RETRY_SECONDS = 30.0
 _DESCRIBED_KEPT = 64
 _PARTS_BYTES_MAX = JOB_REQUEST_BYTES_MAX - MIB
 """What a status may spend on layouts and fingerprints."""
@@ -58,8 +55,6 @@ class HostSaves:
         """The outcomes of the attempts that this host or its workers have aborted for good."""
         self.is_draining = False
         """The agent wants to stop. It takes no new snapshots, and has the newest one committed."""
-        self.asks_to_park = False
-        """The launch's snapshots lack other hosts, and this one may soon need their memory."""
         self.released: list[Attempt] = []
         """The snapshots that the leader still counts on this host for, but that the host has dropped."""
         self._described: deque[Attempt] = deque(maxlen=_DESCRIBED_KEPT)
@@ -72,7 +67,6 @@ class HostSaves:
         self._background = TaskScope()
         self._layout: HostLayout | None = None
         self._share_with_room = 0
-        self._parked_upload: UploadGrant | None = None
 
     def parts(self) -> list[HostSaveState]:
         return [*self.own.values(), *self.mirrors.parts]
@@ -80,13 +74,8 @@ class HostSaves:
     def may_yet_commit(self) -> bool:
         """Whether this host holds a part that the store may commit without an operator's help."""
         view = self._view
-        is_parked = view is not None and view.is_upload_parked and not self.is_uploading
-        barred = view.barred_sequence if view and (is_parked or not view.upload) else 0
+        barred = view.barred_sequence if view and not view.upload else 0
         return any(not (barred and part.status and part.status.sequence <= barred) for part in self.parts())
-
-    @property
-    def is_uploading(self) -> bool:
-        return any(part.state is StateOnHost.UPLOADING for part in self.parts())
 
     def bytes_uploaded(self, upload: UploadGrant) -> int:
         parts = (part for part in self.parts() if part.upload == upload)
@@ -97,25 +86,6 @@ class HostSaves:
         self.mirrors.close()
         self.own.clear()
         await self._background.close()
-
-    def free_parts(self) -> None:
-        """Free the memory of a launch with no workers left. What has been uploaded can still commit.
-
-        The leader hears of the rest from `released`, or from a failure if this host has another part of that snapshot.
-        """
-        uploads = [part.report.upload for part in self.parts() if part.report]
-        self._parked_upload = upload = max(uploads, key=lambda each: each.serial, default=None)
-        whole = (part for part in self.parts() if part.state is not StateOnHost.STAGING)
-        kept = [part for part in whole if upload and part.attempt == upload.attempt]
-        self.mirrors.close(spared=kept)
-        for part in [each for each in self.own.values() if each not in kept]:
-            self.own.pop(part.attempt).move(StateOnHost.DONE)
-        for part in kept:
-            if part.state is not StateOnHost.PACKED and not (part.report and part.upload == upload):
-                part.move(StateOnHost.PACKED)
-            part.park()
-        if self._view:
-            self.follow(self._view, "")
 
     def stage(self, rank: int, staging: Staging, trouble: Exception | None = None) -> None:
         """`trouble` is why the arena could not be mapped."""
@@ -175,9 +145,7 @@ class HostSaves:
         self._described += [part.attempt for part in self.parts() if part.attempt not in self._described]
         return [
             part.describe(
-                self._host_trace(part) if part.upload or not part.attempt.is_snapshot else None,
-                self.is_draining,
-                self.asks_to_park,
+                self._host_trace(part) if part.upload or not part.attempt.is_snapshot else None, self.is_draining
             )
             for part in self.parts()
         ]
@@ -226,15 +194,8 @@ class HostSaves:
     def _follow_upload(self, part: HostSaveState, view: LaunchView) -> None:
         upload = view.upload
         assert part.layout is not None
-        if part.is_parked:
-            # A new leader names no upload until it has heard all hosts. It may hear of a mirror before the part's own
-            # host calls, so a mirror says that it is gone only once it is needed.
-            is_over = upload != self._parked_upload and (upload or view.commit_failure)
-            if is_over or not (part.report or (part.is_mirror and part.layout.digest not in view.fallbacks)):
-                self._give_up(part, _FREED)
-        elif upload and upload.attempt == part.attempt:
-            tries_again = view.is_upload_parked and part.state is StateOnHost.PACKED and clock.now() > part.retry_at
-            if (part.upload != upload or tries_again) and (not part.is_mirror or part.layout.digest in view.fallbacks):
+        if upload and upload.attempt == part.attempt:
+            if part.upload != upload and (not part.is_mirror or part.layout.digest in view.fallbacks):
                 self._begin_upload(part, upload)
         elif part.attempt.is_snapshot and part.state is StateOnHost.UPLOADING and (upload or view.commit_failure):
             part.move(StateOnHost.PACKED)  # its commit has failed, or another has replaced it
@@ -250,7 +211,6 @@ class HostSaves:
             except Exception as error:
                 part.uploading, serial = None, None if isinstance(error, _CopyLostError) else upload.serial
                 part.move(StateOnHost.PACKED)
-                part.retry_at = clock.now() + _RETRY_SECONDS
                 reason = f"The upload of {name_ranks(part.stagings)} failed. {_explain(error)}"
                 self._give_up(part, reason, serial=serial)
             else:

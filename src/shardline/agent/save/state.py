@@ -84,9 +84,6 @@ class HostSaveState:
         self.partner = ""
         self.mirroring: asyncio.Task[None] | None = None
         self.has_mirror_failed = False
-        self.is_parked = False
-        """Its memory has been freed. All that is left is its report of an upload, if it has one."""
-        self.retry_at = 0.0
 
     @property
     def deadline(self) -> float:
@@ -131,11 +128,6 @@ class HostSaveState:
             self.layout, self.upload, self.fingerprints = None, None, None
             self.stop_mirroring()
 
-    def park(self) -> None:
-        self.stop_mirroring()
-        self.stagings = {rank: each._replace(arena=None) for rank, each in self.stagings.items()}
-        self.is_parked = True
-
     def stop_mirroring(self) -> None:
         if self.mirroring:
             self.mirroring.cancel()
@@ -172,7 +164,7 @@ class HostSaveState:
         self.span_recorder.note_copies(copies, are_all=ranks <= self.stagings.keys())
         return self.span_recorder.host_trace(host, ranks | self.stagings.keys())
 
-    def describe(self, host_trace: HostTrace | None, is_urgent: bool, asks_to_park: bool) -> HostSave:
+    def describe(self, host_trace: HostTrace | None, is_urgent: bool) -> HostSave:
         everyone = [staging.staged for staging in self.stagings.values()]
         return HostSave(
             self.attempt,
@@ -196,5 +188,4 @@ class HostSaveState:
                 rank: others for rank, each in self.stagings.items() if (others := each.staged.other_restores)
             },
             fingerprints=None if self.status else self.fingerprints,
-            asks_to_park=self.attempt.is_snapshot and (asks_to_park or self.is_parked),
         )

@@ -154,11 +154,6 @@ class SaveBarrier:
         serials = (None, upload.serial) if upload else (None,)
         return [each for each in part.holders if each not in self.failures or self.failures[each].serial not in serials]
 
-    def can_do_without(self, agents: Set[int], now: float) -> bool:
-        """Whether every part has a sound copy with some other agent that is not lost."""
-        holders = ({each.agent for each in self.able_holders(part)} - agents for part in self.parts.values())
-        return all(any(not self._membership.is_lost(agent, now) for agent in each) for each in holders)
-
     def seconds_awaited(self, now: float) -> float:
         """How long the leader has waited for this save, leaving out the time for which it was stalled itself."""
         return now - self.began - (self._membership.stalled_seconds(now) - self._stalled_before)

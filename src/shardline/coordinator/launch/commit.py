@@ -6,7 +6,6 @@ from collections.abc import Callable
 
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.barrier import SaveBarrier
-from shardline.coordinator.launch.mending import Mending
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave, StateOnLeader
 from shardline.errors import DataLossError, NotSavedError
 from shardline.format.manifest import Manifest, head_size
@@ -20,8 +19,6 @@ from shardline.runtime.tasks import maybe_in_thread
 
 _CONFIRM_SECONDS = 10.0
 """Long enough for a node to restart."""
-_CONFIRM_PARKED_SECONDS = 120.0
-"""A parked snapshot may get no second try. If it does, that must still come before a restart gives it up."""
 _CONFIRM_PAUSE_SECONDS = 0.5
 _NAMES_MAX = 16
 
@@ -45,12 +42,8 @@ async def commit(
     timeline = _learn_from_timeline(context, save.barrier)
     manifest = await context.manifest_store.store(stored_as, Manifest(segments, plan.page_index, keepers, timeline))
 
-    def is_parked() -> bool:
-        """A host that has freed its part, or has gone, still asks to park. The others stop once all are back."""
-        return bool(save.parking_agents) and not save.barrier.can_do_without(save.parking_agents, clock.now())
-
     # A node may have lost its disk since it acknowledged its fragments.
-    await _require_redundancy(context, stored_as, [*segments, *manifest], is_parked)
+    await _require_redundancy(context, stored_as, [*segments, *manifest])
 
     checkpoint = Checkpoint(
         stored_as.serial,
@@ -99,22 +92,13 @@ def _learn_from_timeline(context: LeaderContext, barrier: SaveBarrier) -> bytes:
     return pack_timeline(timeline) if timeline.hosts else b""
 
 
-async def _require_redundancy(
-    context: LeaderContext, save: SaveId, segments: list[Segment], is_parked: Callable[[], bool]
-) -> None:
-    registry, failing_since, mending = context.registry, math.inf, Mending(context, save, segments)
-    rebuilding = context.background.spawn(mending.run()) if is_parked() else None
-    try:
-        while not await registry.confirm(save, segments):
-            failing_since = min(failing_since, clock.now())
-            seconds = _CONFIRM_PARKED_SECONDS if is_parked() else _CONFIRM_SECONDS
-            if clock.now() > max(failing_since, mending.advanced_at) + seconds:
-                down = ", ".join(sorted(name for name, node in registry.nodes.items() if not node.up)[:_NAMES_MAX])
-                raise DataLossError(
-                    "Storage nodes were lost during the save, and it could not survive the loss of another failure "
-                    f"domain. {f'These are down: {down}.' if down else 'A node has lost fragments that it had taken.'}"
-                )
-            await asyncio.sleep(_CONFIRM_PAUSE_SECONDS)
-    finally:
-        if rebuilding:
-            rebuilding.cancel()
+async def _require_redundancy(context: LeaderContext, save: SaveId, segments: list[Segment]) -> None:
+    registry, give_up = context.registry, math.inf
+    while not await registry.confirm(save, segments):
+        if clock.now() > (give_up := min(give_up, clock.now() + _CONFIRM_SECONDS)):
+            down = ", ".join(sorted(name for name, node in registry.nodes.items() if not node.up)[:_NAMES_MAX])
+            raise DataLossError(
+                "Storage nodes were lost during the save, and it could not survive the loss of another failure "
+                f"domain. {f'These are down: {down}.' if down else 'A node has lost fragments that it had taken.'}"
+            )
+        await asyncio.sleep(_CONFIRM_PAUSE_SECONDS)

@@ -175,9 +175,6 @@ class Membership:
         self.stalled_seconds(now)
         return now - self._agents[agent].heard_until if agent in self._agents else math.inf
 
-    def is_lost(self, agent: int, now: float) -> bool:
-        return self.silence(agent, now) > LOST_HOST_SECONDS
-
     def address(self, agent: int) -> str:
         return self._agents[agent].address if agent in self._agents else ""
 

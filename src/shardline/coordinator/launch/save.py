@@ -86,10 +86,6 @@ class LeaderSave:
     has_mirror_failed: bool = False
     stopping_agents: set[int] = field(default_factory=set)
     """The agents that hold a part of it, and have been told to stop."""
-    parking_agents: set[int] = field(default_factory=set)
-    """The agents that cannot keep this snapshot in memory for hosts that are cut off, and want it on the nodes."""
-    may_be_parked: bool = True
-    """False once that has failed, until no host asks. If it took the disks' last room, each try would do so again."""
     holds_up_since: float = math.inf
     """Since when a stopping agent has been waiting for this save, while in contact with the leader."""
     is_given_up: bool = False

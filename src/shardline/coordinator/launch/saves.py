@@ -19,7 +19,6 @@ from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.tries import RestoredApartError, Tries
 from shardline.coordinator.records import quorum, rules
-from shardline.coordinator.upkeep.headroom import is_short_of_room
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveId, SaveOutcome, Unsaved
 from shardline.limits import (
@@ -242,8 +241,8 @@ class Saves:
         subject = self.record.committed_sequence, self.schedule.is_requested, rescued
         self._patience.look(subject, opened.mark if opened else 0, is_readable and is_due, now)
         self.is_stranded = not all(self._can_be_tried(each, now) for each in self._snapshots_kept())
-        is_advancing = opened and self._patience.is_advancing and not (self.is_stranded and opened.parking_agents)
-        self.time_counts = is_readable and not is_awaited and not is_advancing
+        is_advancing = opened and self._patience.is_advancing
+        self.time_counts = is_readable and not (is_awaited or is_advancing or self.is_stranded)
 
     def is_readable(self, step: int | None = None) -> bool:
         """Whether a restore that gave up waiting would get an answer from the nodes, be it that its step is lost."""
@@ -358,20 +357,6 @@ class Saves:
         """The save or snapshot that is open in the catalog."""
         return self.live.get(opened.attempt) if (opened := self.record.open) else None
 
-    def is_parked(self, save: LeaderSave) -> bool:
-        """Whether the nodes should keep the parts that some hosts can upload now, until the other hosts return.
-
-        Those may never return, so it gives way when the disks are needed for other saves. The headroom knows nothing
-        of a run that has yet to commit or has grown, so a disk that has refused a fragment counts too.
-        """
-        if not (save.parking_agents and save.may_be_parked and save.is_sound):
-            return False
-        registry = self._context.registry
-        return not any(
-            is_short_of_room(node, registry.headroom) or (node.disk_fault and node.disk_fault.kind == "full")
-            for node in registry.staying()
-        )
-
     def statuses(self) -> list[SnapshotStatus]:
         """An outcome waits for the release of the older snapshots, since a rank that hears it needs a free arena."""
         return [
@@ -406,7 +391,7 @@ class Saves:
     def _note_stalled(self) -> None:
         stalled, opened, save = set[SaveId](), self.record.open, self.opened()
         is_waiting = save is not None and save.state in (StateOnLeader.STAGED, StateOnLeader.UPLOADING)
-        if opened and save and is_waiting and (save.lost_ranks(clock.now(), _STALLED_SECONDS) or self.is_parked(save)):
+        if opened and save and is_waiting and save.lost_ranks(clock.now(), _STALLED_SECONDS):
             stalled.add(SaveId(self._launch.run, opened.serial))
         self._context.registry.stalled_saves -= self._stalled
         self._context.registry.stalled_saves |= stalled
@@ -420,9 +405,6 @@ class Saves:
             self.part_lost_at = now
         if host_save.is_urgent:
             save.stopping_agents.add(agent)
-        if not save.may_be_parked:  # a host that has gone can never take its request back
-            save.may_be_parked = all(self.membership.is_lost(each, now) for each in save.parking_agents)
-        (save.parking_agents.add if host_save.asks_to_park else save.parking_agents.discard)(agent)
         if host_save.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
             if save.state is StateOnLeader.COLLECTING:
                 save.sequence = host_save.status.sequence
@@ -543,9 +525,6 @@ class Saves:
 
     def _why_upload_fails(self, save: LeaderSave) -> SaveOutcome | None:
         barrier, now = save.barrier, clock.now()
-        if self.is_parked(save):  # an abort would delete parts that no host has any more
-            save.upload_deadline = now + self.membership.save_deadline + RESCUE_PATIENCE_SECONDS
-            return None
         if outcome := save.refusal or (barrier.why_part_failed(save.upload) if save.is_snapshot else barrier.failure):
             return outcome
         # A save waits for a silent host until its deadline, unless it stands in the way of a restart or a rescue.
@@ -607,8 +586,6 @@ class Saves:
             not each.is_snapshot and each.state is not StateOnLeader.COLLECTING for each in self.live.values()
         )
         chosen = self.schedule.choose(self.uncommitted_snapshots(), None if is_saving else opened, now)
-        if not (chosen or opened) and self.is_stranded:
-            chosen = self.schedule.choose_to_park(list(filter(self.is_parked, self.uncommitted_snapshots())), now)
         # A snapshot whose commit was superseded in this round cannot be opened again before the next one.
         if chosen and chosen.state is StateOnLeader.STAGED and not is_saving:
             await self._step(chosen, opens=True)
@@ -631,7 +608,6 @@ class Saves:
             save.move(StateOnLeader.STAGED)
         self._note_failure(save, outcome)
         self._figures.saves["failed"] += 1
-        save.may_be_parked &= not save.parking_agents
         self.schedule.note_failure(clock.now())
         self.commit_failure, self._patience.is_failing = CommitFailure(clock.new_id(), outcome), True
         if self.barred_sequence():

@@ -146,11 +146,6 @@ class Schedule:
         newer = [each for each in uncommitted if opened is None or each.sequence > opened.sequence]
         return next((each for each in reversed(newer) if is_at_hand(each, now)), None)
 
-    def choose_to_park(self, wanted: Sequence[LeaderSave], now: float) -> LeaderSave | None:
-        """A launch has one open save, so the one that is held comes before a newer one that is only staged."""
-        best = [each for each in wanted if each.outcome == "held"] or wanted
-        return best[-1] if best and now >= self._retry_at else None
-
     def _notice_trouble(self, uncommitted: Sequence[LeaderSave], now: float) -> None:
         if not uncommitted:
             self._requested, self.is_rescue = 0, False

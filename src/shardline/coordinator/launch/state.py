@@ -182,7 +182,7 @@ class LaunchState:
         self._membership.hear_agent(watch.agent, clock.now())
         partner = self._partners.get(watch.agent, "")
         view = self._view if has_changed else None
-        return Watched(view, partner, clock.now(), self.saves.time_counts, self.saves.is_stranded)
+        return Watched(view, partner, clock.now(), self.saves.time_counts)
 
     async def demand(self, demand: Demand) -> Owners:
         owner_assignment = self._owner_assignment(demand.restore.number)
@@ -447,7 +447,6 @@ class LaunchState:
             successor=self._successor(launch),
             is_forgotten=bool(fenced) and self._launch is None,
             barred_sequence=self.saves.unawaited_sequence(clock.now()),
-            is_upload_parked=opened is not None and self.saves.is_parked(opened),
             summons=self.saves.summons,
             returning=launch.returning,
             overtaken=launch.overtaken,

@@ -327,14 +327,14 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
         run.retention, run.rewinds = Retention(), {}
         _set_abandoned(run, [])
-    elif not serials and has_parked_parts(run, vanished):
+    elif not serials and may_have_left_a_snapshot(run, vanished):
         _give_up_latest(run, [], vanished)
         run.retention = Retention()
 
 
-def has_parked_parts(run: Run, vanished: Collection[str]) -> bool:
-    """Whether a dead job has left the commit of a snapshot open."""
-    return any(each.open and each.open.attempt.is_snapshot and each.token in vanished for each in run.launches)
+def may_have_left_a_snapshot(run: Run, vanished: Collection[str]) -> bool:
+    """Whether hosts may still keep a snapshot of a dead job, which only a fence would let them free."""
+    return any(each.takes_snapshots and each.token in vanished and not why_fenced(run, each) for each in run.launches)
 
 
 def is_removed(run: Run) -> bool:
