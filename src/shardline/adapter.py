@@ -12,6 +12,7 @@ from shardline.native.library import pointer_to
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.rpc.config import parse_store
+from shardline.state.tree import Tree
 from shardline.worker.aliases import Filled, one_object_error
 from shardline.worker.continuity import ProcessMemory, memory_of
 from shardline.worker.devices import Index, PageLocker, Read
@@ -41,6 +42,7 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "Filled",
     "PER_RANK",
     "Tensor",
+    "Tree",
     "gains_keys",
     "is_outline",
     "keep_from_saves",

@@ -17,6 +17,7 @@ from shardline.format.tables import pack_layout
 from shardline.plan.boxes import EMPTY_LIST, PER_RANK, VALUE, Tensor
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
+from shardline.state.tree import Tree, is_tree
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.filling import Arrays, being_filled
 from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
@@ -102,6 +103,13 @@ class Pinned:
     def contents(self, **options: Unpack[RestoreOptions]) -> Contents:
         return Contents(self._saved, Fitting(**options))
 
+    def trees(self) -> list[Tree]:
+        """Return the different forms that the ranks' states had. Older checkpoints and flat states have none."""
+        packed: dict[str, Any] = {each.name: None for each in self._listed if is_tree(each.name) and not each.shape}
+        if packed:
+            self._read(RestoreTarget(packed, self._link.protocol.member.rank, self.world_size, self.world_size))
+        return list(map(Tree.unpack, packed.values()))
+
     def fill(self, state: State, **options: Unpack[RestoreOptions]) -> RestoreReport:
         """Fill the state in place. Hosts share the reading only in the first call, so make that the large one."""
         return self._fill(FlatState(state), **options)
@@ -163,6 +171,10 @@ class Pinned:
 
     @cached_property
     def _saved(self) -> list[Tensor]:
+        return [each for each in self._listed if not is_tree(each.name)]
+
+    @cached_property
+    def _listed(self) -> list[Tensor]:
         return self._link.ask_for(partial(api.AskContents, serial=self._serial), api.Contents, self._timeout).tensors
 
     def _read(self, target: RestoreTarget) -> None:

@@ -1,0 +1,96 @@
+"""The form of one rank's state, which is saved beside its leaves.
+
+Dotted names do not tell a list from a dict or the key 0 from "0", and they have no order and no trace of an empty dict.
+The tree has all that. It is a plain value, so reading it runs no code, and a reader that ignores it finds every leaf.
+"""
+
+import hashlib
+import zlib
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from shardline.errors import InvalidInputError
+from shardline.format.values import pack_value, unpack_value
+
+TREES = "shardline_tree"
+"""The name of the PerRank value that says which tree a rank has. A tree's name is this, a dash and its hash."""
+
+Path = tuple[Any, ...]
+Note = tuple[Any, ...]
+"""The kind of a leaf, and then whatever its library needs to make such a leaf again."""
+
+
+class Branch(NamedTuple):
+    empty: Any
+    """An empty container of its type, or only the name of its class if that is no plain value."""
+    keys: tuple[Any, ...]
+
+    @property
+    def is_sequence(self) -> bool:
+        return isinstance(self.empty, list | tuple)
+
+
+@dataclass
+class Tree:
+    branches: dict[str, Branch] = field(default_factory=dict)
+    """By the prefix of their entries' names, which is "" for the root and otherwise ends in a dot."""
+    notes: dict[str, Note] = field(default_factory=dict)
+    """By name."""
+    same: dict[str, str] = field(default_factory=dict)
+    """For each name of an object that the state has several times, the first of its names."""
+    own: list[str] = field(default_factory=list)
+    """The names of the plain values of which each rank keeps its own copy too."""
+    is_exact: bool = True
+    """Whether it was taken from the state itself. DCP has only paths, with strings for the keys of all dicts."""
+
+    @classmethod
+    def of_paths(cls, paths: Iterable[Sequence[str | int]]) -> "Tree":
+        """In a path of DCP's, an integer is a position in a list."""
+        keys: dict[str, dict[str | int, None]] = {}
+        for path in paths:
+            prefix = ""
+            for key in path:
+                keys.setdefault(prefix, {})[key] = None
+                prefix = f"{prefix}{key}."
+        branches = {
+            prefix: Branch([], tuple(sorted(own))) if {*map(type, own)} == {int} else Branch({}, tuple(own))
+            for prefix, own in keys.items()
+        }
+        return cls(branches, is_exact=False)
+
+    def paths(self) -> dict[str, Path]:
+        """Return the keys that lead to each leaf, by its name."""
+        found, pending = dict[str, Path](), [("", Path())] if "" in self.branches else []
+        for prefix, path in pending:
+            for key in self.branches[prefix].keys:
+                if (name := f"{prefix}{key}") not in found:
+                    found[name] = *path, key
+                    pending += [(f"{name}.", found[name])] if f"{name}." in self.branches else []
+        return {name: path for name, path in found.items() if f"{name}." not in self.branches}
+
+    def leaves(self) -> Iterator[str]:
+        names = (f"{prefix}{key}" for prefix, branch in self.branches.items() for key in branch.keys)
+        return (name for name in names if f"{name}." not in self.branches)
+
+    def entries(self) -> dict[str, bytes]:
+        """Return the plain value to save, under its name. Ranks that have equal trees so hold copies of one value."""
+        names_by_note: dict[Note, list[str]] = {}
+        for name, note in self.notes.items():
+            names_by_note.setdefault(note, []).append(name)
+        branches = {prefix: tuple(branch) for prefix, branch in self.branches.items()}
+        packed = pack_value((branches, names_by_note, self.same, self.own, self.is_exact))
+        return {f"{TREES}-{hashlib.sha256(packed).hexdigest()[:32]}": zlib.compress(packed, 1)}
+
+    @classmethod
+    def unpack(cls, data: bytes) -> "Tree":
+        try:
+            branches, names_by_note, same, own, is_exact = unpack_value(zlib.decompress(data))
+            notes = {name: note for note, names in names_by_note.items() for name in names}
+            return cls({prefix: Branch(*each) for prefix, each in branches.items()}, notes, same, own, is_exact)
+        except (zlib.error, AttributeError, TypeError) as error:
+            raise InvalidInputError(f"The checkpoint's tree cannot be read: {error}") from error
+
+
+def is_tree(name: str) -> bool:
+    return name == TREES or name.startswith(f"{TREES}-")
