@@ -12,11 +12,17 @@ PYTEST := $(BIN)/pytest --dist load --maxschedchunk 1
 # Most tests run a store of a dozen processes, which mostly wait, so each test gets about two cores.
 JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 2 ? 2 : n)))
 
+# Each is a version of Python and one of torch.
+OTHER_PYTHONS := 3.12.1-2.13.0 3.13-2.14.1
+VERSION_TESTS := tests/unit/test_exits.py tests/unit/test_closing.py tests/integration/save/test_outcomes.py \
+	tests/integration/save/test_exit_without_close.py tests/integration/torch/test_saves_at_exit.py \
+	$(wildcard tests/integration/torch/test_dcp_*.py)
+
 # The simulator makes about 60 faults a seed.
 SEEDS ?= 10000
 FIRST ?= 0
 
-.PHONY: demo test-unit test test-all test-trainers simulate simulate-coverage faults slurm wheel
+.PHONY: demo test-unit test test-all test-trainers test-pythons environments simulate simulate-coverage faults slurm wheel
 
 demo: .venv/installed
 	$(BIN)/shardline demo
@@ -42,6 +48,13 @@ test-all: test
 # The trainers bring many packages, so they get an environment of their own. Each of these tests runs several ranks.
 test-trainers: .venv-trainers/installed
 	$(TRAINERS_BIN)/pytest --numprocesses $$(($(JOBS) / 2)) --maxprocesses 4 --dist load --maxschedchunk 1 tests/trainers
+
+# What depends on how Python exits, or on the insides of DCP. Python 3.12.1 refuses threads at exit.
+test-pythons: $(OTHER_PYTHONS:%=.venv-%/installed)
+	for each in $(OTHER_PYTHONS); do .venv-$$each/bin/pytest --numprocesses 2 $(VERSION_TESTS) || exit; done
+
+# Two installs at once would write the same files in src/.
+environments: .venv/installed-dev .venv-trainers/installed $(OTHER_PYTHONS:%=.venv-%/installed)
 
 simulate: .venv/installed
 	PYTHONPATH=tests $(BIN)/python -m simulation run $(SEEDS) --first $(FIRST)
@@ -82,6 +95,13 @@ $(BIN)/pip:
 
 .venv-trainers/installed: $(SOURCES) $(wildcard tests/trainers/*.txt) | $(BIN)/pip
 	$(BIN)/python -m venv .venv-trainers
-	$(TRAINERS_PIP) --editable '.[dev]' --requirement tests/trainers/requirements.txt
+	$(TRAINERS_PIP) --editable '.[dev,torchtitan]' --requirement tests/trainers/requirements.txt
 	$(TRAINERS_PIP) --no-deps --requirement tests/trainers/requirements-no-deps.txt
+	@touch $@
+
+# These come from conda-forge, since PyPI's torch brings gigabytes of CUDA.
+.venv-3.%/installed: $(SOURCES)
+	micromamba create --quiet --yes --prefix "$(CURDIR)/$(@D)" --channel conda-forge \
+		python=3.$(firstword $(subst -, ,$*)) 'pytorch=$(lastword $(subst -, ,$*))=cpu_*' pip
+	$(@D)/bin/pip install -qq --editable . hypothesis pytest pytest-timeout pytest-xdist
 	@touch $@

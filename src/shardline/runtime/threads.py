@@ -1,12 +1,14 @@
-"""A pool of threads that stays correct when the system refuses it another.
+"""Starts threads even at exit, and has a pool that stays correct when the system refuses it another.
 
 `ThreadPoolExecutor` queues a job before it starts a thread, and raises if that fails. The job then runs later, on
 buffers that its caller has freed or lent to other work. It also waits for ever for a thread that dies as it starts.
 """
 
 import _thread
+import ctypes
 import os
 import queue
+import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -20,6 +22,31 @@ P = ParamSpec("P")
 
 _FIRST_START_SECONDS, _START_SECONDS = 10.0, 0.1
 """How long to wait for a new thread to say that it runs. One that is later still joins the pool."""
+
+_unstarted: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+_run_unstarted = ctypes.CFUNCTYPE(ctypes.c_void_p, ctypes.c_void_p)(lambda _: _unstarted.get()())
+
+
+def start_daemon(target: Callable[[], None], name: str) -> None:
+    _start(lambda target: threading.Thread(target=target, name=name, daemon=True).start(), target)
+
+
+def _start(start: Callable[[Callable[[], None]], object], target: Callable[[], None]) -> None:
+    """Python 3.12.0 to 3.12.2 refuse a thread from the moment that the main module ends, so a last save would be lost.
+
+    The interpreter is whole until its other threads and its exit functions have ended, and all other releases allow
+    a thread until then. So on those three, the C library starts it.
+    """
+    try:
+        start(target)
+    except RuntimeError as error:
+        if sys.version_info >= (3, 12, 3) or "interpreter shutdown" not in str(error) or sys.is_finalizing():
+            raise
+        libc, thread = ctypes.CDLL(None), ctypes.c_ulong()
+        if libc.pthread_create(ctypes.byref(thread), None, _run_unstarted, None):
+            raise
+        libc.pthread_detach(thread)
+        _unstarted.put(target)
 
 
 class ThreadPool(ThreadPoolExecutor):
@@ -50,7 +77,7 @@ class ThreadPool(ThreadPoolExecutor):
         if self._running < self._most:
             try:
                 (starting := threading.Lock()).acquire()
-                _thread.start_new_thread(self._work, (starting,))
+                _start(lambda target: _thread.start_new_thread(target, ()), partial(self._work, starting))
             except (RuntimeError, MemoryError):
                 return
             starting.acquire(timeout=_START_SECONDS if self._running else _FIRST_START_SECONDS)

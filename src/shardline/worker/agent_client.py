@@ -26,6 +26,7 @@ from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Done, Failure, Message
 from shardline.rpc.host_channel import Channel, SharedMemory
+from shardline.runtime.threads import start_daemon
 from shardline.worker.continuity import memory_of
 from shardline.worker.copy_thread import CopyThread, Latch
 from shardline.worker.flights import Arenas
@@ -83,8 +84,8 @@ class AgentClient:
         self._send_error: OSError | None = None
         """Why this worker has hung up, if the fault was its own. The listening thread cannot see that."""
         self._ask: api.Ask | None = None
-        self._thread = threading.Thread(target=self._listen, name="shardline", daemon=True)
-        self._thread.start()
+        self._stopped_listening = Latch()
+        start_daemon(self._listen, "shardline")
         _open.add(self)
 
     def locked(self, job: Callable[[], C]) -> C:
@@ -198,7 +199,7 @@ class AgentClient:
         self.locked(self._hang_up)
         self._copy_thread.close()
         # The caller may have the lock, and the thread cannot end then.
-        self._thread.join(CONTROL_SECONDS)
+        self._stopped_listening.wait(CONTROL_SECONDS)
 
     def _send_or_hold_back(
         self, channel: Channel[api.FromAgent], message: Message, memory: SharedMemory | None
@@ -272,6 +273,7 @@ class AgentClient:
             # Back off only from an agent that dies as it starts.
             pause = RETRY_SECONDS / 8 if time.monotonic() - connected > 2 else min(2 * pause, 2)
             self._closed.wait(pause)
+        self._stopped_listening.set()
 
     def _note_loss(self, error: Exception) -> None:
         error, self._send_error = self._send_error or error, None

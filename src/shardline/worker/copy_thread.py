@@ -16,6 +16,8 @@ import threading
 from collections.abc import Callable
 from typing import TypeVar
 
+from shardline.runtime.threads import start_daemon
+
 T = TypeVar("T")
 
 
@@ -49,7 +51,7 @@ class CopyThread:
     def __init__(self, name: str = "shardline-copy") -> None:
         self._jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._is_closed = False
-        threading.Thread(target=self._work, name=name, daemon=True).start()
+        start_daemon(self._work, name)
 
     def run(self, job: Callable[[], None]) -> None:
         self._jobs.put(job)
