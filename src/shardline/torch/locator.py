@@ -18,6 +18,7 @@ from shardline import PerRank, State
 from shardline.adapter import Box, FlatState, LocatedState, Scalars, Sources, pack_plain, same_name_error
 from shardline.torch import tensors
 from shardline.torch.extra_state import has_engine, require_restorable_extra_state
+from shardline.torch.protocols import MARKS
 from shardline.torch.tensors import PLAIN_TYPES, InStorage, Sharder, parts_of, require_dense, version_of
 from shardline.torch.tree import Tree
 from shardline.torch.values import from_plain
@@ -158,10 +159,10 @@ class Locator:
         """
         pointers, changed = list[int](), dict[int, Any]()
         for tensor, last, view in zip(columns.tensors, known.signatures, known.views, strict=True):
-            local, mesh, placements, meta = tensor, None, None, None
+            local, mesh, placements, order, meta = tensor, None, None, None, None
             if type(tensor) is DTensor:
                 local, spec = tensor._local_tensor, tensor._spec
-                mesh, placements, meta = spec.mesh, spec.placements, spec.tensor_meta
+                mesh, placements, order, meta = spec.mesh, spec.placements, spec.shard_order, spec.tensor_meta
             try:
                 storage, pointer = local.untyped_storage(), local.data_ptr()
                 shape, strides, size, is_cpu = local.shape, local.stride(), storage.nbytes(), local.is_cpu
@@ -169,8 +170,10 @@ class Locator:
                 require_dense(columns.names[len(pointers)], local)
                 raise
             is_conj, is_neg = local.is_conj(), local.is_neg()
-            signature = mesh, placements, meta, local.dtype, shape, strides, size, is_cpu, is_conj, is_neg
-            if signature != last or (view and not view.is_at(storage, pointer)):
+            signature = mesh, placements, order, meta, local.dtype, shape, strides, size, is_cpu, is_conj, is_neg
+            if not (MARKS.isdisjoint(vars(tensor)) and MARKS.isdisjoint(vars(local))):
+                changed[len(pointers)] = None, None  # It may say something else at the next save.
+            elif signature != last or (view and not view.is_at(storage, pointer)):
                 changed[len(pointers)] = signature, self._work_out(columns.names[len(pointers)], tensor, local)
             pointers.append(pointer)
             columns.locals.append(local)

@@ -1,14 +1,23 @@
-"""Works out from a DTensor's placements which boxes of it a rank holds. It does no I/O."""
+"""Works out from a DTensor's placements which boxes of it a rank holds. It does no I/O.
 
+A strided placement has three meanings in PyTorch. For `distribute_tensor`, views and DCP it is a cut within each of so
+many equal parts. For `redistribute` it is a plain cut that comes after some later ones. For FSDP it is a plain cut that
+comes after all others. A rank takes the meaning that its local shape and FSDP's own records leave, and never chooses.
+"""
+
+import math
 import operator
-from collections.abc import Callable, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import accumulate, product
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-from torch.distributed.tensor.placement_types import Placement, Replicate, Shard, _StridedShard
+from torch.distributed._composable_state import _module_state_mapping
+from torch.distributed.fsdp._fully_shard._fully_shard import get_cls_to_fsdp_cls
+from torch.distributed.tensor._dtensor_spec import DTensorSpec
+from torch.distributed.tensor.placement_types import Replicate, Shard, _StridedShard
 
 Runs = list[range]
-"""The global indexes along one axis that a rank holds, in the order in which it holds them."""
+"""The global indexes along one dimension that a rank holds, in the order in which it holds them."""
 
 
 class Placing(NamedTuple):
@@ -20,79 +29,118 @@ class Placing(NamedTuple):
     replicas: int
 
 
-def place_held(
-    shape: Sequence[int],
-    placements: Sequence[Placement],
-    mesh_shape: Sequence[int],
-    coordinate: Sequence[int],
-    held: Sequence[int],
-    is_of_fsdp: Callable[[], bool],
-) -> Placing:
-    """Place a tensor whose local part has the shape `held`.
+class _Cut(NamedTuple):
+    """Divides each of `parts` equal parts of a dimension among the ranks along one axis of the mesh."""
 
-    PyTorch reads a strided placement in two ways, which can differ where the rows do not divide evenly. FSDP and
-    `redistribute` take it for a later cut, within each tensor-parallel rank's own rows. `distribute_tensor` cuts in the
-    order of the mesh. The local part's shape tells which was used. On a few layouts it fits both, with other rows, and
-    then only a tensor that FSDP has cut can be placed.
-    """
-    in_mesh_order = place(shape, placements, mesh_shape, coordinate)
-    if order := _order_of_cuts(placements, mesh_shape):
-        plain = [Shard(each.dim) if isinstance(each, _StridedShard) else each for each in placements]
-        cuts: Any = ([column[axis] for axis in order] for column in (plain, mesh_shape, coordinate))
-        placing = place(shape, *cuts)
-        if not (all(placing.local_shape) or all(held)):
-            return placing
-        if placing.local_shape == tuple(held):
-            if in_mesh_order.local_shape == tuple(held) and in_mesh_order.boxes != placing.boxes and not is_of_fsdp():
-                raise ValueError(
-                    "its rows do not divide evenly, so its strided placement does not tell which of them this rank "
-                    "holds. Pad it, or make it with `Shard` placements only"
-                )
-            return placing
-    return in_mesh_order
+    axis: int
+    ranks: int
+    parts: int
 
 
-def _order_of_cuts(placements: Sequence[Placement], mesh_shape: Sequence[int]) -> list[int] | None:
-    """Return the axes of the mesh in the order for which strided placements stand, or None if they stand for none."""
-    if not any(isinstance(each, _StridedShard) for each in placements):
-        return None
-    by_dimension: dict[int | None, list[int]] = {}
-    for axis, placement in reversed(list(enumerate(placements))):
-        later = by_dimension.setdefault(getattr(placement, "dim", None), [])
-        products = list(accumulate((mesh_shape[each] for each in later), operator.mul, initial=1))
-        if (factor := int(getattr(placement, "split_factor", 1))) not in products:
-            return None
-        later.insert(products.index(factor), axis)
-    return [axis for axes in by_dimension.values() for axis in axes]
+Cuts = tuple[_Cut, ...]
 
 
-def place(
-    shape: Sequence[int], placements: Sequence[Placement], mesh_shape: Sequence[int], coordinate: Sequence[int]
-) -> Placing:
-    """Cut in the order of the mesh. Raise ValueError for a placement that does not stand for boxes."""
-    axes = [[range(length)] for length in shape]
+def place(spec: DTensorSpec, coordinate: Sequence[int], held: Sequence[int]) -> Placing:
+    """Place a tensor whose local part has the shape `held`. Raise ValueError unless that gives exactly one answer."""
     replica, replicas = 0, 1
-    for placement, count, position in zip(placements, mesh_shape, coordinate, strict=True):
-        if isinstance(placement, Replicate):
+    for placement, count, position in zip(spec.placements, spec.mesh.shape, coordinate, strict=True):
+        if type(placement) is Replicate:
             replica, replicas = replica * count + position, replicas * count
-        elif isinstance(placement, _StridedShard):
-            factor = int(placement.split_factor)
-            splits = (_chunk(axes[placement.dim], part, factor) for part in range(factor))
-            axes[placement.dim] = [run for split in splits for run in _chunk(split, position, count)]
-        elif isinstance(placement, Shard):
-            axes[placement.dim] = _chunk(axes[placement.dim], position, count)
-        else:
-            raise ValueError(f"its placement is {placement!r}. Redistribute it to Shard or Replicate first")
+        elif type(placement) not in (Shard, _StridedShard):  # A subclass may cut in a way of its own.
+            kind = type(placement).__name__
+            raise ValueError(f"its placement is {kind}. Redistribute it to Shard or Replicate first")
+    choices = [_choices(spec, dimension, coordinate, held) for dimension in range(spec.ndim)]
+    # An empty part may have any shape, so it fits if any choice is empty.
+    sides = [min(each, key=_length, default=[]) for each in choices]
+    local_shape = tuple(map(_length, sides))
+    if local_shape != tuple(held) and (all(held) or all(local_shape)):
+        raise ValueError(
+            f"it holds {tuple(held)} on this rank, which its placements do not give. If it is cut unevenly, give its "
+            "local tensor a `__create_chunk_list__`, or put a `shardline.Shard` in its place"
+        )
+    if all(held) and any(_locate(runs) != _locate(each[0]) for each in choices for runs in each):
+        raise ValueError(
+            "PyTorch reads its strided placements in several ways, so they do not tell which rows this rank holds. If "
+            "FSDP has cut it, keep its module alive. Otherwise put a list of `shardline.Shard` in its place"
+        )
     boxes = [
-        (tuple(start for start, _ in sides), tuple(local for _, local in sides))
-        for sides in product(*map(_locate, axes))
+        (tuple(start for start, _ in box), tuple(local for _, local in box)) for box in product(*map(_locate, sides))
     ]
-    return Placing(tuple(shape), tuple(sum(map(len, runs)) for runs in axes), boxes, replica, replicas)
+    return Placing(tuple(spec.shape), local_shape, boxes, replica, replicas)
+
+
+def may_be_of_fsdp(spec: DTensorSpec) -> bool:
+    """FSDP needs a mesh with names, and derives another from it. That shows even in another process's tensor."""
+    return bool(spec.mesh.mesh_dim_names and (get_cls_to_fsdp_cls() or spec.mesh._root_mesh is not None))
+
+
+def _choices(spec: DTensorSpec, dimension: int, coordinate: Sequence[int], held: Sequence[int]) -> list[Runs]:
+    """Return what the rank may hold along this dimension."""
+
+    def fitting(orders: list[Cuts]) -> list[Runs]:
+        found = [_cut(spec.shape[dimension], order, coordinate) for order in orders]
+        return [runs for runs in found if not all(held) or _length(runs) in held[dimension : dimension + 1]]
+
+    cuts = _cuts_of(spec, dimension)
+    choices = fitting(_orders_of(cuts))
+    for at, cut in enumerate(cuts):
+        if 1 < cut.parts == math.prod(each.ranks for each in cuts[at + 1 :]) and may_be_of_fsdp(spec):
+            as_fsdp = fitting([(*order, cut._replace(parts=1)) for order in _orders_of(cuts[:at] + cuts[at + 1 :])])
+            if as_fsdp and (spec.mesh, spec.shape[dimension], cuts, cut.axis) in _dimensions_of_fsdp():
+                return as_fsdp
+            choices += as_fsdp
+    return choices
+
+
+def _cuts_of(spec: DTensorSpec, dimension: int) -> Cuts:
+    """They are in the order of the mesh, unless the tensor states another."""
+    cuts = {
+        axis: _Cut(axis, spec.mesh.size(axis), int(getattr(placement, "split_factor", 1)))
+        for axis, placement in enumerate(spec.placements)
+        if isinstance(placement, Shard | _StridedShard) and placement.dim % spec.ndim == dimension
+    }
+    return tuple(cuts[axis] for axis in dict(spec.shard_order or ()).get(dimension, cuts))
+
+
+def _orders_of(cuts: Cuts) -> list[Cuts]:
+    """Return the cuts as they stand, and also as plain ones in another order if their parts spell one."""
+    plain: list[_Cut] = []
+    for cut in reversed(cuts):
+        earlier = list(accumulate((each.ranks for each in plain), operator.mul, initial=1))
+        if cut.parts not in earlier:
+            return [cuts]
+        plain.insert(earlier.index(cut.parts), cut._replace(parts=1))
+    return [cuts, tuple(plain)]
+
+
+def _dimensions_of_fsdp() -> Iterator[tuple[object, int, Cuts, int]]:
+    """Yield the mesh, length and cuts of each dimension that FSDP has cut, and its own axis of that mesh.
+
+    PyTorch pairs the items of tensors that agree in these, so the same holds for gradients, moments and copies.
+    """
+    for reference in list(_module_state_mapping.values()):
+        for group in getattr(reference(), "_fsdp_param_groups", ()):
+            for parameter in group.fsdp_params:
+                spec, dimension = parameter._sharding_spec, parameter.fsdp_placement.dim
+                for axis, name in enumerate(spec.mesh.mesh_dim_names or ()):
+                    if (name,) == parameter.shard_mesh.mesh_dim_names:
+                        yield spec.mesh, spec.shape[dimension], _cuts_of(spec, dimension), axis
+
+
+def _cut(length: int, cuts: Cuts, coordinate: Sequence[int]) -> Runs:
+    runs = [range(length)]
+    for axis, ranks, parts in cuts:
+        runs = [run for part in range(parts) for run in _chunk(_chunk(runs, part, parts), coordinate[axis], ranks)]
+    return runs
+
+
+def _length(runs: Runs) -> int:
+    return sum(map(len, runs))
 
 
 def _chunk(runs: Runs, position: int, count: int) -> Runs:
     """As `torch.chunk` cuts: 5 rows on 4 ranks are 2, 2, 1 and 0."""
-    size = -(-sum(map(len, runs)) // count)
+    size = -(-_length(runs) // count)
     start, stop = position * size, (position + 1) * size
     parts = (run[max(start - before, 0) : max(stop - before, 0)] for run, before in _with_starts(runs))
     return [part for part in parts if part]

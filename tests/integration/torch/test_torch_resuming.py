@@ -10,7 +10,6 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from concurrent.futures.process import BrokenProcessPool
-from itertools import product
 from typing import Any
 from unittest import mock
 
@@ -26,16 +25,13 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import Replicate, Shard
 from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_module
-from torch.distributed.tensor.placement_types import _StridedShard
 from torch_ranks import on_ranks, random_tensor, spread
 
 from integration.torch.test_torch_overlap import save_around
 from shardline import InvalidInputError, Keyed, Outcome
 from shardline.adapter import is_outline
 from shardline.torch import Checkpointer, StorageReader
-from shardline.torch.placements import place_held
 from shardline.torch.searching import find_all, is_owner
-from shardline.torch.tensors import _is_of_fsdp
 from shardline.torch.tree import Tree
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled", "ignore::DeprecationWarning")
@@ -280,48 +276,6 @@ def load_uneven_rows_through_dcp(store: str, run: str) -> None:
 
 def test_dcp_load_refuses_rows_that_dcp_misplaces(healthy: Cluster) -> None:
     on_ranks(healthy, 6, load_uneven_rows_through_dcp, secrets.token_hex(8))
-
-
-def test_a_strided_tensor_is_placed_as_it_was_cut_or_is_refused() -> None:
-    refused = 0
-    for rows, dp, tp in product(range(1, 80), (2, 3, 4), (2, 4, 8)):
-        whole, placements = torch.arange(rows), (_StridedShard(0, split_factor=tp), Shard(0))
-        for (i, j), is_of_fsdp in product(product(range(dp), range(tp)), (True, False)):
-            cuts: Any = (
-                [(Shard(0), tp, j), (Shard(0), dp, i)]
-                if is_of_fsdp
-                else [(placements[0], dp, i), (placements[1], tp, j)]
-            )
-            held = whole
-            for placement, count, position in cuts:
-                held = placement._split_tensor(held, count, with_padding=False)[0][position]
-            try:
-                boxes = place_held([rows], placements, (dp, tp), (i, j), held.shape, is_of_fsdp.__bool__).boxes
-            except ValueError:
-                assert not is_of_fsdp
-                refused += 1
-                continue
-            assert [first + at for (first,), (part,) in boxes for at in range(part.stop - part.start)] == held.tolist()
-    assert 0 < refused < 20
-
-
-def test_a_tensor_is_known_to_be_laid_out_by_fsdp(healthy: Cluster) -> None:
-    on_ranks(healthy, 4, tell_fsdp_s_tensors_from_others)
-
-
-def tell_fsdp_s_tensors_from_others(_: str) -> None:
-    mesh, model = init_device_mesh("cpu", (2, 2), mesh_dim_names=("dp", "tp")), nn.Sequential(nn.Linear(4, 13))
-    parallelize_module(model, mesh["tp"], {"0": ColwiseParallel()})
-    fully_shard(model, mesh=mesh["dp"])
-    weight: Any = model[0].weight
-    moment: Any = torch.zeros_like(weight, dtype=torch.bfloat16)
-    assert _is_of_fsdp(weight) and _is_of_fsdp(moment)
-    assert not _is_of_fsdp(spread(torch.ones(11, 4), mesh, weight.placements))
-    gc.freeze()
-    try:
-        assert _is_of_fsdp(weight)
-    finally:
-        gc.unfreeze()
 
 
 FREEING: dict[str, Callable[[Any], object]] = {

@@ -15,17 +15,13 @@ import pytest
 import torch
 from harness import PATIENCE, Cluster
 from hypothesis import given, settings
-from hypothesis import strategies as st
 from layouts import Case, cases
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
-from torch.distributed.tensor import Shard as Split
-from torch.distributed.tensor.placement_types import _StridedShard
 from torch_ranks import Remote, is_identical, random_tensor
 
 from shardline import InvalidInputError, Outcome, Shard
 from shardline.torch import Checkpointer, PerRank
-from shardline.torch.placements import place
 from shardline.torch.tensors import OnDevice
 
 DTYPES = [torch.bfloat16, torch.float8_e4m3fn, torch.float8_e5m2, torch.float64, torch.bool, torch.complex128]
@@ -103,18 +99,6 @@ def test_any_layout_on_devices_restores_any_other(healthy: Cluster, case: Case) 
     with healthy.launch(run, len(case.readers), read_only=True) as job:
         job.each(lambda reader: reader.restore(moved(case.readers[reader.rank])))
     case.assert_readers_are_filled()
-
-
-@given(st.integers(0, 40), st.lists(st.tuples(st.integers(1, 4), st.integers(1, 4)), min_size=1, max_size=3), st.data())
-def test_boxes_are_where_torch_puts_them(length: int, cuts: list[tuple[int, int]], data: st.DataObject) -> None:
-    placements: Any = [_StridedShard(0, split_factor=factor) if factor > 1 else Split(0) for _, factor in cuts]
-    counts = [count for count, _ in cuts]
-    coordinate = [data.draw(st.integers(0, count - 1)) for count in counts]
-    held = torch.arange(length)
-    for placement, count, position in zip(placements, counts, coordinate, strict=True):
-        held = placement._split_tensor(held, count, with_padding=False)[0][position]
-    boxes = place([length], placements, counts, coordinate).boxes
-    assert [first + at for (first,), (part,) in boxes for at in range(part.stop - part.start)] == held.tolist()
 
 
 def test_numpy_restores_what_torch_saved(healthy: Cluster, ckpt: Checkpointer) -> None:

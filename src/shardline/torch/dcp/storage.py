@@ -21,8 +21,6 @@ from torch.distributed.checkpoint.default_planner import _EmptyStateDictLoadPlan
 from torch.distributed.checkpoint.planner import LoadItemType, WriteItemType
 from torch.distributed.checkpoint.storage import WriteResult
 from torch.distributed.checkpoint.utils import _DistWrapper
-from torch.distributed.tensor import DTensor
-from torch.distributed.tensor._utils import compute_local_shape_and_global_offset
 from torch.futures import Future
 
 from shardline import Admin, Checkpointer, InvalidInputError, NotFoundError, RefusedError, Shard, UnavailableError
@@ -41,10 +39,11 @@ from shardline.adapter import (
 from shardline.torch.by_name import optimizer_of_group
 from shardline.torch.dcp.endings import Load, frame_of
 from shardline.torch.dcp.launches import RankInfo, job_of
+from shardline.torch.dcp.places import refuse_misplaced
 from shardline.torch.extra_state import is_no_pickle, require_restorable_extra_state, require_safe_extra_state
 from shardline.torch.group import identity
 from shardline.torch.optimizers import refuse_reordered_groups
-from shardline.torch.tensors import Sharder, data_of, dtype_named
+from shardline.torch.tensors import data_of, dtype_named
 from shardline.torch.tree import refuse_fresh_optimizer
 from shardline.torch.values import from_plain, to_plain
 
@@ -196,7 +195,7 @@ class StorageReader(dcp.StorageReader):
         with Checkpointer(
             self._store, self._run, read_only=True, **rank_info._asdict(), **self._options
         ) as checkpointer:
-            _refuse_strided(planner)
+            refuse_misplaced(planner)
             branches = list(_branches_of("", getattr(planner, "original_state_dict", {})))
             for name, branch in branches:
                 refuse_fresh_optimizer(name, branch, self._saved)
@@ -384,6 +383,7 @@ def _seat_in(plan: dcp.SavePlan, planner: object) -> RankInfo:
 
 
 def _state_to_save(plan: dcp.SavePlan, planner: Any) -> dict[str, Any]:
+    refuse_misplaced(planner)
     state: dict[str, Any] = defaultdict(list)
     for item in plan.items:
         name = item.index.fqn
@@ -415,18 +415,6 @@ def _load_value(planner: Any, item: dcp.ReadItem, value: object) -> None:
     else:
         torch.save(value, buffer := io.BytesIO())  # Planners expect a pickle. This one is made from a plain value.
         planner.load_bytes(item, io.BytesIO(buffer.getvalue()))
-
-
-def _refuse_strided(planner: object) -> None:
-    """Raise unless a rank holds just the box of a DTensor that DCP plans for. It would load wrong bytes silently."""
-    sharder = Sharder()
-    for name, value in getattr(planner, "state_dict", {}).items():
-        if not isinstance(value, DTensor) or not (placing := sharder.placing(name, value)):
-            continue
-        held = [(tuple(offset), tuple(placing.local_shape)) for offset, _ in placing.boxes if all(placing.local_shape)]
-        sizes, offsets = compute_local_shape_and_global_offset(value.shape, value.device_mesh, value.placements)
-        if held != ([(tuple(offsets), tuple(sizes))] if all(sizes) else []):
-            raise InvalidInputError(f"DCP misplaces the strided shards of {name!r}. Use shardline.torch.Checkpointer.")
 
 
 def _branches_of(prefix: str, parent: Any) -> Iterator[tuple[str, Any]]:
