@@ -15,6 +15,7 @@ from shardline.format.segments import (
     Segment,
     are_intact,
     check,
+    checksum_blocks,
     checksums_in,
     decode,
     encode,
@@ -55,6 +56,26 @@ def test_blocks_gathered_from_memory_pass_the_stored_checksums(size: int, k: int
     out = memoryview(bytearray(segment.plain_size(blocks)))
     gather(segment, np.vstack([spans_of(part) for part in parts]), blocks, out)
     assert are_intact(segment, blocks, out, checksums_in(segment, fragments[0])[blocks].tobytes())
+
+
+@given(st.integers(1, 5 * BLOCK_BYTES), st.integers(1, 8), st.data())
+def test_every_upload_of_a_part_stores_the_checksums_of_its_seal(size: int, k: int, choice: st.DataObject) -> None:
+    data, edges = random.randbytes(size), sorted({0, size} | choice.draw(st.sets(st.integers(0, size))))
+    pieces = [bytearray(data[start:stop]) for start, stop in itertools.pairwise(edges)]
+    sealed = checksum_blocks(77, 0, np.vstack([spans_of(piece) for piece in pieces]))
+    first = choice.draw(st.integers(0, len(sealed) - 1))
+    rest, stored = memoryview(data)[first * BLOCK_BYTES :], sealed[first:].tobytes()
+    segment = Segment(random.getrandbits(63), len(rest), k, 2, 77, first * BLOCK_BYTES)
+    fragments = [memoryview(bytearray(segment.fragment_size)) for _ in range(segment.width)]
+    encode(segment, spans_of(rest), fragments)
+
+    assert checksums_in(segment, fragments[0]).tobytes() == stored
+    assert are_intact(segment, segment.blocks, rest, stored)
+    for elsewhere in {"seal": 78}, {"seal": None}, {"address": segment.address + BLOCK_BYTES}:
+        assert not are_intact(msgspec.structs.replace(segment, **elsewhere), segment.blocks, rest, stored)
+    on_a_node = Segment(segment.id, segment.size, k, 2)
+    assert {on_a_node} == {segment} and (on_a_node != segment) is False
+    assert check(on_a_node, 0, segment.blocks, fragments[0]).all()
 
 
 @given(st.integers(0, 5), st.data())

@@ -4,6 +4,6 @@ FORMAT_VERSION = 2
 READABLE_FORMATS = (1, 2)
 """Format 1 is format 2 with no segment of more than one section, so the same code reads both."""
 
-RECORD_FORMAT = 5
+RECORD_FORMAT = 6
 """A leader rewrites records whole, and drops the fields that it does not know. So each new field raises this."""
-READABLE_RECORD_FORMATS = (1, 2, 3, 4, 5)
+READABLE_RECORD_FORMATS = (1, 2, 3, 4, 5, 6)

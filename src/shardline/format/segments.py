@@ -6,7 +6,8 @@ record for each block:
     cell i | checksum of the whole block (8 bytes) | checksum of this record so far (8 bytes)
 
 So any k fragments give the block and the checksum made where it was staged, and a node can check its
-own fragment. Checksums are CRC-64, seeded with the segment's random id and the position.
+own fragment. Checksums are CRC-64. A record's is seeded with the segment's id and the position. A block's is seeded
+with the seal of the host's part and the address in that part, so it is the same in memory and in every upload.
 
 A segment can be 2 GiB, so it is coded, sent and read in sections of 32 MiB. These leave no mark in the file.
 """
@@ -35,14 +36,30 @@ K_MAX, M_MAX = 8, 2
 
 Blocks = Sequence[int]
 """Numbers of blocks in a segment, rising and all in one section. Their bytes or records lie end to end in a buffer."""
+RandomId = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
+Address = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
 
 
-class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    id: Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
+class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False, eq=False):
+    id: RandomId
     """Random, and new for every upload."""
     size: Annotated[int, msgspec.Meta(ge=1, le=SEGMENT_SECTIONS_MAX * SECTION_BYTES)]
     k: Annotated[int, msgspec.Meta(ge=1, le=K_MAX)]
     m: Annotated[int, msgspec.Meta(ge=1, le=M_MAX)]
+    seal: RandomId | None = None
+    """The id of the sealed part that its bytes are from. Without one, as for a manifest, `id` serves as that too."""
+    address: Address = 0
+    """Where it begins in that part."""
+
+    def __eq__(self, other: object) -> bool:
+        """Equal segments have the same files. A node knows a segment from their names, which leave out the seal."""
+        return isinstance(other, Segment) and self._file_name() == other._file_name()
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+    def __hash__(self) -> int:
+        return self.id
 
     @property
     def width(self) -> int:
@@ -88,6 +105,9 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
         is_rising = all(map(operator.lt, blocks, blocks[1:]))
         return bool(blocks) and is_rising and blocks[0] >= 0 and blocks[-1] in self.section(blocks[0] // SECTION_BLOCKS)
 
+    def _file_name(self) -> tuple[int, int, int, int]:
+        return self.id, self.size, self.k, self.m
+
     def _record_size(self, block_size: int) -> int:
         return -(-block_size // self.k) + _TRAILER_BYTES
 
@@ -99,6 +119,27 @@ RECORDS_BYTES_MAX = Segment(0, SECTION_BYTES, 1, 1).fragment_size
 class Decoded(NamedTuple):
     checksums: NDArray[np.uint64]
     intact: Mask
+
+
+class Scattered(NamedTuple):
+    """Bytes that lie here and there in memory."""
+
+    spans: Ints
+    """Rows of (pointer, size)."""
+    owner: object
+    """It keeps that memory mapped."""
+
+    @classmethod
+    def of(cls, memory: Memory) -> "Scattered":
+        return cls(spans_of(memory), memory)
+
+
+def checksum_blocks(seal: int, address: int, spans: Ints) -> NDArray[np.uint64]:
+    """Return the checksums of a sealed part's blocks from `address` on, as every segment of that part stores them."""
+    segment = Segment(0, int(spans[:, 1].sum()), 1, 1, seal, address)
+    checksums, consumed = np.empty(len(segment.blocks), np.uint64), np.array(spans, np.int64, order="C")
+    kernels.checksum_blocks(_header(segment), _at(consumed), _at(checksums))
+    return checksums
 
 
 def encode(segment: Segment, spans: Ints, records: Sequence[memoryview], section: int = 0) -> None:
@@ -246,7 +287,8 @@ def _require(sizes_fit: bool) -> None:
 
 def _header(segment: Segment) -> bytes:
     isal()
-    return struct.pack("Qqq", segment.id, segment.size, segment.k)
+    seal = segment.id if segment.seal is None else segment.seal
+    return struct.pack("QqqQq", segment.id, segment.size, segment.k, seal, segment.address // BLOCK_BYTES)
 
 
 def _numbers(blocks: Blocks) -> tuple[bytes, c_int64]:

@@ -17,6 +17,8 @@ void bind_isal(void *crc64_ecma_refl, void *ec_encode_data) { crc64 = crc64_ecma
 typedef struct {
     uint64_t id;
     int64_t size, k;
+    uint64_t seal;
+    int64_t first_block; /* among those of the sealed part */
 } Segment;
 
 static int64_t block_bytes(const Segment *segment, int64_t block) {
@@ -29,8 +31,12 @@ static int64_t cell_bytes(const Segment *segment, int64_t size) { return (size +
 static int64_t record_stride(const Segment *segment) { return cell_bytes(segment, BLOCK_BYTES) + TRAILER_BYTES; }
 
 /* The seed binds bytes to their place, so that intact bytes in another place fail too. */
-static uint64_t checksum(const Segment *segment, int64_t block, int index, const uint8_t *bytes, int64_t size) {
-    return crc64(segment->id ^ (block * (WIDTH_MAX + 1) + index + 1) * 0x9e3779b97f4a7c15, bytes, size);
+static uint64_t seed(uint64_t id, uint64_t block, int index) { return id ^ (block * (WIDTH_MAX + 1) + index + 1) * 0x9e3779b97f4a7c15; }
+
+static uint64_t block_seed(const Segment *segment, int64_t block) { return seed(segment->seal, segment->first_block + block, WHOLE_BLOCK); }
+
+static uint64_t record_checksum(const Segment *segment, int64_t block, int index, const uint8_t *bytes, int64_t size) {
+    return crc64(seed(segment->id, block, index), bytes, size);
 }
 
 static uint64_t load(const uint8_t *bytes) {
@@ -51,7 +57,7 @@ void encode_blocks(const Segment *segment, int m, int64_t first, int64_t stop, c
     int k = segment->k;
     for (int64_t block = first; block < stop; block++) {
         int64_t left = block_bytes(segment, block), cell = cell_bytes(segment, left);
-        uint64_t block_checksum = checksum(segment, block, WHOLE_BLOCK, 0, 0);
+        uint64_t block_checksum = block_seed(segment, block);
         uint8_t *cells[WIDTH_MAX];
         for (int i = 0; i < k + m; i++) cells[i] = fragments[i] + (block - first) * record_stride(segment);
         for (int i = 0; i < k; i++) {
@@ -69,7 +75,20 @@ void encode_blocks(const Segment *segment, int m, int64_t first, int64_t stop, c
         multiply(cell, k, m, tables, cells, cells + k);
         for (int i = 0; i < k + m; i++) {
             store(cells[i] + cell, block_checksum);
-            store(cells[i] + cell + 8, checksum(segment, block, i, cells[i], cell + 8));
+            store(cells[i] + cell + 8, record_checksum(segment, block, i, cells[i], cell + 8));
+        }
+    }
+}
+
+/* Consumes `spans`, which together hold all the bytes of the segment. */
+void checksum_blocks(const Segment *segment, Span *spans, uint64_t *checksums) {
+    for (int64_t block = 0; block * BLOCK_BYTES < segment->size; block++) {
+        checksums[block] = block_seed(segment, block);
+        for (int64_t left = block_bytes(segment, block), size; left; left -= size) {
+            while (spans->size == 0) spans++;
+            size = spans->size < left ? spans->size : left;
+            checksums[block] = crc64(checksums[block], spans->bytes, size);
+            spans->bytes += size, spans->size -= size;
         }
     }
 }
@@ -79,7 +98,7 @@ void encode_blocks(const Segment *segment, int m, int64_t first, int64_t stop, c
 void check_records(const Segment *segment, int index, const int64_t *numbers, int64_t count, const uint8_t *records, uint8_t *intact) {
     for (int64_t i = 0; i < count; i++, records += record_stride(segment)) {
         int64_t covered = cell_bytes(segment, block_bytes(segment, numbers[i])) + 8;
-        intact[i] = checksum(segment, numbers[i], index, records, covered) == load(records + covered);
+        intact[i] = record_checksum(segment, numbers[i], index, records, covered) == load(records + covered);
     }
 }
 
@@ -103,17 +122,17 @@ void decode_blocks(const Segment *segment, const int64_t *indexes, const uint8_t
         if (missing) multiply(cell, k, missing, tables, cells, lost);
         if (block != out) memcpy(out, block, size);
         checksums[n] = load(cells[0] + cell);
-        intact[n] = checksum(segment, numbers[n], WHOLE_BLOCK, out, size) == checksums[n];
+        intact[n] = crc64(block_seed(segment, numbers[n]), out, size) == checksums[n];
         /* An intact record with another checksum was coded from other bytes, and we cannot tell which are the writer's. */
         for (int i = 1; i < k; i++)
             if (load(cells[i] + cell) != checksums[n] &&
-                checksum(segment, numbers[n], indexes[i], cells[i], cell + 8) == load(cells[i] + cell + 8))
+                record_checksum(segment, numbers[n], indexes[i], cells[i], cell + 8) == load(cells[i] + cell + 8))
                 intact[n] = 0;
     }
 }
 
 int blocks_are_intact(const Segment *segment, const int64_t *numbers, int64_t count, const uint8_t *blocks, const uint8_t *checksums) {
     for (int64_t n = 0; n < count; n++, blocks += BLOCK_BYTES, checksums += 8)
-        if (checksum(segment, numbers[n], WHOLE_BLOCK, blocks, block_bytes(segment, numbers[n])) != load(checksums)) return 0;
+        if (crc64(block_seed(segment, numbers[n]), blocks, block_bytes(segment, numbers[n])) != load(checksums)) return 0;
     return 1;
 }

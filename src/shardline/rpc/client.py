@@ -66,7 +66,7 @@ class Client:
         request: Message,
         reply_type: type[R],
         *,
-        payload: memoryview = _NOTHING,
+        payload: memoryview | list[memoryview] = _NOTHING,
         next_payload: Callable[[], Awaitable[memoryview]] | None = None,
         into: memoryview | None = None,
         silence_seconds: float = CONTROL_SECONDS,
@@ -84,7 +84,7 @@ class Client:
                 reply: R | Failure | Queued | Proceed | Received = await connection.receive(_reply_decoder(reply_type))
                 on_heard(reply)
                 if isinstance(reply, Proceed):
-                    await connection.send(Payload(), payload)
+                    await connection.send(Payload(), *(payload if isinstance(payload, list) else [payload]))
                 elif isinstance(reply, Received):
                     payload = await next_payload() if next_payload else _NOTHING
                     await connection.send(Continue(has_more=len(payload) > 0))

@@ -12,7 +12,9 @@ import socket
 import struct
 import termios
 import time
+from bisect import bisect_right
 from collections.abc import Awaitable, Callable
+from itertools import accumulate
 from typing import TypeVar
 
 import msgspec
@@ -33,6 +35,7 @@ _HEADER = struct.Struct("<IQ")  # the sizes of the message and of the payload
 _NO_KEY = bytes(32)
 _LAST_DATA = struct.Struct("44xI4xI")  # in tcp_info: the milliseconds since data was sent, and since it was received
 _READ_AHEAD_BYTES = 16 * KIB
+_PARTS_AT_ONCE = 1024  # the most that one `sendmsg` takes
 _UNACKNOWLEDGED_BYTES = 64 * KIB  # a receiver may sit on its last acknowledgement
 KEEPALIVE_SECONDS = 2
 _KEEPALIVES_MAX = 127  # the most that Linux allows, so that `silence_seconds` ends a wait before the kernel does
@@ -147,13 +150,12 @@ class Connection:
 
     async def write(self, *parts: memoryview) -> None:
         def move(done: int, patient: bool) -> int:
-            for number, part in enumerate(parts):
-                if done < len(part):
-                    return self._stream.send([part[done:], *parts[number + 1 :]], patient)
-                done -= len(part)
-            return 0
+            first = bisect_right(starts, done) - 1
+            rest = parts[first + 1 : first + _PARTS_AT_ONCE]
+            return self._stream.send([parts[first][done - starts[first] :], *rest], patient)
 
-        await self._pump(move, sum(map(len, parts)), lambda: self._until_ready(select.POLLOUT))
+        starts = [0, *accumulate(map(len, parts))]
+        await self._pump(move, starts[-1], lambda: self._until_ready(select.POLLOUT))
 
     async def read(self, size: int) -> bytearray:
         if size > _READ_AHEAD_BYTES:

@@ -11,7 +11,7 @@ from shardline.protocol.node_api import Fragment, PutFragment
 from shardline.rpc.client import Client
 from shardline.runtime.tasks import cancel_all
 
-SEAL = memoryview(b"")
+END = memoryview(b"")
 """Sent in place of a section, this ends the fragment early."""
 
 
@@ -26,7 +26,7 @@ class FragmentStream:
         self._begin = partial(client.call, node, PutFragment(fragment, write_key), Done, on_heard=on_heard)
 
     async def send(self, records: memoryview) -> None:
-        """Return when the node has written these. If they are the last, or `SEAL`, the fragment is then durable.
+        """Return when the node has written these. If they are the last, or `END`, the fragment is then durable.
 
         If this is cancelled, `records` are in use until the stream is closed.
         """

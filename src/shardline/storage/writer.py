@@ -14,7 +14,15 @@ from numpy.typing import NDArray
 
 from shardline.errors import NotFoundError, NotSavedError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Segment, checksums_in, encode, slice_spans, spans_of
+from shardline.format.segments import (
+    M_MAX,
+    RECORDS_BYTES_MAX,
+    Scattered,
+    Segment,
+    checksums_in,
+    encode,
+    slice_spans,
+)
 from shardline.limits import CONTROL_SECONDS, SECTION_BYTES
 from shardline.plan.boxes import Ints
 from shardline.protocol.coordinator_api import NodeSet, Use
@@ -27,7 +35,7 @@ from shardline.runtime.tasks import in_thread, run_all
 from shardline.storage.backoff import Backoff
 from shardline.storage.placement import Stripe, choose_stripe, first_with_room, placement_order
 from shardline.storage.stats import NodeStats
-from shardline.storage.stream import SEAL, FragmentStream, close_all
+from shardline.storage.stream import END, FragmentStream, close_all
 
 SECTIONS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 1.0
@@ -62,13 +70,16 @@ class SegmentWriter:
         save: SaveId,
         nodes: Callable[[], NodeSet],
         stats: NodeStats | None = None,
-        read: Callable[[int, int], Awaitable[memoryview]] | None = None,
+        read: Callable[[int, int], Awaitable[Scattered]] | None = None,
+        seal: int | None = None,
     ) -> None:
         """With `read`, the bytes need not be in memory. Spans then hold offsets in place of pointers.
 
         It is given an offset and a size of at most a section. It may be asked for the same bytes again if a node fails.
+        With `seal`, the offsets are the addresses of that sealed part.
         """
         self._read = read
+        self._seal = seal
         self._stats = stats or NodeStats()
         self._client = client
         self._buffers = buffers
@@ -119,7 +130,8 @@ class SegmentWriter:
             if (stripe := self._stripe_for(self._candidates())).k >= 1:
                 segment_id = segment_id_for(self._save, write_key := clock.new_id())
                 self._write_keys[segment_id] = write_key
-                segment = Segment(segment_id, int(spans[:, 1].sum()), stripe.k, stripe.m)
+                address = 0 if self._seal is None else int(spans[0, 0])
+                segment = Segment(segment_id, int(spans[:, 1].sum()), stripe.k, stripe.m, self._seal, address)
                 if written := await self._stream(segment, stripe, spans, number):
                     return written
                 continue  # with fewer nodes than before
@@ -162,7 +174,7 @@ class SegmentWriter:
     async def _stream(self, segment: Segment, stripe: Stripe, spans: Ints, number: int) -> Written | None:
         """Return None if too few fragments are left to survive a domain's loss. Nothing of the segment then counts.
 
-        After losing a node, the segment is sealed as soon as it can be. The rest of its bytes then get a whole stripe
+        After losing a node, the segment is ended as soon as it can be. The rest of its bytes then get a whole stripe
         elsewhere, and a second loss cannot make the host send gigabytes again.
         """
         streams, checksums, before, began = list[FragmentStream](), [], 0, clock.now()
@@ -175,7 +187,7 @@ class SegmentWriter:
                 if len(streams) < max(before, stripe.needed):
                     break
             if len(streams) >= stripe.needed and len(checksums) < segment.sections:
-                streams = await self._send(dict.fromkeys(streams, SEAL), stripe, clock.now())
+                streams = await self._send(dict.fromkeys(streams, END), stripe, clock.now())
         finally:
             await close_all(streams)
         if len(streams) < stripe.needed:
@@ -229,10 +241,9 @@ class SegmentWriter:
         async with self._buffers.borrow() as buffer:
             records = carve(buffer, segment.width, segment.records_size(segment.section(section)))
             part = slice_spans(spans, section * SECTION_BYTES, SECTION_BYTES)
-            if self._read:
-                data = await self._read(*part[0].tolist())
-                part = spans_of(data)
-            await in_thread(encode, segment, part, records, section)
+            data = await self._read(*part[0].tolist()) if self._read else Scattered(part, None)
+            await in_thread(encode, segment, data.spans, records, section)
+            del data  # a slow node must not keep the memory of a part that has been moved to disk
             yield records
 
     def _placement_order(self, domains: dict[str, str], stripe: Stripe, number: int) -> list[str]:

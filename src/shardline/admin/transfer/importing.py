@@ -14,7 +14,7 @@ import numpy as np
 from shardline.admin.agentless import AgentlessLaunch
 from shardline.errors import InvalidInputError, NotSavedError, RefusedError, UnavailableError
 from shardline.format.records import Attempt, SaveId, SaveOutcome
-from shardline.format.segments import Segment
+from shardline.format.segments import Scattered, Segment
 from shardline.format.tables import pack_layout
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import PER_RANK, VALUE
@@ -189,13 +189,13 @@ class _Reader:
         self._pending = memoryview(b"")
         self._position = self._furthest = -1
 
-    async def read(self, offset: int, size: int) -> memoryview:
+    async def read(self, offset: int, size: int) -> Scattered:
         """The result is valid until the next call."""
         await in_thread(self._fill, offset, size)
         if offset >= self._furthest:
             self._furthest = offset + size
             self._advance(size)
-        return self._buffer[:size]
+        return Scattered.of(self._buffer[:size])
 
     def _fill(self, offset: int, size: int) -> None:
         if offset != self._position:
