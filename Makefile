@@ -13,7 +13,7 @@ PYTEST := $(BIN)/pytest --dist load --maxschedchunk 1
 JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 2 ? 2 : n)))
 
 # Each is a version of Python and one of torch.
-OTHER_PYTHONS := 3.12.1-2.13.0 3.13-2.14.1
+OTHER_PYTHONS := 3.12.1-2.13.0 3.13.0-2.14.1
 VERSION_TESTS := tests/unit/test_exits.py tests/unit/test_closing.py tests/integration/save/test_outcomes.py \
 	tests/integration/save/test_exit_without_close.py tests/integration/torch/test_saves_at_exit.py \
 	$(wildcard tests/integration/torch/test_dcp_*.py)
@@ -51,7 +51,8 @@ test-trainers: .venv-trainers/installed
 
 # What depends on how Python exits, or on the insides of DCP. Python 3.12.1 refuses threads at exit.
 test-pythons: $(OTHER_PYTHONS:%=.venv-%/installed)
-	for each in $(OTHER_PYTHONS); do .venv-$$each/bin/pytest --numprocesses 2 $(VERSION_TESTS) || exit; done
+	for each in $(OTHER_PYTHONS); do LD_LIBRARY_PATH="$(CURDIR)/.venv-$$each/conda/lib" \
+		.venv-$$each/bin/pytest --numprocesses 2 $(VERSION_TESTS) || exit; done
 
 # Two installs at once would write the same files in src/.
 environments: .venv/installed-dev .venv-trainers/installed $(OTHER_PYTHONS:%=.venv-%/installed)
@@ -99,9 +100,14 @@ $(BIN)/pip:
 	$(TRAINERS_PIP) --no-deps --requirement tests/trainers/requirements-no-deps.txt
 	@touch $@
 
-# These come from conda-forge, since PyPI's torch brings gigabytes of CUDA.
+# Torch comes from conda-forge, since PyPI's brings gigabytes of CUDA. Python comes from pyenv, since conda-forge's
+# 3.12.1 is built without `os.memfd_create`.
+.venv-3.%/installed: python = 3.$(firstword $(subst -, ,$*))
 .venv-3.%/installed: $(SOURCES)
-	micromamba create --quiet --yes --prefix "$(CURDIR)/$(@D)" --channel conda-forge \
-		python=3.$(firstword $(subst -, ,$*)) 'pytorch=$(lastword $(subst -, ,$*))=cpu_*' pip
-	$(@D)/bin/pip install -qq --editable . hypothesis pytest pytest-timeout pytest-xdist
+	"$$(pyenv prefix $(python))/bin/python" -m venv --clear $(@D)
+	micromamba create --quiet --yes --prefix "$(CURDIR)/$(@D)/conda" --channel conda-forge \
+		python=$(basename $(python)) 'pytorch=$(lastword $(subst -, ,$*))=cpu_*'
+	rm -f $(@D)/conda/lib/libpython3*  # It would take the place of pyenv's.
+	packages=lib/python$(basename $(python))/site-packages; echo "$(CURDIR)/$(@D)/conda/$$packages" > $(@D)/$$packages/conda.pth
+	$(@D)/bin/pip install -qq --disable-pip-version-check --editable . hypothesis pytest pytest-timeout pytest-xdist
 	@touch $@

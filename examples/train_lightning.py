@@ -8,6 +8,7 @@ Checkpointer.
 
 import argparse
 import os
+import warnings
 from pathlib import Path
 from typing import Any
 
@@ -22,7 +23,7 @@ from shardline.torch import Checkpointer
 
 TOKENS, WIDTH, BATCH = 97, 30, 24
 LATEST = "shardline"
-"""The `ckpt_path` that stands for the run's latest step."""
+"""The path that stands for the save from which `fit` resumes."""
 MARK = ".newest"
 """Ends the name of an empty file, which says that the file beside it is newer than any step saved under its path."""
 
@@ -30,88 +31,119 @@ MARK = ".newest"
 class ShardlineStrategy(ModelParallelStrategy):
     """Sends full checkpoints to Shardline, whatever their path. The base class ignores a `CheckpointIO` plugin.
 
-    The store removes old steps by itself. The Checkpointer's `keep_last` says how many it keeps.
+    Each save is the run's next step, whatever its `global_step`, so none replaces another. The store removes old steps
+    by itself. Give this class the same `keep_last` as the Checkpointer.
     """
 
-    def __init__(self, ckpt: Checkpointer, **options: Any) -> None:
+    def __init__(self, ckpt: Checkpointer, keep_last: int = 3, **options: Any) -> None:
         super().__init__(**options)
-        self.ckpt = ckpt
+        self.ckpt, self.keep_last = ckpt, keep_last
+        self.highest_step = max(ckpt.steps(), default=0)
         self.step_of_path: dict[str, int | None] = {}
         """Its keys are real paths. None stands for a path that has a file of its own."""
         self.saved_paths: set[str] = set()
-        self.held: tuple[int, list[int]] | None = None
-        """The step that the model was last saved as or loaded from, and the versions of its parameters then."""
+        self.resume: dict[str, Any] = {}
+        """The step from which `fit` resumes, how far training had come then, and whether `fit` saved it."""
+        self.earlier_resume = self.resume
 
     def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object = None) -> None:
         self.saved_paths.add(path := self.agreed_path(filepath))
-        if "optimizer_states" not in checkpoint or self.would_replace(checkpoint["global_step"], path):
-            # This goes to its path and leaves the run's steps alone. No job can resume from `save_weights_only`.
-            self.step_of_path[path] = None
-            checkpoint["state_dict"] = super().lightning_module_state_dict()
-            if "optimizer_states" in checkpoint:
-                checkpoint["optimizer_states"] = list(map(super().optimizer_state, self.optimizers))
-            super().save_checkpoint(checkpoint, filepath, storage_options)
-            if os.path.exists(path):
-                Path(path + MARK).touch()
+        if "optimizer_states" not in checkpoint:  # No job can resume from `save_weights_only`.
+            self.save_file(checkpoint, filepath, storage_options)
             return
-        # Lightning never asks whether a save was skipped, and this one may be the job's last. Once all ranks have
-        # waited for the save before it, it is not skipped.
-        self.ckpt.wait()
-        self.step_of_path[path] = checkpoint["global_step"]
+        step, resume = self.next_step(), self.resume
+        if str(filepath) == LATEST or self.broadcast(self.is_for_resuming(path, progress_of(checkpoint))):
+            resume = {"step": step, "progress": progress_of(checkpoint), "is_by_fit": self.is_fitting()}
+        if step - resume["step"] >= self.keep_last:  # One more step would retire the one from which `fit` resumes.
+            self.save_file(checkpoint, filepath, storage_options)
+            return
+        self.step_of_path[path] = step
         # The callbacks still name these paths after a restart. Other hosts may spell them otherwise than rank 0.
-        checkpoint["step_of_path"] = self.broadcast(self.step_of_path)
-        save = self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
-        self.held = checkpoint["global_step"], self.versions()
+        checkpoint |= {"step_of_path": self.broadcast(self.step_of_path), "resume": resume}
+        save = self.ckpt.save(step, self.state_with(checkpoint))
+        self.highest_step, self.earlier_resume, self.resume = step, self.resume, resume
         # The file stays the newest unless this save commits. To read `status` would keep a failure from being raised.
         if (mark := Path(path + MARK)).exists() and not save.wait().reason:
             mark.unlink(missing_ok=True)
 
     def load_checkpoint(self, checkpoint_path: object, weights_only: bool | None = None) -> Any:
-        """Load the run's latest step, or the step that was saved under the path, as for "best", or a real file."""
+        """Load the step to resume from, or the step that was saved under the path, as for "best", or a real file."""
         self.ckpt.wait()  # A restore does not wait for its own job's save.
-        if (path := str(checkpoint_path)) != LATEST:
-            path = self.agreed_path(path)
+        if str(checkpoint_path) == LATEST:
+            if (latest := self.learn_from_latest()) is None:
+                raise FileNotFoundError(f"Run {self.ckpt.run!r} has no checkpoint.")
+            if (step := self.resume["step"]) != latest:
+                advice = f"To resume from such a save, give its path, or save it as {LATEST!r}."
+                warnings.warn(f"Loading step {step}, since later ones were saved on the side. {advice}", stacklevel=1)
+        else:
+            path = self.agreed_path(checkpoint_path)
             if os.path.exists(path + MARK) and os.path.exists(path):
                 return self.load_file(path, weights_only)
             if path not in self.saved_paths:  # Another job may have saved a step under it, also since the last load.
-                latest: Any = {"rest": ({},)}
-                self.ckpt.restore(latest)
-                self.learn_paths(latest["rest"][0])
-            if self.step_of_path.get(path) is None:
+                self.learn_from_latest()
+            step = self.step_of_path[path] if path in self.step_of_path else self.find_in_older_steps(path)
+            if step is None:
                 return self.load_file(path, weights_only)
-        self.ckpt.restore(state := self.state_with(None), self.step_of_path.get(path))
-        self.held = state["rest"][0]["global_step"], self.versions()
-        self.step_of_path = paths_in(state["rest"][0]) | self.step_of_path
-        if path == LATEST:
-            self.learn_paths(state["rest"][0])
+        self.ckpt.restore(state := self.state_with(None), step)
         return state["rest"][0]
 
-    def would_replace(self, step: int, path: str) -> bool:
-        """Whether another path names this step, with other weights. Only `fit` may come to a step anew."""
-        state = self.lightning_module.trainer.state
-        if state.fn == "fit" and state.status == "running" and (self.held is None or self.held[0] != step):
-            return False
-        is_named = any(other != path and each == step for other, each in self.step_of_path.items())
-        return bool(self.reduce_boolean_decision(is_named and self.held != (step, self.versions()), all=False))
+    def next_step(self) -> int:
+        """Lightning never asks whether a save was skipped. It is not, once all ranks have waited for the last."""
+        last = self.ckpt.wait()
+        if last and last.reason and last.step == self.resume.get("step"):
+            self.resume = self.earlier_resume
+        return self.broadcast(max(self.highest_step, last.step if last else 0) + 1)  # Trainers may share `ckpt`.
 
-    def versions(self) -> list[int]:
-        """PyTorch counts the changes to a tensor. FSDP's `state_dict` has the shards, even after a forward pass."""
-        tensors = torch.nn.Module.state_dict(self.lightning_module, keep_vars=True).values()
-        return [each._version for each in tensors if isinstance(each, torch.nn.Parameter) and not each.is_inference()]
+    def is_for_resuming(self, path: str, progress: tuple[int, int]) -> bool:
+        """A second save after one batch, or one after `fit`, may have other weights than training, such as averages."""
+        callbacks = [each for each in self.lightning_module.trainer.callbacks if isinstance(each, ModelCheckpoint)]
+        own = [path for each in callbacks for path in (each.best_model_path, each.last_model_path, *each.best_k_models)]
+        if not self.resume or (self.is_fitting() and path in map(real_path, own)):
+            return True
+        if self.is_fitting():
+            return progress != self.resume["progress"]
+        return progress > self.resume["progress"] and not self.resume["is_by_fit"]
+
+    def is_fitting(self) -> bool:
+        state = self.lightning_module.trainer.state
+        return state.fn == "fit" and not state.finished
 
     def agreed_path(self, path: object) -> str:
         """As in the base class, rank 0 says where a path leads. Other hosts may have other links."""
         return real_path(self.broadcast(real_path(path)))
 
-    def learn_paths(self, latest: dict[str, Any]) -> None:
-        """The latest step knows best, but for the paths that this process has saved."""
-        self.step_of_path |= {path: step for path, step in paths_in(latest).items() if path not in self.saved_paths}
+    def learn_from_latest(self) -> int | None:
+        """Return the run's latest step. It knows best, but for the paths that this process has saved."""
+        if (step := self.ckpt.restore(state := {"rest": ({},)})) is not None:
+            (rest,) = state["rest"]
+            self.highest_step = max(self.highest_step, step)
+            self.step_of_path |= {path: each for path, each in paths_in(rest).items() if path not in self.saved_paths}
+            itself = {"step": step, "progress": progress_of(rest), "is_by_fit": False}
+            self.resume = self.earlier_resume = rest.get("resume", itself)
+        return step
+
+    def find_in_older_steps(self, path: str) -> int | None:
+        """A Trainer that did not resume has begun a new table of paths."""
+        for step in self.broadcast([] if os.path.exists(path) else self.ckpt.steps()[-2::-1]):
+            self.ckpt.restore(state := {"rest": ({},)}, step)
+            if path in (paths := paths_in(state["rest"][0])):
+                return paths[path]
+        return None
+
+    def save_file(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object) -> None:
+        """Save to the path itself, and leave the run's steps alone."""
+        self.step_of_path[path := self.agreed_path(filepath)] = None
+        checkpoint["state_dict"] = super().lightning_module_state_dict()
+        if "optimizer_states" in checkpoint:
+            checkpoint["optimizer_states"] = list(map(super().optimizer_state, self.optimizers))
+        super().save_checkpoint(checkpoint, filepath, storage_options)
+        if os.path.exists(path):
+            Path(path + MARK).touch()
 
     def load_file(self, path: str, weights_only: bool | None) -> Any:
         """After `fit`, the base class would look for the optimizers' state even in a checkpoint of only the weights."""
         if not os.path.exists(path):
-            raise FileNotFoundError(f"No checkpoint was saved as {path}. For the run's latest step, give {LATEST!r}.")
-        self.held = None
+            raise FileNotFoundError(f"No checkpoint was saved as {path}. To resume the run, give {LATEST!r}.")
         optimizers: list[Any] = self.optimizers
         self.optimizers: list[Any] = optimizers if self.lightning_module.trainer.state.fn == "fit" else []
         try:
@@ -141,6 +173,11 @@ class ShardlineStrategy(ModelParallelStrategy):
 
 def real_path(path: object) -> str:
     return str(path) if "://" in str(path) else os.path.realpath(str(path))
+
+
+def progress_of(checkpoint: dict[str, Any]) -> tuple[int, int]:
+    """The batches count too, since `global_step` stands still if a module steps the raw optimizer."""
+    return checkpoint["global_step"], checkpoint["loops"]["fit_loop"]["epoch_loop.batch_progress"]["total"]["processed"]
 
 
 def paths_in(checkpoint: dict[str, Any]) -> dict[str, int | None]:

@@ -1,4 +1,4 @@
-# Open: with the Lightning example, the latest step can stay behind
+# With the Lightning example, the latest step could stay behind
 
 A tester of the fix for a callback's second save found this. Commit c235b14 does not have it.
 
@@ -6,4 +6,4 @@ A tester of the fix for a callback's second save found this. Commit c235b14 does
 
 **Cause.** The strategy takes a second save of one `global_step` with other weights for a save on the side.
 
-**It is not fixed, and has no test.** The strategy could exempt a running `fit` whose count of batches has moved, which was not tried. The earlier fix stays, since without it a callback's save destroys committed weights, whereas here every path still loads what was saved under it.
+**Fix.** [Saves now have numbers of their own](../numbering-lightning-s-saves.md), and the count of batches tells that training has moved on.

@@ -12,7 +12,7 @@
 
 **Cost.** Such a save needs a folder that all hosts share. A save outside `fit` makes one more collective. A change through `.data`, or to buffers alone, is not seen, and that save still replaces the step. A move between devices may count as a change.
 
-**Still open.** `test_a_save_after_a_write_through_data_replaces_no_step` shows that case, and is expected to fail. To see it, the strategy would have to hash the weights at every save, or send every second save after `fit` to a shared folder. Neither has been tried.
+**Since replaced.** That gap closed when [saves got numbers of their own](../numbering-lightning-s-saves.md), which removed this fix.
 
 **Within `fit`.** A tester of the fix found that a callback which saves averaged weights still replaced the step. A running `fit` may now replace a step only if its last save or load was of another step. One more case of the test shows it. If a callback changes the parameters between two saves at one step, even to change them back, the second goes to its path.
 

@@ -27,7 +27,7 @@ def test_the_example_resumes_on_another_world_size(
     assert list(losses(cluster, "run", ranks=2, steps=3, save_every=3)) == [1, 2, 3]
     resumed = losses(cluster, "run", ranks=3, steps=8, save_every=3)
     assert resumed == pytest.approx({step: uninterrupted[step] for step in range(4, 9)}, rel=1e-5)
-    assert cluster.steps("run") == [3, 6]
+    assert cluster.steps("run") == [1, 2]
     assert not any(folder.iterdir())
 
 
@@ -50,7 +50,7 @@ def test_a_checkpoint_of_only_the_weights_goes_to_its_path_and_replaces_no_step(
     options = "--store", healthy.store, "--name", (run := secrets.token_hex(8)), "--steps", 3, "--save-every", 2
     with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
         output_of(launcher)
-    assert healthy.steps(run) == [2]
+    assert healthy.steps(run) == [1]
     folder, mark = sorted((tmp_path / "weights").iterdir())
     assert mark.name == f"{folder.name}.newest"
     assert "state_dict.net.0.weight" in FileSystemReader(folder).read_metadata().state_dict_metadata
@@ -198,6 +198,8 @@ class Trainer(lightning.Trainer):
         other = copy.copy(self.strategy)
         other.step_of_path, other.saved_paths = {}, set()
         load = lambda path: other.load_checkpoint(path, False)["global_step"]
+        bias = self.lightning_module.net[1].bias
+        weight = lambda: bias.detach().full_tensor().tolist()
         CASE
 
 lightning.Trainer = Trainer
@@ -216,7 +218,7 @@ CASES = {
     ),
     "a failed save leaves the path to the weights": (
         "self.save(1, 'a'); self.save(2, 'a', weights_only=True)",
-        "other.optimizers, self.strategy.ckpt = [], mock.Mock()",
+        "other.optimizers, self.strategy.ckpt = [], mock.Mock(wait=lambda: None)",
         "self.strategy.ckpt.save().wait.return_value = shardline.Outcome('failed', 'A rank has died.')",
         "self.save(3, 'a')",
         "print('right', load('a') == 2)",
@@ -227,13 +229,11 @@ CASES = {
         "print('right', load('b') == 2)",
     ),
     "a save after a load of another step leaves its step to the paths that name it": (
-        "weight = lambda: self.lightning_module.net[1].bias.detach().full_tensor().tolist()",
         "self.save(1, 'a'); first = weight(); self.lightning_module.net[1].bias.detach().add_(1)",
         "self.save(2, 'b'); second = weight(); self.strategy.load_checkpoint('a', False); self.save(2, 'c')",
         "print('right', [load(each) and weight() for each in ('b', 'c', 'shardline')] == [second, first, second])",
     ),
     "so does a save after a change of the weights, and no other": (
-        "bias = self.lightning_module.net[1].bias; weight = lambda: bias.detach().full_tensor().tolist()",
         "self.save(1, 'a'); first = weight(); self.save(1, 'same')",
         "with train_lightning.torch.no_grad(): bias.add_(1)",
         "second = weight(); self.save(1, 'b')",
@@ -249,11 +249,31 @@ CASES = {
         "print('right', load('a') == load('b') == 1)",
     ),
     "a callback that saves other weights within fit replaces no step": (
-        "bias = self.lightning_module.net[1].bias; weight = lambda: bias.detach().full_tensor().tolist()",
         "self.state.fn, self.state.status = 'fit', 'running'; self.save(1, 'a'); first = weight()",
         "with train_lightning.torch.no_grad(): bias.add_(1)",
         "second = weight(); self.save(1, 'b')",
         "print('right', [load(each) and weight() for each in 'ab'] == [first, second])",
+    ),
+    "a write through data replaces no step, and is not resumed from": (
+        "self.save(1, 'a'); first = weight(); bias.data.add_(1); second = weight(); self.save(1, 'b')",
+        "print('right', [load(each) and weight() for each in ('a', 'b', 'shardline')] == [first, second, first])",
+    ),
+    "no number of saves after fit retires the step that fit resumes from": (
+        "self.state.status = 'running'; self.save(1, 'a'); first = weight()",
+        "self.state.status = 'finished'; bias.data.add_(1); second = weight()",
+        "for each in 'bcde': self.save(2, each)",
+        "print('right', [load(each) and weight() for each in ('shardline', *'bcde')] == [first, *[second] * 4])",
+    ),
+    "a program may say where fit resumes": (
+        "self.save(1, 'a'); bias.data.add_(1); second = weight(); self.save(1, 'shardline'); load('a')",
+        "print('right', load('shardline') and weight() == second)",
+    ),
+    "fit does not resume from a save that has failed": (
+        "self.state.status = 'running'; self.save(1, 'a')",
+        "gap = {'w': shardline.Shard(train_lightning.torch.ones(1), (2,), (0,))}",
+        "with mock.patch.object(self.strategy, 'state_with', return_value=gap): self.save(2, 'b')",
+        "self.state.status = 'finished'; self.save(2, 'c')",
+        "print('right', [load('shardline'), load('c')] == [1, 2])",
     ),
     "a path may be relative or a link": (
         "self.save(1, os.path.realpath('a')); self.save(2, 'b'); os.symlink('a', 'link')",
@@ -281,21 +301,38 @@ CASES = {
 }
 
 
-@pytest.mark.parametrize("case", CASES)
-def test_another_job_finds_what_a_path_stands_for(
-    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, case: str
-) -> None:
-    monkeypatch.chdir(tmp_path)
-    (program := tmp_path / "program.py").write_text(WITH_ANOTHER_JOB.replace("CASE", "\n        ".join(CASES[case])))
-    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
+EACH_CASE = """
+import traceback
+arguments, dist = sys.argv, train_lightning.dist
+dist.init_process_group("gloo")
+dist.init_process_group = dist.destroy_process_group = lambda *_: None
+for number, (name, lines) in enumerate(CASES.items()):
+    os.makedirs(folder := os.path.join(os.path.dirname(__file__), str(number)))
+    os.chdir(folder)
+    sys.argv = [*arguments[:-1], f"{arguments[-1]}-{number}"]
+    print("case", name)
+    try:
+        train_lightning.main()
+    except Exception:
+        print("raised", repr(traceback.format_exc()))
+"""
+
+
+def test_another_job_finds_what_a_path_stands_for(healthy: Cluster, tmp_path: Path) -> None:
+    """One process runs all cases, each in a run and a folder of its own."""
+    text = WITH_ANOTHER_JOB.replace("CASE", "exec('\\n'.join(lines), globals() | locals())")
+    text = text.replace("train_lightning.main()", EACH_CASE.replace("CASES", repr(CASES)))
+    (program := tmp_path / "program.py").write_text(text)
+    options = "--store", healthy.store, "--steps", 1, "--name", secrets.token_hex(8)
     with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
-        assert "right True" in output_of(launcher)
+        said = [line for line in output_of(launcher).splitlines() if line.startswith(("case", "right", "raised"))]
+    assert said == [line for case in CASES for line in (f"case {case}", "right True")]
 
 
 def test_all_ranks_save_rank_0_s_paths(healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
     case = (
-        "self.strategy.ckpt, self.strategy.step_of_path = mock.Mock(), {f'rank {self.global_rank}': 0}",
+        "self.strategy.ckpt, self.strategy.step_of_path = mock.Mock(wait=lambda: None), {f'rank {self.global_rank}': 0}",
         "self.save(1, 'a')",
         "assert 'rank 0' in self.strategy.ckpt.save.call_args.args[1]['rest'][0]['step_of_path']",
         "print('right', flush=True)",
@@ -306,18 +343,65 @@ def test_all_ranks_save_rank_0_s_paths(healthy: Cluster, tmp_path: Path, monkeyp
         assert output_of(launcher).count("right") == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lightning-second-save-replaces-the-step.md")
-def test_a_save_after_a_write_through_data_replaces_no_step(
+SEVERAL_TRAINERS = """
+import sys
+sys.path.insert(0, sys.argv[1])
+from train_lightning import *
+
+weight = lambda model: model.net[1].bias.detach().full_tensor().tolist()
+saved = {}
+
+class Raw(Model):
+    def __init__(self):
+        super().__init__()
+        self.automatic_optimization = False
+    def training_step(self, *_):
+        self.manual_backward(super().training_step())
+        self.optimizers(use_pl_optimizer=False).step()
+    def on_train_batch_end(self, outputs, batch, index):
+        saved[f"raw-{index}"] = saved[LATEST] = weight(self)
+        self.trainer.save_checkpoint(f"raw-{index}")
+
+class Averaging(Model):
+    def on_train_batch_end(self, *_):
+        saved[LATEST] = weight(self)
+
+class SavesAnAverage(lightning.Callback):  # Lightning calls this before the ModelCheckpoint.
+    def on_train_batch_end(self, trainer, model, *_):
+        model.net[1].bias.data.mul_(2)
+        saved["average"] = weight(model)
+        trainer.save_checkpoint("average")
+        model.net[1].bias.data.div_(2)
+
+def fit_and_check(model, batches, *callbacks, then_save=None):
+    strategy = ShardlineStrategy(ckpt, keep_last=20, data_parallel_size=2, tensor_parallel_size=1)
+    options = {"enable_checkpointing": bool(callbacks), "logger": False, "enable_progress_bar": False, "max_epochs": 1}
+    trainer = lightning.Trainer(accelerator="cpu", devices=2, strategy=strategy, callbacks=list(callbacks), **options)
+    trainer.fit(model, range(batches))
+    if then_save:
+        saved[then_save] = saved[LATEST] = weight(model)
+        trainer.save_checkpoint(then_save)
+    for path, expected in saved.items():
+        strategy.load_checkpoint(path)
+        assert weight(model) == expected, path
+
+dist.init_process_group("gloo")
+with Checkpointer(*sys.argv[2:], keep_last=20) as ckpt:
+    fit_and_check(Raw(), 3)
+    fit_and_check(Averaging(), 2, SavesAnAverage(), ModelCheckpoint(every_n_train_steps=1))
+    fit_and_check(Model(), 2, then_save="third")
+    fit_and_check(Model(), 2, then_save="fourth")
+dist.destroy_process_group()
+"""
+
+
+def test_no_save_replaces_another_and_fit_resumes_from_the_last_trained_weights(
     healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    """The Trainers share a run. In one `global_step` never moves, and the others all reach the same."""
     monkeypatch.chdir(tmp_path)
-    case = (
-        "bias = self.lightning_module.net[1].bias; weight = lambda: bias.detach().full_tensor().tolist()",
-        "self.save(1, 'a'); first = weight(); bias.data.add_(1); self.save(1, 'b'); self.strategy.ckpt.wait()",
-        "print('right', load('a') and weight() == first)",
-    )
-    (program := tmp_path / "program.py").write_text(WITH_ANOTHER_JOB.replace("CASE", "\n        ".join(case)))
-    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
-    with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
-        output = output_of(launcher)
-    assert output.split("right ")[1].startswith("True")
+    (program := tmp_path / "program.py").write_text(SEVERAL_TRAINERS)
+    with torchrun(healthy, 2, program, ROOT / "examples", healthy.store, run := secrets.token_hex(8)) as launcher:
+        output_of(launcher)
+    assert healthy.steps(run) == list(range(1, 10))
+    assert list(tmp_path.iterdir()) == [program]

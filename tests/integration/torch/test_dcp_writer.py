@@ -2,8 +2,6 @@
 
 import contextlib
 import secrets
-import subprocess
-import sys
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -15,11 +13,11 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from commands import shardline
-from harness import PATIENCE, Cluster
+from harness import Cluster
 from torch.distributed.tensor import Shard
 from torch_ranks import mesh_of, on_ranks, spread
 
-from shardline import InvalidInputError, NotSavedError
+from shardline import InvalidInputError, NotSavedError, VersionError
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
 from shardline.torch.dcp.launches import job_of
 
@@ -87,31 +85,15 @@ def test_a_save_without_collectives_uses_only_the_group_that_it_was_given(health
     assert [healthy.steps(f"{run}-{name}") for name in ("all", "some", "one")] == [[1]] * 3
 
 
-SAVE_AT_EXIT = """
-import sys, threading, torch, torch.distributed.checkpoint as dcp, shardline.torch
-
-class Late(shardline.torch.StorageWriter):
-    def prepare_local_plan(self, plan):
-        exiting.wait()
-        return super().prepare_local_plan(plan)
-
-exiting = threading.Event()
-dcp.async_save({"w": torch.ones(3)}, storage_writer=Late(*sys.argv[1:3], 1, host=sys.argv[3], overwrite=False))
-
-def wait_for_exit():
-    import concurrent.futures.thread, time
-    while not concurrent.futures.thread._shutdown:
-        time.sleep(0.01)
-    exiting.set()
-
-threading.Thread(target=wait_for_exit, daemon=True).start()
-"""
-
-
-def test_an_async_save_that_python_waits_for_at_exit_reaches_a_store_that_has_a_host_name(healthy: Cluster) -> None:
-    store, run = healthy.store.replace("127.0.0.1", "localhost"), secrets.token_hex(8)
-    subprocess.run([sys.executable, "-c", SAVE_AT_EXIT, store, run, healthy.host("host-0")], timeout=PATIENCE)
-    assert healthy.steps(run) == [1]
+@pytest.mark.parametrize("kind", [StorageWriter, StorageReader])
+def test_the_backend_refuses_a_torch_that_is_too_old(kind, monkeypatch):
+    for version in ("2.9.1", "2.11.0+cu130", "2.12.1"):
+        monkeypatch.setattr(torch, "__version__", version)
+        with pytest.raises(VersionError, match=r"need torch 2\.13"):
+            kind("shardline://127.0.0.1:1", "run", 1)
+    for version in ("2.13.0a0+git1234", "3.0.0"):
+        monkeypatch.setattr(torch, "__version__", version)
+        assert kind("shardline://127.0.0.1:1", "run", 1).step == 1
 
 
 def write(cluster: Cluster, state: dict[str, Any], **planning: Any) -> str:

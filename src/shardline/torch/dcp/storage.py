@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import logging
 import os
 import secrets
 import time
@@ -40,6 +41,7 @@ from shardline.torch.by_name import optimizer_of_group
 from shardline.torch.dcp.endings import Load, frame_of
 from shardline.torch.dcp.launches import RankInfo, job_of
 from shardline.torch.dcp.places import refuse_misplaced
+from shardline.torch.dcp.versions import require_supported_torch
 from shardline.torch.extra_state import is_no_pickle, require_restorable_extra_state, require_safe_extra_state
 from shardline.torch.group import identity
 from shardline.torch.optimizers import refuse_reordered_groups
@@ -49,6 +51,8 @@ from shardline.torch.values import from_plain, to_plain
 
 T = TypeVar("T")
 Plan = TypeVar("Plan", dcp.SavePlan, dcp.LoadPlan)
+
+log = logging.getLogger("shardline")
 
 _LISTING_SECONDS = 30.0
 _AS_CACHED = ""
@@ -70,6 +74,7 @@ class StorageWriter(dcp.StorageWriter):
     """
 
     def __init__(self, store: str, run: str, step: int, **options: Any) -> None:
+        require_supported_torch()
         parse_store(store)
         self.step = step
         self._store, self._run = store, check_run_name(run)
@@ -97,7 +102,8 @@ class StorageWriter(dcp.StorageWriter):
     def prepare_local_plan(self, plan: dcp.SavePlan) -> dcp.SavePlan:
         """A refusal must come here. Later, DCP's coordinator would have cached a plan that the ranks never get."""
         if self._must_be_new and (self._is_coordinator or not self._has_coordinator):
-            self._refuse_existing_step()
+            with self._logging_errors():
+                self._refuse_existing_step()
         return replace(plan, storage_data=self._rank_info)
 
     def prepare_global_plan(self, plans: list[dcp.SavePlan]) -> list[dcp.SavePlan]:
@@ -113,9 +119,10 @@ class StorageWriter(dcp.StorageWriter):
 
     def write_data(self, plan: dcp.SavePlan, planner: Any) -> Future[list[WriteResult]]:
         _set_cache_key(planner, "")  # The program may give the same planner to another writer next.
-        launch = job_of(self._store, self._run).join(_seat_in(plan, planner), self._options)
-        with launch.turns:
-            save = launch.checkpointer.save(self.step, cast(Any, partial(_state_to_save, plan, planner)))
+        with self._logging_errors():
+            launch = job_of(self._store, self._run).join(_seat_in(plan, planner), self._options)
+            with launch.turns:
+                save = launch.checkpointer.save(self.step, cast(Any, partial(_state_to_save, plan, planner)))
         outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
         if outcome.status != "committed":
             raise launch.checkpointer.error_for(outcome)
@@ -132,6 +139,15 @@ class StorageWriter(dcp.StorageWriter):
     @classmethod
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return False
+
+    @contextlib.contextmanager
+    def _logging_errors(self) -> Iterator[None]:
+        """`async_save` leaves an error in its future, which a program that is ending never looks at."""
+        try:
+            yield
+        except Exception as error:
+            log.error("Step %s is not saved: %s", self.step, error)
+            raise
 
     def _refuse_existing_step(self) -> None:
         with contextlib.suppress(NotFoundError):
@@ -155,6 +171,7 @@ class StorageReader(dcp.StorageReader):
     """Pass this as the `storage_reader` of `dcp.load`. It loads `step`, or else the latest, and then sets `step`."""
 
     def __init__(self, store: str, run: str, step: int | None = None, **options: Any) -> None:
+        require_supported_torch()
         parse_store(store)
         self.step = step
         self._store, self._run, self._asked_step = store, check_run_name(run), step
