@@ -15,6 +15,7 @@ from typing import NamedTuple
 from shardline.coordinator.launch import patience
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.pace import Pace
 from shardline.format.manifest import Index
 from shardline.format.records import Attempt, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
@@ -78,6 +79,9 @@ class LeaderSave:
     upload_moved_at: float = 0
     bytes_uploaded: dict[int, int] = field(default_factory=dict)
     """By agent, for this upload."""
+    pace: Pace | None = None
+    """Known once half of the parts of this upload are reported."""
+    failed_uploads: int = 0
     committing: asyncio.Task[SaveOutcome | None] | None = None
     """It returns the outcome if the commit has failed."""
     refusal: SaveOutcome | None = None
@@ -129,10 +133,24 @@ class LeaderSave:
     def move(self, state: StateOnLeader) -> None:
         self.state = transition(_NEXT, self.state, state)
         if state in (StateOnLeader.STAGED, StateOnLeader.ENDED):
-            self.upload, self.bytes_uploaded = None, {}
+            self.upload, self.bytes_uploaded, self.pace = None, {}, None
             if self.committing:
                 self.committing.cancel()
                 self.committing = None
+
+    def note_pace(self, now: float) -> None:
+        assert self.plan
+        reported = self.barrier.parts.keys() - self.barrier.unreported(self.upload)
+        if self.pace is None and 2 * len(reported) >= len(self.barrier.parts):
+            self.pace = Pace(now - self.upload_began, max(self.plan.assignments[each].size for each in reported))
+
+    def is_late(self, digest: bytes, now: float) -> bool:
+        """Whether the upload of this part, which is not reported yet, has fallen behind the others."""
+        if not (self.pace and self.plan and (share := self.plan.assignments.get(digest))):
+            return False
+        owners = (each.agent for each in self.barrier.parts[digest].holders if not each.is_mirror)
+        sent = max((self.bytes_uploaded.get(each, 0) for each in owners), default=0)
+        return now - self.upload_began > self.pace.seconds_allowed(share.size, sent)
 
     def lost_ranks(self, now: float, seconds: float = LOST_HOST_SECONDS) -> set[int]:
         """The ranks that are not uploaded yet and whose hosts are silent. A host whose upload failed can try again."""

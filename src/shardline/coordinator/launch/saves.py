@@ -521,6 +521,7 @@ class Saves:
             save.barrier.require_one_try(self._tries, save.outcome)
             self._begin_commit(save, reports)
             return None
+        save.note_pace(clock.now())
         return self._why_upload_fails(save)
 
     def _why_upload_fails(self, save: LeaderSave) -> SaveOutcome | None:
@@ -596,6 +597,7 @@ class Saves:
         Two failures need no write unless the save is open. One is a save that a host has aborted for good. The other is
         a snapshot that was never complete: its hosts hold the only copies of their parts, and drop them when it fails.
         """
+        save.failed_uploads += save.state is StateOnLeader.UPLOADING
         if save.state is StateOnLeader.COMMITTING:  # cancel the commit, or it could succeed while we record the abort
             save.move(StateOnLeader.STAGED)
         if self._is_open(save) or not (save.is_snapshot or save.refusal):

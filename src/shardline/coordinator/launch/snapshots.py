@@ -123,28 +123,21 @@ class Schedule:
         self._retry_at, self._failures_in_a_row = now, 0
 
     def choose(self, uncommitted: Sequence[LeaderSave], opened: LeaderSave | None, now: float) -> LeaderSave | None:
-        """Return the snapshot whose upload should begin now. `opened` is the one that is open in the catalog."""
+        """Return the snapshot whose upload should begin now. `opened` is the one that is open in the catalog.
+
+        Nobody knows how much time the hosts have left, so an upload that goes well is never dropped for a newer one.
+        """
         self._notice_trouble(uncommitted, now)
-        if (
-            opened
-            and opened.state is StateOnLeader.UPLOADING
-            and self._requested
-            and opened.lost_ranks(now, FALLBACK_SECONDS)
-        ):
-            # A host went silent before its part was mirrored. Commit another snapshot without waiting for it to return.
-            others = [each for each in uncommitted if each is not opened and is_at_hand(each, now)]
-            return others[-1] if others else None
-        if opened and (
-            opened.sequence >= self._requested or opened.state in (StateOnLeader.COMMITTING, StateOnLeader.RECORDING)
-        ):
-            return None
+        if opened:
+            is_awaited = self._requested and opened.state is StateOnLeader.UPLOADING
+            return _surer_than(opened, uncommitted, now) if is_awaited else None
         held = [each for each in uncommitted if each.outcome == "held"]
         is_due = self._requested or now >= self.last_commit + self._membership.commit_every
         if now < self._retry_at or not (is_due or (held and has_lost_a_mirror(held[-1], self._membership))):
             return None
-        # A newer snapshot that was requested replaces a running upload, since there may be time for only one.
-        newer = [each for each in uncommitted if opened is None or each.sequence > opened.sequence]
-        return next((each for each in reversed(newer) if is_at_hand(each, now)), None)
+        # When they are the last, they take turns, so that one which cannot commit does not cost the one before it.
+        at_hand = [each for each in reversed(uncommitted) if is_at_hand(each, now)]
+        return min(at_hand, key=lambda each: each.failed_uploads if self._requested else 0, default=None)
 
     def _notice_trouble(self, uncommitted: Sequence[LeaderSave], now: float) -> None:
         if not uncommitted:
@@ -156,6 +149,19 @@ class Schedule:
         is_failing = is_hung or bool(membership.departed - membership.closing or uncommitted[-1].stopping_agents)
         if (is_failing or membership.closing) and self._requested < newest:
             self.request(newest, is_failing, now)
+
+
+def _surer_than(opened: LeaderSave, uncommitted: Sequence[LeaderSave], now: float) -> LeaderSave | None:
+    """Return a snapshot that can do without the host which holds the open one up, if there is such a host."""
+    if opened.lost_ranks(now, FALLBACK_SECONDS):
+        others = [each for each in uncommitted if each is not opened]
+    elif opened.outcome != "held" and any(
+        opened.is_late(each, now) for each in opened.barrier.unreported(opened.upload)
+    ):
+        others = [each for each in uncommitted if each.outcome == "held"]
+    else:
+        return None
+    return next((each for each in reversed(others) if is_at_hand(each, now)), None)
 
 
 def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, now: float) -> list[LeaderSave]:
@@ -173,12 +179,13 @@ def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, now: floa
 
 
 def parts_for_partners(snapshot: LeaderSave, membership: Membership, now: float) -> list[bytes]:
-    """Return the digests of the parts that a partner must upload, since their own host is silent or has failed."""
+    """Return the digests of the parts that a partner uploads too: their own host is late, silent or has failed."""
     barrier, upload = snapshot.barrier, snapshot.upload
     return [
         digest
         for digest, part in barrier.unreported(upload).items()
-        if all(
+        if snapshot.is_late(digest, now)
+        or all(
             each.is_mirror or membership.silence(each.agent, now) > FALLBACK_SECONDS
             for each in barrier.able_holders(part, upload)
         )

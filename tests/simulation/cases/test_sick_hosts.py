@@ -1,0 +1,99 @@
+"""A host that answers the leader and uploads badly costs no more than a dead one, since its partner has its part."""
+
+import asyncio
+import math
+from typing import Any
+
+import pytest
+
+from shardline.agent.save.upload import Uploader
+from shardline.errors import UnavailableError
+from simulation.cases.test_outages import hold_step_2, restart, step_of, warnings_of
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes, start
+from simulation.cluster import Cluster, Shape
+from simulation.history import History
+from simulation.programs import Action
+from simulation.scenario import play
+
+SHAPE = Shape(domains=3, hosts=4)
+FAILS = -1
+
+
+def time_uploads(monkeypatch: pytest.MonkeyPatch, seconds: list[float]) -> list[str]:
+    """Have each upload take that long on its host. Return a list that gets the host of each one that begins."""
+
+    async def upload_slowly(self: Uploader, *arguments: Any) -> Any:
+        begun.append(host := self._context.host)
+        if (own := seconds[int(host.removeprefix("host"))]) == FAILS:
+            raise UnavailableError("No node answers.")
+        await asyncio.sleep(min(own, 1e6))
+        return await upload(self, *arguments)
+
+    upload, begun = Uploader.upload, list[str]()
+    monkeypatch.setattr(Uploader, "upload", upload_slowly)
+    return begun
+
+
+@pytest.mark.parametrize("seconds", [600, math.inf])
+def test_its_partner_uploads_its_part_once_the_others_are_done(seconds: float, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await hold_step_2(cluster, history)
+        begun = time_uploads(monkeypatch, [30, seconds, 30, 30])
+        job.kill()
+        assert await step_of(new := restart(cluster, history), history, 65) == 2 and not warnings_of(cluster, new)
+        assert begun[4:] == ["host3"]
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize(("seconds", "uploads"), [(31, 4), (40, 5)])
+def test_the_owner_counts_if_it_ends_first(seconds: float, uploads: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await hold_step_2(cluster, history)
+        begun = time_uploads(monkeypatch, [10, seconds, 30, 30])
+        job.kill()
+        assert await step_of(restart(cluster, history), history, seconds + 2) == 2
+        assert len(begun) == uploads
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize(("seconds", "step"), [(200, 3), (math.inf, 2), (FAILS, 2)])
+def test_a_newer_snapshot_that_needs_it_does_not_cost_the_held_one(
+    seconds: float, step: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("save"), Action("snapshot"), Action("snapshot", 5), FOR_GOOD])
+        await outcomes(job, 2)
+        cluster.network.cuts.append(({"host1"}, set(cluster.hosts)))
+        assert await outcomes(job, 3) == ["committed", "held", "staged"]
+        time_uploads(monkeypatch, [10, seconds, 10, 10])
+        job.kill()
+        new = restart(cluster, history)
+        await asyncio.sleep(40)
+        assert history.commits[-1].attempt.step == 2
+        if step == 2:  # the checker cannot see that this host's only copy is out of reach
+            cluster.memory_losses.append((cluster.loop.now, "host1"))
+        assert await step_of(new, history, 400) == step
+        assert bool(warnings_of(cluster, new)) == (step == 2)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize(("grace", "step"), [(20, 2), (45, 3)])
+def test_a_stop_lets_a_running_upload_end_before_it_begins_a_newer_one(
+    grace: float, step: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("snapshot", 101), Action("snapshot", 20), FOR_GOOD]
+        await outcomes(job := start(cluster, history, actions, commit_every=100), 1)
+        time_uploads(monkeypatch, [29] * 4)
+        await asyncio.sleep(100)
+        assert await outcomes(job, 3) == ["committed", "held", "held"]
+        for host in cluster.hosts:
+            cluster.stop_agent(host)
+        job.kill()
+        await asyncio.sleep(grace)
+        assert history.commits[-1].attempt.step == step
+
+    play(script, SHAPE)
