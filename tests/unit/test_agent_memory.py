@@ -44,10 +44,10 @@ def mirror_of(step: int, size: int = 4096) -> BeginMirror:
     return BeginMirror(LAUNCH, SnapshotStatus(staged.attempt, step), {0: staged})
 
 
-def is_open(inode: int) -> bool:
+def is_open(inode: tuple[int, int]) -> bool:
     for name in os.listdir("/proc/self/fd"):
         with contextlib.suppress(OSError):
-            if "shardline" in os.readlink(path := f"/proc/self/fd/{name}") and os.stat(path).st_ino == inode:
+            if "shardline" in os.readlink(path := f"/proc/self/fd/{name}") and os.stat(path).st_ino == inode[1]:
                 return True
     return False
 

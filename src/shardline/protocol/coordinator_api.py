@@ -109,7 +109,9 @@ class SnapshotStatus(msgspec.Struct, frozen=True, array_like=True):
     attempt: Attempt
     sequence: Natural
     outcome: SnapshotOutcome | None = None
-    """None while it is being mirrored."""
+    """None while it is being sealed and mirrored."""
+    plan_digest: bytes = b""
+    """The plan for which the hosts must seal their parts. Empty while a new leader has none."""
 
 
 class PartFailure(msgspec.Struct, frozen=True):
@@ -150,6 +152,8 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """Those of each rank that has any."""
     fingerprints: Fingerprints | None = None
     """A snapshot's. They come with its `layout_digest`, until the host hears that the snapshot is whole."""
+    sealed_for: bytes = b""
+    """The digest of the plan, once this host has the whole part sealed, and in its files if it keeps any."""
 
 
 class SlowHost(msgspec.Struct):
@@ -327,6 +331,8 @@ class LaunchView(msgspec.Struct):
     returning: int = 0
     overtaken: int = 0
     """These two are as in the launch's record."""
+    roster: int | None = None
+    """As in the launch's record. It tells a new agent whether the parts that it has found are of this launch."""
     hindrance: str = ""
     """What the restore in `awaits_upload` waits for, unless that is making progress."""
 

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import os
 from pathlib import Path
+from urllib.parse import quote
 
 from shardline.protocol import PROTOCOL_VERSION
 from shardline.rpc.auth.tls import TLS_VARIABLE, tls_environment
@@ -29,6 +30,13 @@ def agent_identity(store: str, host: str, token: str) -> dict[str, object]:
 def service_address(store: str, host: str, token: str) -> str:
     """Only `shardline agent --stay` listens here. The name has a digest of each part of its identity."""
     return "\0" + _PREFIX + "-".join(_digests(store, host, token).values())
+
+
+def folder_name(store: str, host: str, token: str) -> str:
+    """Where a host's agents keep their files. It outlasts an upgrade, so the next agent can remove what is left."""
+    identity = agent_identity(store, host, token)
+    lasting = repr([identity[part] for part in ("user", _STORE, "host name", _TOKEN)])
+    return f"shardline-{quote(host, safe='')[:100]}-{hashlib.sha256(lasting.encode()).hexdigest()[:16]}"
 
 
 def describe_nearest_service(store: str, host: str, token: str) -> str:

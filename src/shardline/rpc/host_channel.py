@@ -16,7 +16,7 @@ from typing import Generic, Self, TypeVar
 
 import msgspec
 
-from shardline.errors import AuthenticationError
+from shardline.errors import AuthenticationError, StagingError
 from shardline.limits import KIB, RETRY_SECONDS
 from shardline.native.library import pointer_to
 from shardline.protocol.agent_api import AgentTraffic, GetTraffic
@@ -38,11 +38,12 @@ _AGENT_START_SECONDS = 30.0
 
 
 class SharedMemory:
-    """Memory with no name, which lasts for as long as some process holds it."""
+    """An open file that can be mapped or sent to another process. Most are memory with no name."""
 
     def __init__(self, fd: int) -> None:
         self.fd = fd
-        self.inode = os.fstat(fd).st_ino
+        status = os.fstat(fd)
+        self.inode = status.st_dev, status.st_ino
 
     @classmethod
     def create(cls, purpose: str, size: int) -> Self:
@@ -68,6 +69,17 @@ class SharedMemory:
 class Arena(SharedMemory):
     """Where a worker stages. Its last bytes count the copies begun, so that an agent notices an overwrite."""
 
+    is_file = False
+    """Whether it was made in an agent's memory folder. Its pages must then be allocated before they are written."""
+
+    @classmethod
+    def in_file(cls, blank: SharedMemory, size: int) -> Self:
+        arena = cls(blank.detach())
+        arena.is_file = True
+        os.ftruncate(arena.fd, size)
+        arena.allocate(size - _GENERATION.size, _GENERATION.size)
+        return arena.mapped()
+
     @classmethod
     def of(cls, memory: SharedMemory) -> Self:
         return cls(os.dup(memory.fd)).mapped()
@@ -79,6 +91,16 @@ class Arena(SharedMemory):
     @property
     def generation(self) -> int:
         return int(_GENERATION.unpack_from(self.view, self.capacity)[0])
+
+    def allocate(self, start: int, size: int) -> None:
+        """A write to a page for which the file system has no room would kill the process with SIGBUS."""
+        try:
+            if self.is_file and size:
+                os.posix_fallocate(self.fd, start, size)
+        except OSError as error:
+            raise StagingError(
+                f"The agent's SHARDLINE_MEMORY_DIR cannot take an arena: {error.strerror}. Enlarge its file system."
+            ) from None
 
     def free_pages(self) -> None:
         """Give the memory back to the host, whoever still has the arena open. It then holds zeros."""

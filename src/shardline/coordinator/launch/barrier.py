@@ -45,6 +45,7 @@ class Part:
     reports: dict[PartHolder, UploadResult] = field(default_factory=dict)
     """Each holder's last. A partner keeps repeating that of an earlier upload, which must not hide the owner's."""
     fingerprints: Fingerprints | None = None
+    sealed_for: dict[PartHolder, bytes] = field(default_factory=dict)
 
     def report_of(self, upload: UploadGrant | None) -> UploadResult | None:
         return next((each for each in self.reports.values() if each.upload == upload), None)
@@ -93,7 +94,7 @@ class SaveBarrier:
             self.failures[holder] = save.failure
         if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
             part.holders.add(holder)
-            part.fingerprints = save.fingerprints
+            part.fingerprints, part.sealed_for[holder] = save.fingerprints, save.sealed_for
             if save.report:
                 part.reports[holder] = save.report
 
@@ -153,6 +154,19 @@ class SaveBarrier:
         """The holders whose copy is sound, and who have not already failed at this upload."""
         serials = (None, upload.serial) if upload else (None,)
         return [each for each in part.holders if each not in self.failures or self.failures[each].serial not in serials]
+
+    def is_sealed(self, with_mirrors: bool) -> bool:
+        """Whether every part has a sealed copy. A host mirrors only what it has sealed, so a mirror speaks for both."""
+
+        def is_ready(part: Part) -> bool:
+            holders = self.able_holders(part)
+            sealed = [each for each in holders if part.sealed_for[each] == self.plan_digest()]
+            if not with_mirrors:
+                return bool(sealed)
+            # An agent that has replaced a dead one holds the same arenas, so two holders need not be two copies.
+            return any(each.is_mirror for each in sealed) and not all(each.is_mirror for each in holders)
+
+        return all(map(is_ready, self.parts.values()))
 
     def seconds_awaited(self, now: float) -> float:
         """How long the leader has waited for this save, leaving out the time for which it was stalled itself."""
