@@ -332,7 +332,8 @@ def test_another_job_finds_what_a_path_stands_for(healthy: Cluster, tmp_path: Pa
 def test_all_ranks_save_rank_0_s_paths(healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
     case = (
-        "self.strategy.ckpt, self.strategy.step_of_path = mock.Mock(wait=lambda: None), {f'rank {self.global_rank}': 0}",
+        "self.strategy.ckpt = mock.Mock(wait=lambda: None)",
+        "self.strategy.step_of_path = {f'rank {self.global_rank}': 0}",
         "self.save(1, 'a')",
         "assert 'rank 0' in self.strategy.ckpt.save.call_args.args[1]['rest'][0]['step_of_path']",
         "print('right', flush=True)",

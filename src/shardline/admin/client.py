@@ -56,7 +56,7 @@ from shardline.rpc.client import Client, LeaderClient, R
 from shardline.rpc.config import token_from_environment
 from shardline.rpc.manifests import list_tensors, look_at
 from shardline.runtime import clock
-from shardline.runtime.tasks import use_lasting_threads
+from shardline.runtime.tasks import run_on_new_loop
 
 T = TypeVar("T")
 
@@ -285,7 +285,6 @@ def _run(client: Client, job: Coroutine[Any, Any, T]) -> T:
     """Run the job on an event loop of its own, and close the client there."""
 
     async def run() -> T:
-        use_lasting_threads()
         with contextlib.closing(client):
             return await job
 
@@ -295,8 +294,8 @@ def _run(client: Client, job: Coroutine[Any, Any, T]) -> T:
         pass
     else:  # this thread already runs a loop, as in a notebook, so use another thread
         with ThreadPoolExecutor(1) as thread:
-            return thread.submit(asyncio.run, run()).result()
-    return asyncio.run(run())
+            return thread.submit(run_on_new_loop, run()).result()
+    return run_on_new_loop(run())
 
 
 async def until_committed(leader: LeaderClient, run: str) -> Flushed:

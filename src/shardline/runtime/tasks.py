@@ -23,14 +23,21 @@ _loop_threads = ThreadPool(32)
 
 def reserve_threads() -> None:
     """A server calls this as it starts. If the system refuses it threads later, work is delayed but does not fail."""
-    use_lasting_threads()
+    asyncio.get_running_loop().set_default_executor(_loop_threads)
     _threads.grow()
     _loop_threads.grow()
 
 
-def use_lasting_threads() -> None:
-    """asyncio's own pool takes no work once the main thread has ended, though another thread may still be saving."""
-    asyncio.get_running_loop().set_default_executor(_loop_threads)
+class _LoopWithLastingThreads(asyncio.SelectorEventLoop):
+    async def shutdown_default_executor(self, timeout: float | None = None) -> None:
+        """The pool outlives the loop. asyncio would start a thread for this, which an exiting Python may refuse."""
+
+
+def run_on_new_loop(job: Coroutine[Any, Any, T]) -> T:
+    """Like `asyncio.run`, but it also works while the program exits."""
+    with asyncio.Runner(loop_factory=_LoopWithLastingThreads) as runner:
+        runner.get_loop().set_default_executor(_loop_threads)  # asyncio's own takes no work once the main thread ends.
+        return runner.run(job)
 
 
 async def in_thread(function: Callable[..., T], *arguments: object) -> T:
