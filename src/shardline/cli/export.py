@@ -11,12 +11,11 @@ import typer
 from shardline.admin.client import Admin
 from shardline.admin.transfer import safetensors
 from shardline.admin.transfer.exporting import exporting
+from shardline.admin.transfer.side_files import CLAIM_NAME, write_label, write_side_files
 from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches, parse_size
-from shardline.cli.output import progress_bar, say
+from shardline.cli.output import naming_left_out, progress_bar, say
 from shardline.errors import InvalidInputError, NotFoundError
 from shardline.runtime.files import make_durable_directory, sync_directory
-
-_CLAIM_NAME = ".export-in-progress"
 
 
 class Format(StrEnum):
@@ -51,16 +50,17 @@ def export(
             raise InvalidInputError(f"Without {strip_prefix!r}, two tensors have the same name. Narrow --match.")
         with _claiming(folder):
             if format is Format.DCP:
-                from shardline.torch.dcp.folders import write_folder
+                from shardline.torch.dcp.folder_writing import write_folder
 
-                left_out = write_folder(exporter, chosen, folder)
+                left_out = write_folder(exporter, chosen, folder) + safetensors.kept_metadata(exporter)
             else:
                 left_out = safetensors.write_files(exporter, names, folder, file_bytes_max)
+            count = len({each.name for each in chosen}.difference(left_out))
+            left_out += write_side_files(exporter, folder)
+            write_label(exporter, folder, is_whole=count == len(exporter.tensors) and not strip_prefix)
     sync_directory(folder)  # whoever exports a step may remove it next
-    count = len(chosen) - len(left_out)
-    remark = f" {len(left_out)} values such as {left_out[0]!r} do not fit this format." if left_out else ""
     result = {"run": run, "step": exporter.step, "tensors": count, "left_out": left_out}
-    say(json, result, f"Wrote {count} entries of step {exporter.step} to {folder}.{remark}")
+    say(json, result, f"Wrote {count} entries of step {exporter.step} to {folder}.{naming_left_out(left_out)}")
 
 
 def _require_empty(folder: Path, but_for: Path | None = None) -> None:
@@ -73,11 +73,17 @@ def _claiming(folder: Path) -> Iterator[None]:
     """Keep other exports out. One may have begun, or even ended, while this one waited for the store."""
     make_durable_directory(folder)
     try:
-        (claim := folder / _CLAIM_NAME).touch(exist_ok=False)
+        (claim := folder / CLAIM_NAME).touch(exist_ok=False)
     except FileExistsError:
         raise InvalidInputError(f"{folder} is not empty: another export is writing there.") from None
+    is_half_written = False
     try:
         _require_empty(folder, but_for=claim)
-        yield
+        try:
+            yield
+        except BaseException:
+            is_half_written = any(each != claim for each in folder.iterdir())
+            raise
     finally:
-        claim.unlink()
+        if not is_half_written:  # Otherwise the claim stays, and tells an import that files are missing.
+            claim.unlink()

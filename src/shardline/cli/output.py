@@ -12,6 +12,7 @@ from rich.filesize import decimal
 from rich.progress import BarColumn, DownloadColumn, Progress, TextColumn, TimeRemainingColumn
 
 _LINE_SECONDS = 5.0
+_NAMES_MAX = 20
 
 
 def say(as_json: bool, result: object, *for_people: RenderableType) -> None:
@@ -21,6 +22,12 @@ def say(as_json: bool, result: object, *for_people: RenderableType) -> None:
     console = Console(highlight=False, markup=False, emoji=False, width=None if sys.stdout.isatty() else 200)
     for each in for_people:
         console.print(each)
+
+
+def naming_left_out(names: list[str]) -> str:
+    """Return a sentence to add to the result of an import or an export."""
+    more = f", and {len(names) - _NAMES_MAX} more that --json lists" if len(names) > _NAMES_MAX else ""
+    return f" Left out: {', '.join(names[:_NAMES_MAX])}{more}." if names else ""
 
 
 class Bar:

@@ -2,9 +2,8 @@
 
 import hashlib
 import math
-import os
 from collections import defaultdict
-from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -33,9 +32,6 @@ _READERS = 3
 _SILENCE_SECONDS = 600.0
 """The store gives up an import that is silent for this long, since a killed one's open save would hold up drains."""
 
-Choose = Callable[[Collection[str]], Container[str]]
-"""Gets all the names in a source, and returns those to read."""
-
 
 class Incoming(NamedTuple):
     box: Box
@@ -44,26 +40,31 @@ class Incoming(NamedTuple):
 
 
 def incoming_value(name: str, value: object) -> Incoming:
-    data = pack_plain(name, value, "Leave it out with --exclude.")
+    return incoming_packed(name, pack_plain(name, value, "Leave it out with --exclude."))
+
+
+def incoming_packed(name: str, data: bytes) -> Incoming:
     return Incoming(Box(name, VALUE, (), (), (), len(data)), lambda: [data])
 
 
-def incoming_per_rank(name: str, values: Sequence[object]) -> list[Incoming]:
+def incoming_bytes(name: str, size: int, read: Callable[[], Iterable[bytes]]) -> Incoming:
+    return Incoming(Box(name, "uint8", (size,), (0,), (size,), 1), read)
+
+
+def of_ranks(values: Sequence[Incoming]) -> list[Incoming]:
+    """Make one PerRank of all ranks' plain values."""
     whole = (len(values),)
     return [
         each._replace(box=each.box._replace(dtype=PER_RANK, global_shape=whole, offset=(rank,), shape=(1,)))
-        for rank, each in enumerate(incoming_value(name, value) for value in values)
+        for rank, each in enumerate(values)
     ]
 
 
-def file_in(folder: Path, name: str) -> Path:
-    """Return the file that a source names. Neither that name nor a link may lead to some other model of the user's."""
-    homes = [home := Path(os.path.realpath(folder))]
-    # In Hugging Face's cache, each file in `snapshots/<revision>` is a link into `blobs`.
-    homes += [each.parent / "blobs" for each in home.parents if each.name == "snapshots"][:1]
-    if "\0" in name or not any(map(Path(os.path.realpath(folder / name)).is_relative_to, homes)):
-        raise InvalidInputError(f"{name!r} leads out of {folder}. If that is meant, put the file itself there.")
-    return folder / name
+def read_range(path: Path, start: int, stop: int) -> Iterator[bytes]:
+    with path.open("rb") as file:
+        file.seek(start)
+        for position in range(start, stop, READ_BYTES):
+            yield file.read(min(READ_BYTES, stop - position))
 
 
 class Importer:
