@@ -17,12 +17,14 @@ from shardline.protocol.operator_api import ProblemCode, RepairInfo, RunInfo, St
 
 _NO_STATUS = Status("", [], 0, [], [], RepairInfo(0, 0, 0, None), [], [], [])
 """So that the JSON has the same keys whatever the state."""
-_EXITS_WHEN_DOWN: dict[ProblemCode, int] = {"wrong_version": 1, "wrong_token": 4, "catalog_lost": 8}
+_EXITS_WITHOUT_STATUS: dict[ProblemCode, int] = {"wrong_version": 1, "wrong_token": 4, "catalog_lost": 8}
+_FAULTS_OF_THE_CALLER: set[ProblemCode] = {"wrong_version", "wrong_token"}
 _HEADLINES = {
     "serving": "The store serves.",
     "no_saves": "NO SAVE CAN COMMIT.",
     "unreadable": "SOME CHECKPOINTS CANNOT BE RESTORED.",
     "down": "THE STORE DOES NOT SERVE.",
+    "unknown": "This command cannot tell whether the store serves.",
 }
 
 
@@ -40,7 +42,8 @@ def status(store: Store, json: Json = False, timeout: Timeout = 5) -> None:
 def _judge(found: StoreDiagnosis) -> tuple[str, int]:
     """Return the state and the exit code. While a leader serves, only what it reports itself counts."""
     if found.status is None:
-        return "down", _EXITS_WHEN_DOWN.get(found.problems[0].code, 3)
+        code = found.problems[0].code
+        return "unknown" if code in _FAULTS_OF_THE_CALLER else "down", _EXITS_WITHOUT_STATUS.get(code, 3)
     if any(each.code != "unreadable" for each in found.status.problems):
         return "no_saves", 9
     return ("unreadable", 7) if found.status.problems else ("serving", 0)

@@ -23,7 +23,7 @@ from shardline.format.records import RecordCopy
 from shardline.protocol.operator_api import ProblemCode
 from shardline.rpc.auth.tokens import job_token
 
-_STATES = {0: "serving", 7: "unreadable", 9: "no_saves"}
+_STATES = {0: "serving", 1: "unknown", 4: "unknown", 7: "unreadable", 9: "no_saves"}
 _KEYS = {"state", "problems", "coordinators", "leader", "nodes", "saves", "pins", "repair"}
 
 
@@ -118,6 +118,7 @@ def test_the_address_is_a_nodes(healthy: Cluster) -> None:
 def test_the_token_will_not_do(healthy: Cluster, monkeypatch: pytest.MonkeyPatch, token: str) -> None:
     monkeypatch.setenv("SHARDLINE_TOKEN", {"wrong": "wrong", "missing": "", "job": job_token(healthy.token)}[token])
     assert_says(healthy.store, "wrong_token", 4, "SHARDLINE_TOKEN", "operator's token")
+    assert run_status(healthy.store).stdout.startswith("This command cannot tell whether the store serves.")
 
 
 def test_the_coordinator_is_of_another_release(monkeypatch: pytest.MonkeyPatch) -> None:
