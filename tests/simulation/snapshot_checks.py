@@ -147,7 +147,8 @@ class SnapshotChecks:
                     later = (pin.number for pin in answered if pin.number >= outcome.attempt.restores)
                     self._overtaken += [(launch, number, outcome.attempt) for number in later]
                 rescued = [each for each in run.checkpoints if each.is_rescue and each.step not in run.kept_steps]
-                if len(rescued) > run.retention.keep_last + 1:  # a rewind may rank the latest below the others
+                most = max(each.keep_last for _, each in [*run.earlier_retentions, (0, run.retention)])
+                if len(rescued) > most + 1:  # a rewind may rank the latest below the others
                     self._violate("retention", f"{run.name} keeps {len(rescued)} rescued commits")
 
     def _has_abandoned(self, launch: Launch, number: int) -> bool:

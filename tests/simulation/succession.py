@@ -94,4 +94,8 @@ def why_retention_is_wrong(gone: Checkpoint, before: Run, run: Run, launch: Laun
     better = Counter(each.is_rescue for each in run.checkpoints if worth(each) > worth(gone))
     if run.retention.keep_last != keep_last or max(better[False], better[gone.is_rescue]) < keep_last:
         return f"though it was among the last {keep_last}"
+    own = next((each for ended_by, each in before.earlier_retentions if gone.serial < ended_by), before.retention)
+    better = Counter(each.is_rescue for each in (*before.checkpoints, run.checkpoints[-1]) if worth(each) > worth(gone))
+    if max(better[False], better[gone.is_rescue]) < own.keep_last:
+        return f"though it was committed under keep_last={own.keep_last}"
     return ""

@@ -19,7 +19,35 @@ def test_a_launch_follows_each_option_that_it_does_not_name(run: Run) -> None:
     Writer(run, keep_hourly=5).restore().commit(20)
     assert (len(run.checkpoints), run.retention) == (20, Retention(20, 100, 5, 7))
     Writer(run, keep_last=1, keep_every=0).restore().commit(100, 101)
-    assert steps_of(run) == [101]
+    assert (steps_of(run), run.retention) == ([*range(3, 21), 101], Retention(1, 0, 5, 7))
+
+
+def test_a_job_that_keeps_fewer_retires_only_what_the_earlier_retention_would(run: Run) -> None:
+    Writer(run, keep_last=10).commit(*range(1, 9))
+    debug = Writer(run, keep_last=1).restore().commit(9)
+    assert debug.launch.last_commit and "still keeps 8 of its checkpoints" in debug.launch.last_commit.warnings[0]
+    debug.commit(*range(10, 40))
+    assert not debug.launch.last_commit.warnings
+    assert reasons_of(run) == {step: ["earlier_retention"] for step in range(1, 9)} | {39: ["keep_last"]}
+    Writer(run, keep_last=10).restore(8, rewind=True).commit(*range(9, 20))
+    assert (steps_of(run), run.earlier_retentions) == (list(range(10, 20)), [])
+
+
+def test_a_job_that_keeps_more_keeps_the_earlier_checkpoints_too(run: Run) -> None:
+    Writer(run, keep_last=2).commit(1, 2, 3)
+    Writer(run, keep_last=4).restore().commit(4, 5)
+    assert steps_of(run) == [2, 3, 4, 5]
+
+
+def test_daily_checkpoints_outlast_a_job_that_keeps_none_until_they_are_removed(run: Run) -> None:
+    job = Writer(run, keep_last=1, keep_daily=9)
+    for step in range(6):
+        job.commit(step, at=step * DAY / 2)
+    job = Writer(run, keep_daily=0).restore().commit(6, 7, at=5 * DAY)
+    assert steps_of(run) == [1, 3, 5, 7]
+    rules.remove_checkpoints(run, [each.serial for each in run.checkpoints[:-1]])
+    job.commit(8, at=6 * DAY)
+    assert (steps_of(run), run.earlier_retentions) == ([8], [])
 
 
 def test_only_a_commit_sets_retention_and_a_new_run_keeps_three(run: Run) -> None:
@@ -103,9 +131,9 @@ def test_a_job_that_crashes_in_a_loop_neither_retires_an_ordinary_commit_nor_fil
         Writer(run, keep_last=2, keep_hourly=9).restore().commit(step, at=step * HOUR, is_rescue=True)
     assert steps_of(run) == [1, 2, 3, 8, 9]
     job = Writer(run, keep_hourly=0).restore().commit(10)
-    assert steps_of(run) == [3, 8, 9, 10]
+    assert steps_of(run) == [2, 3, 8, 9, 10]
     job.commit(11)
-    assert steps_of(run) == [10, 11]
+    assert steps_of(run) == [3, 10, 11]
 
 
 def test_the_options_reach_the_run_and_ls_says_why_each_checkpoint_stays(healthy: Cluster) -> None:

@@ -4,8 +4,12 @@ Every rule counts checkpoints in the order of their commits, and none asks how o
 says where one hour or day ends and the next begins. So a wrong clock can at worst begin a new hour and a new day at a
 commit, which retires one hourly and one daily checkpoint, just as a right clock does in time. A clock that
 keeps jumping would wear them all away, so the hours and days are also counted in the time that leaders have seen pass.
+
+A checkpoint goes only if both the run's present retention and the one that it was committed under let it go. So a job
+that has taken another's run by mistake cannot delete its checkpoints by asking to keep fewer.
 """
 
+from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from itertools import groupby
 
@@ -15,11 +19,22 @@ from shardline.format.records import Checkpoint, Retention, RetentionChange, Run
 
 _HOUR_SECONDS = 3600
 _DAY_SECONDS = 24 * _HOUR_SECONDS
+_EARLIER = "earlier_retention"
 
 
-def changed(retention: Retention, change: RetentionChange) -> Retention:
+def adopt(run: Run, change: RetentionChange) -> tuple[str, ...]:
+    """Give the run the options of the job that has just committed its latest. Return the warnings for that save."""
     named = {name: value for name, value in msgspec.structs.asdict(change).items() if value is not None}
-    return msgspec.structs.replace(retention, **named)
+    in_use, retention = {_era_of(run, each) for each in run.checkpoints[:-1]}, run.retention
+    run.retention = msgspec.structs.replace(retention, **named)
+    ended = [(run.checkpoints[-1].serial, retention)] if run.retention != retention else []
+    run.earlier_retentions = [each for era, each in enumerate(run.earlier_retentions + ended) if era in in_use]
+    if ended and (spared := list(reasons(run).values()).count([_EARLIER])):
+        return (
+            f"this job has lowered the retention of run {run.name!r}. The earlier one still keeps {spared} of its "
+            "checkpoints. `shardline ls` shows them, and `shardline rm` removes them.",
+        )
+    return ()
 
 
 def survivors(run: Run) -> list[Checkpoint]:
@@ -34,14 +49,24 @@ def survivors(run: Run) -> list[Checkpoint]:
 def reasons(run: Run) -> dict[int, list[str]]:
     """Say why each checkpoint stays, by its serial. One that has no reason goes at a job's next commit."""
     found: dict[int, list[str]] = {each.serial: [] for each in run.checkpoints}
-    for reason, checkpoints in _rules(run):
+    for reason, checkpoints in _rules(run, run.retention):
         for each in checkpoints:
             found[each.serial].append(reason)
+    by_era = [*(retention for _, retention in run.earlier_retentions), run.retention]
+    for retention in set(by_era) - {run.retention}:
+        for each in (each for _, checkpoints in _rules(run, retention) for each in checkpoints):
+            if not found[each.serial] and by_era[_era_of(run, each)] == retention:
+                found[each.serial].append(_EARLIER)
     return found
 
 
-def _rules(run: Run) -> Iterator[tuple[str, Sequence[Checkpoint]]]:
-    retention, abandoned = run.retention, set(run.abandoned)
+def _era_of(run: Run, checkpoint: Checkpoint) -> int:
+    """The place in `earlier_retentions` of the one that it was committed under. The present one comes after them."""
+    return bisect_right(run.earlier_retentions, checkpoint.serial, key=lambda each: each[0])
+
+
+def _rules(run: Run, retention: Retention) -> Iterator[tuple[str, Sequence[Checkpoint]]]:
+    abandoned = set(run.abandoned)
     kept, periodic = set(run.kept_steps), set(run.periodic_steps)
     ranked = sorted(run.checkpoints, key=lambda each: (each.serial not in abandoned, each.serial))
     ordinary = [each for each in ranked if not each.is_rescue]

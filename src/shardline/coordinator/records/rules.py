@@ -220,7 +220,7 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
     _note_turn(run, Turn(checkpoint.serial))
     run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
     if not intent.is_import:
-        run.retention = retention.changed(run.retention, intent.retention)
+        warnings += retention.adopt(run, intent.retention)
         warnings += _keep_if_periodic(run, step)
         run.checkpoints = retention.survivors(run)
     _set_abandoned(run, sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned)))
@@ -325,7 +325,7 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
         remove_checkpoints(run, serials, gives_up=True, vanished=vanished)
         if readable(run):
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
-        run.retention, run.rewinds = Retention(), {}
+        run.retention, run.earlier_retentions, run.rewinds = Retention(), [], {}
         _set_abandoned(run, [])
     elif not serials and may_have_left_a_snapshot(run, vanished):
         _give_up_latest(run, [], vanished)
