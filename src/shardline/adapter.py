@@ -12,14 +12,27 @@ from shardline.native.library import pointer_to
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.rpc.config import parse_store
-from shardline.state.tree import Tree
+from shardline.state.names import (
+    beginnings,
+    gains_keys,
+    is_outline,
+    items_of,
+    outline_key,
+    prefixes_above,
+    renamed,
+    same_name_error,
+)
+from shardline.state.rebuilding import Later, Mode, Rebuilder, warn_of_passed_over
+from shardline.state.recording import PLAIN_MAPPINGS, Recorder
+from shardline.state.saved import Saved
+from shardline.state.tree import ARRAY, OBJECT, PLACED, Branch, Note, Tree
 from shardline.worker.aliases import Filled, one_object_error
 from shardline.worker.continuity import ProcessMemory, memory_of
 from shardline.worker.devices import Index, PageLocker, Read
 from shardline.worker.filling import keep_from_saves, refuse_half_filled
 from shardline.worker.fitting import numpy_dtype
-from shardline.worker.pinned import Contents, warn_of_passed_over
-from shardline.worker.scalars import SCALAR_TYPES, Scalars
+from shardline.worker.pinned import Contents
+from shardline.worker.scalars import SCALAR_TYPES, PackedScalars, Scalars, tree_entries
 from shardline.worker.sources import LocatedState, Sources
 from shardline.worker.staging import pack_plain
 from shardline.worker.state import (
@@ -28,13 +41,12 @@ from shardline.worker.state import (
     FlatState,
     Whole,
     by_full_name,
-    gains_keys,
-    is_outline,
-    outline_key,
+    notes_on,
     require_saved_keys,
-    same_name_error,
+    shards_in,
 )
 from shardline.worker.taking import ClonesAndSamples
+from shardline.worker.template import Template, holds_dicts
 
 __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     # Listing a checkpoint, and checking a state against it
@@ -53,7 +65,29 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "require_saved_keys",
     "same_name_error",
     "warn_of_passed_over",
+    # Storing a state's tree, and building it again
+    "ARRAY",
+    "Branch",
+    "Later",
+    "Mode",
+    "Note",
+    "OBJECT",
+    "PLACED",
+    "PLAIN_MAPPINGS",
+    "Rebuilder",
+    "Recorder",
+    "Saved",
+    "Template",
+    "beginnings",
+    "holds_dicts",
+    "items_of",
+    "notes_on",
+    "prefixes_above",
+    "renamed",
+    "shards_in",
+    "tree_entries",
     # Plain values
+    "PackedScalars",
     "AnyCopy",
     "SCALAR_TYPES",
     "Scalars",

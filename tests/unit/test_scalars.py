@@ -11,6 +11,7 @@ from shardline import InvalidInputError, Shard
 from shardline.format.tables import unpack_layout
 from shardline.format.values import pack_value
 from shardline.plan.layout import arena_offsets, owned_parts, sizes_of
+from shardline.state.tree import is_tree
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.staging import Copy, Stager
 
@@ -30,7 +31,8 @@ def staged(copy: Copy) -> dict[str, bytes]:
     layout = unpack_layout(copy.layout)
     sizes = sizes_of(owned_parts(layout))
     rows = zip(layout.boxes.tensor, arena_offsets(sizes)[0], sizes, strict=True)
-    return {layout.tensors[n].name: bytes(copy.arena.view[start : start + size]) for n, start, size in rows}
+    found = {layout.tensors[n].name: bytes(copy.arena.view[start : start + size]) for n, start, size in rows}
+    return {name: data for name, data in found.items() if not is_tree(name)}
 
 
 def expected(prefix: str, entries: dict[Any, Any]) -> dict[str, bytes]:

@@ -33,6 +33,8 @@ T = TypeVar("T")
 _ABSENT_SECONDS_MAX = 5.0
 _LOOK_SECONDS = 0.25
 _BATCH_SECONDS, _BATCH_SECONDS_MAX = 0.5, 5.0
+_ASIDE_SECONDS = 0.05
+"""A rank may be alone in reading aside, so it waits only this long for the others of its host."""
 
 
 async def join(launch: HostLaunch, worker: Worker, call: Call, timeout: float) -> None:
@@ -170,26 +172,32 @@ class Batches:
 
     def __init__(self, context: AgentContext) -> None:
         self._context = context
-        self._forming: dict[RestoreId, list[Reader]] = {}
+        self._forming: dict[tuple[RestoreId, bool], list[Reader]] = {}
+        """By the restore, and whether they read aside."""
         self._grown = Notifier()
         self._background = TaskScope()
 
     async def read(self, launch: HostLaunch, restore: RestoreId, save: SaveId, reader: Reader) -> None:
         try:
             while not reader.is_finished:
-                if restore not in self._forming:
-                    self._background.spawn(self._deliver(launch, restore, save))
-                self._forming.setdefault(restore, []).append(reader)
+                if (batch := (restore, reader.is_aside)) not in self._forming:
+                    deliver = self._deliver_aside if reader.is_aside else self._deliver
+                    self._background.spawn(deliver(launch, restore, save))
+                self._forming.setdefault(batch, []).append(reader)
                 self._grown.fire()
                 await reader.until_finished_or_due_again()
         finally:
             reader.finish()
 
+    async def _deliver_aside(self, launch: HostLaunch, restore: RestoreId, save: SaveId) -> None:
+        await self._grown.until(lambda: len(self._forming[restore, True]) >= len(launch.present()), _ASIDE_SECONDS)
+        await HostRestore(self._context, restore, save, self._forming.pop((restore, True)), SpanRecorder()).run()
+
     async def _deliver(self, launch: HostLaunch, restore: RestoreId, save: SaveId) -> None:
         def is_nobody_coming() -> bool:
             return not any(worker.is_about_to_read(restore.number) for worker in launch.present())
 
-        readers, span_recorder = self._forming[restore], SpanRecorder()
+        readers, span_recorder = self._forming[restore, False], SpanRecorder()
         span_recorder.begin("gathering")
         await self._grown.until(lambda: len(readers) >= len(launch.present()), _BATCH_SECONDS)
         # A worker that knows its step is about to read, but may take long to describe a large state. So wait for it.
@@ -198,7 +206,7 @@ class Batches:
             for reader in readers:
                 reader.call.still_waiting(None)
         ranks, pins = {reader.rank for reader in readers}, launch.view.pins if launch.view else []
-        await HostRestore(self._context, restore, save, self._forming.pop(restore), span_recorder).run()
+        await HostRestore(self._context, restore, save, self._forming.pop((restore, False)), span_recorder).run()
         for pin in pins:
             if pin.number == restore.number and pin.checkpoint:
                 operation = OperationId(launch.id, "restore", pin.checkpoint.step, pin.number)

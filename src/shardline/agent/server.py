@@ -308,9 +308,10 @@ class Conversation:
                     launch.report_status(urgently=False)
                     await calls.resolve(launch, self._worker, call, ask)
                 case api.Read():
-                    member, self._worker.last_read = self._worker.member, ask.number
+                    member = self._worker.member
+                    self._worker.last_read = self._worker.last_read if ask.is_aside else ask.number
                     restore = RestoreId(launch.id, ask.number, member.world_size)
-                    self._reader = Reader(call, member.rank, ask.layout, ask.timeout, ask.copied)
+                    self._reader = Reader(call, member.rank, ask.layout, ask.timeout, ask.copied, ask.is_aside)
                     await self._batches.read(launch, restore, SaveId(launch.id.run, ask.serial), self._reader)
                 case api.MayReturn():
                     await calls.may_return(launch, self._worker, call)

@@ -120,6 +120,8 @@ class Read(Ask):
 
     After an agent dies, the next fetches only the rest.
     """
+    is_aside: bool = False
+    """Whether it is a small read ahead of the restore's main one. Hosts share their blocks only in that one."""
 
 
 class MayReturn(Ask):

@@ -14,7 +14,10 @@ from shardline.errors import InvalidInputError
 from shardline.format.values import pack_value, unpack_value
 
 TREES = "shardline_tree"
-"""The name of the PerRank value that says which tree a rank has. A tree's name is this, a dash and its hash."""
+"""The name of the PerRank value that has a `RankEntry`. A tree's name is this, a dash and its hash."""
+ARRAY, PLACED, OBJECT = "array", "placed", "object"
+"""Kinds of notes: a NumPy array, a leaf whose place on a rank only the program can say, and an object's state."""
+_PARTS_MAX = 32
 
 Path = tuple[Any, ...]
 Note = tuple[Any, ...]
@@ -31,16 +34,24 @@ class Branch(NamedTuple):
         return isinstance(self.empty, list | tuple)
 
 
+class RankEntry(NamedTuple):
+    trees: tuple[str, ...]
+    """The names of the parts of the rank's tree."""
+    values: Sequence[Any] = ()
+    positions: bytes = b""
+    """For each number in a tree's `own`, the position of its value in `values`, as an int32."""
+
+
 @dataclass
 class Tree:
     branches: dict[str, Branch] = field(default_factory=dict)
     """By the prefix of their entries' names, which is "" for the root and otherwise ends in a dot."""
     notes: dict[str, Note] = field(default_factory=dict)
-    """By name."""
+    """By name, and an object's by its prefix."""
     same: dict[str, str] = field(default_factory=dict)
     """For each name of an object that the state has several times, the first of its names."""
-    own: list[str] = field(default_factory=list)
-    """The names of the plain values of which each rank keeps its own copy too."""
+    own: dict[str, int] = field(default_factory=dict)
+    """Numbers the plain values of which each rank saves its own copy too, since they may differ."""
     is_exact: bool = True
     """Whether it was taken from the state itself. DCP has only paths, with strings for the keys of all dicts."""
 
@@ -58,6 +69,31 @@ class Tree:
             for prefix, own in keys.items()
         }
         return cls(branches, is_exact=False)
+
+    @classmethod
+    def joined(cls, trees: Iterable["Tree"]) -> "Tree":
+        """Return a tree whose branches have the keys of all."""
+        joined, keys = cls(is_exact=False), dict[str, dict[Any, None]]()
+        for tree in trees:
+            for prefix, branch in tree.branches.items():
+                joined.branches.setdefault(prefix, branch)
+                keys.setdefault(prefix, {}).update(dict.fromkeys(branch.keys))
+        joined.branches = {prefix: each._replace(keys=tuple(keys[prefix])) for prefix, each in joined.branches.items()}
+        return joined
+
+    def parts(self) -> list["Tree"]:
+        """Give each of the root's branches a tree of its own.
+
+        Each rank's loader may have another form. The far larger tree of the model is then still stored only once.
+        """
+        firsts = {prefix[:-1] for prefix in self.branches if prefix.count(".") == 1}
+        if len(firsts) > _PARTS_MAX:
+            return [self]
+        parts = {first: Tree() for first in sorted(firsts | {""})}
+        for table in ("branches", "notes", "same", "own"):
+            for name, row in getattr(self, table).items():
+                getattr(parts.get(name.partition(".")[0], parts[""]), table)[name] = row
+        return list(parts.values())
 
     def paths(self) -> dict[str, Path]:
         """Return the keys that lead to each leaf, by its name."""

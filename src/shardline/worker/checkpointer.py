@@ -42,9 +42,10 @@ from shardline.worker.fitting import RestoreOptions, RestoreReport, check_restor
 from shardline.worker.flights import Flight
 from shardline.worker.outcome import Commit, Outcome, Save, log_trouble, require_process
 from shardline.worker.patterns import Patterns
-from shardline.worker.pinned import Description, Pinned, warn_of_passed_over
+from shardline.worker.pinned import Description, Pinned
 from shardline.worker.staging import Copy, Stager
 from shardline.worker.state import State
+from shardline.worker.template import restore_state
 
 T = TypeVar("T")
 
@@ -305,9 +306,7 @@ class Checkpointer:
         check_restore_options(**options)
         with self.pin(step, rewind=rewind) as pinned:
             if pinned:
-                passed_over = pinned.passed_over(state, **options)
-                pinned.fill_from_values_too(state, **options)
-                warn_of_passed_over(passed_over)
+                restore_state(pinned, state, options)
         self.prepare_adapted(state)
         return pinned.step if pinned else None
 

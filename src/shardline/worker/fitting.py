@@ -1,6 +1,6 @@
 """Fits a checkpoint to a state that differs from the saved one in its names, dtypes or padding."""
 
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple, TypedDict, Unpack
 
@@ -9,6 +9,7 @@ import numpy as np
 from shardline.errors import InvalidInputError, NotFoundError
 from shardline.plan.boxes import Tensor
 from shardline.plan.restore.mismatches import refuse_mismatches, why_unfit
+from shardline.state.names import beginnings, renamed
 from shardline.worker.devices import DeviceArray
 from shardline.worker.patterns import Patterns
 from shardline.worker.state import Array, Box, FlatState
@@ -85,9 +86,8 @@ class Fitting:
         return bool(is_lenient or self._rename or self._unexpected != "ignore")
 
     def new_name(self, saved: str) -> str:
-        """In a mapping, the longest key that is the name or a dotted prefix of it decides."""
         if not callable(rename := self._rename or {}):
-            return next((f"{rename[old]}{saved.removeprefix(old)}" for old in _prefixes(saved) if old in rename), saved)
+            return renamed(rename, saved)
         if not isinstance(new := rename(saved), str):
             raise InvalidInputError(f"`rename` must give a name, and gives {new!r} for {saved!r}.")
         return new
@@ -98,7 +98,7 @@ class Fitting:
         if self._rename is None:
             return by_name
         if isinstance(self._rename, Mapping):
-            prefixes = {prefix for name in by_name for prefix in _prefixes(name)}
+            prefixes = {prefix for name in by_name for prefix in beginnings(name)}
             if unused := [key for key in self._rename if key not in prefixes]:
                 raise NotFoundError(f"`rename` maps saved names to new ones, and nothing was saved as {unused[0]!r}.")
         moved: dict[str, Tensor] = {}
@@ -202,12 +202,6 @@ def _cast(source: Array, dtype: np.dtype[Any]) -> Array:
         largest, were = float(ml_dtypes.finfo(dtype).max), source[is_nan].astype(np.float64)  # type: ignore[no-untyped-call]
         items[is_nan] = np.where(abs(were) > largest, np.copysign(largest, were).astype(dtype), items[is_nan])
     return items
-
-
-def _prefixes(name: str) -> Iterator[str]:
-    while name:
-        yield name
-        name = name.rpartition(".")[0]
 
 
 def _choice(option: str, value: object, *allowed: object) -> object:

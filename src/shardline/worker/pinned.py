@@ -1,31 +1,29 @@
 """A checkpoint that a launch has chosen, and that retention spares while it is read."""
 
 import contextlib
-import logging
-from bisect import bisect_left
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property, partial
-from itertools import takewhile
 from typing import Any, NamedTuple, Unpack
 
-from msgspec.structs import replace
+import numpy as np
 
-from shardline.errors import InvalidInputError
+from shardline.errors import NotFoundError
 from shardline.format.records import Checkpoint
 from shardline.format.tables import pack_layout
-from shardline.plan.boxes import EMPTY_LIST, PER_RANK, VALUE, Tensor
+from shardline.plan.boxes import VALUE, Tensor
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
-from shardline.state.tree import Tree, is_tree
+from shardline.state.names import Listing, is_outline
+from shardline.state.older import trees_of_outlines
+from shardline.state.saved import Saved
+from shardline.state.tree import TREES, RankEntry, Tree, is_tree
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.filling import Arrays, being_filled
 from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
 from shardline.worker.restore import RestoreTarget
-from shardline.worker.state import FlatState, State, gains_keys, is_outline, outline_key, require_saved_keys
+from shardline.worker.state import FlatState, PerRank, State, require_saved_keys
 from shardline.worker.wholes import WholeArrays
-
-log = logging.getLogger("shardline")
 
 
 class SavedTensor(NamedTuple):
@@ -45,27 +43,13 @@ class Description:
     """The names of the plain values."""
 
 
-class Contents:
-    """A checkpoint's tensors and plain values, under the names that they have after any `rename`."""
+class Contents(Listing):
+    """A checkpoint's entries, with the options of one restore."""
 
     def __init__(self, saved: list[Tensor], fitting: Fitting) -> None:
+        super().__init__(fitting.renamed(saved))
         self.new_name, self.fits, self.skips_missing = fitting.new_name, fitting.fits, fitting.skips_missing
         self.fitted = fitting.fitted
-        self._saved = fitting.renamed(saved)
-        self._names = sorted(self._saved)
-
-    def saved_name(self, name: str) -> str:
-        return self._saved[name].name
-
-    def get(self, name: str) -> Tensor | None:
-        return replace(self._saved[name], name=name) if name in self._saved else None
-
-    def under(self, prefix: str) -> list[Tensor]:
-        """Those whose names begin so, in order of name."""
-        later = (self._names[position] for position in range(bisect_left(self._names, prefix), len(self._names)))
-        return [
-            replace(self._saved[name], name=name) for name in takewhile(lambda name: name.startswith(prefix), later)
-        ]
 
 
 class Pinned:
@@ -95,37 +79,55 @@ class Pinned:
         return frozenset(each.name for each in self._saved if not each.is_array)
 
     def describe(self) -> Description:
-        mark = f".{outline_key([])}"  # A save puts it among some Keyed values, and it is none of the program's keys.
-        values = frozenset(name for name in self.values if not name.endswith(mark))
-        values -= {each.name for each in self._saved if each.dtype == PER_RANK and is_outline(each.name)}
+        values = frozenset(name for name in self.values if not is_outline(name))
         return Description(self.step, self.world_size, self.tensors, values)
 
     def contents(self, **options: Unpack[RestoreOptions]) -> Contents:
         return Contents(self._saved, Fitting(**options))
 
     def trees(self) -> list[Tree]:
-        """Return the different forms that the ranks' states had. Older checkpoints and flat states have none."""
-        packed: dict[str, Any] = {each.name: None for each in self._listed if is_tree(each.name) and not each.shape}
-        if packed:
-            self._read(RestoreTarget(packed, self._link.protocol.member.rank, self.world_size, self.world_size))
-        return list(map(Tree.unpack, packed.values()))
+        """Return one tree with the keys of all ranks, or none for a flat state or an older checkpoint."""
+        trees = self._trees(self._tree_names)
+        return [Tree.joined(trees)] if trees else []
+
+    def saved(self, contents: Contents, held_names: Iterable[str]) -> Saved:
+        """Return this rank's own tree, unless the job has another size or the rank holds what only others saved."""
+        values: dict[str, Any] = {}
+        if own := self._own_entry:
+            trees, positions = self._trees(own.trees), np.frombuffer(own.positions, "<i4").tolist()
+            values = {name: own.values[positions[number]] for tree in trees for name, number in tree.own.items()}
+            saved = Saved(contents, trees, values, is_own=True)
+            others = filter(saved.is_of_other_ranks, held_names)
+            if not any(name in contents or contents.names_under(f"{name}.") for name in others):
+                return saved
+        if not (trees := [tree for tree in self._trees(self._tree_names) if tree.is_exact]):
+            outlines = [each.name for each in self._saved if each.dtype == VALUE and is_outline(each.name)]
+            trees = list(trees_of_outlines(self.read_aside(outlines)))
+        return Saved(contents, trees, values, is_own=False)
+
+    def read_aside(self, names: Iterable[str]) -> dict[str, Any]:
+        """Return a few plain values by their saved names. This does not count as the first call to `fill`."""
+        values = dict.fromkeys(names)
+        self._fill_aside(values)
+        return values
 
     def fill(self, state: State, **options: Unpack[RestoreOptions]) -> RestoreReport:
         """Fill the state in place. Hosts share the reading only in the first call, so make that the large one."""
         return self._fill(FlatState(state), **options)
 
-    def fill_from_values_too(self, state: State, **options: Unpack[RestoreOptions]) -> None:
-        """Also fill arrays that were saved as plain values. Only a state that does not fit needs the list of those."""
-        try:
-            self.fill(state, **options)
-        except InvalidInputError:
-            flat, fitting = FlatState(state), Fitting(**options)
-            values = {name for name, saved in fitting.renamed(self._saved).items() if saved.dtype == VALUE}
-            if not (wholes := WholeArrays(flat, values, self._link.protocol.member.rank)).arrays:
-                raise
-            with self.filling(wholes.arrays):
-                self._fill(flat, **options)
-                wholes.fill(fitting)
+    def fill_from_values_too(
+        self, state: State, names: Container[str], **options: Unpack[RestoreOptions]
+    ) -> RestoreReport:
+        """The arrays with these names were saved as plain values. Nothing is filled unless they fit."""
+        wholes = WholeArrays(flat := FlatState(state), names, self._link.protocol.member.rank)
+        if wholes.arrays:
+            saved_name = self.contents(**options).saved_name
+            values = self.read_aside(map(saved_name, wholes.names))
+            wholes.fit({name: values[saved_name(name)] for name in wholes.names}, Fitting(**options))
+        with self.filling(wholes.arrays):
+            self._fill(flat, **options)
+            wholes.fill()
+        return self.report
 
     def _fill(self, flat: FlatState, **options: Unpack[RestoreOptions]) -> RestoreReport:
         fitting, saved = Fitting(**options), None
@@ -157,17 +159,25 @@ class Pinned:
             if is_outermost:
                 being_filled.pop(self, None)
 
-    def passed_over(self, state: State, **options: Unpack[RestoreOptions]) -> list[str]:
-        """Return what was saved in the state's lists and empty dicts, and has no place in them now."""
-        flat = FlatState(state)
-        prefixes = [f"{name}." for name in flat.short] + [""] * gains_keys(state)
-        empty = [slot.name for slot in flat.slots if slot.kind == EMPTY_LIST]
-        if not (prefixes or empty):
-            return []
-        contents = self.contents(**options)
-        within = {each.name for prefix in prefixes for each in contents.under(prefix)}
-        arrays = {name for name in empty if (saved := contents.get(name)) and saved.is_array}
-        return sorted(arrays | set(filter(flat.passes_over, within)))
+    def _fill_aside(self, values: dict[str, Any]) -> None:
+        if values:
+            member = self._link.protocol.member
+            self._read(RestoreTarget(values, member.rank, member.world_size, self.world_size), is_aside=True)
+
+    def _trees(self, names: Iterable[str]) -> list[Tree]:
+        return list(map(Tree.unpack, self.read_aside(names).values()))
+
+    @cached_property
+    def _tree_names(self) -> list[str]:
+        return [each.name for each in self._listed if is_tree(each.name) and each.name != TREES]
+
+    @property
+    def _own_entry(self) -> RankEntry | None:
+        if self.world_size == self._link.protocol.member.world_size and self._tree_names:
+            with contextlib.suppress(NotFoundError):  # The rank's state was flat, or the checkpoint is an import.
+                self._fill_aside({TREES: (own := PerRank(None))})
+                return RankEntry(*own.value)
+        return None
 
     @cached_property
     def _saved(self) -> list[Tensor]:
@@ -177,10 +187,10 @@ class Pinned:
     def _listed(self) -> list[Tensor]:
         return self._link.ask_for(partial(api.AskContents, serial=self._serial), api.Contents, self._timeout).tensors
 
-    def _read(self, target: RestoreTarget) -> None:
+    def _read(self, target: RestoreTarget, is_aside: bool = False) -> None:
         layout = pack_layout(target.layout)
         read = partial(api.Read, number=self.number, serial=self._serial, layout=layout, timeout=self._timeout)
-        for content, window in self._link.ask(partial(read, copied=target.copied), self._timeout):
+        for content, window in self._link.ask(partial(read, copied=target.copied, is_aside=is_aside), self._timeout):
             match content:
                 case api.RestorePlan():
                     target.begin(content, window)
@@ -190,14 +200,3 @@ class Pinned:
                     target.end(content)
                     break
         target.finish()
-
-
-def warn_of_passed_over(names: list[str]) -> None:
-    """This is no error, since a restore may ask for any subset, as a stage of a pipeline does."""
-    if names:
-        log.warning(
-            "%r and %d more were saved, but their object, list or dict has no place for them on this rank. "
-            "Unless another rank holds them, they have not been restored.",
-            names[0],
-            len(names) - 1,
-        )

@@ -5,7 +5,7 @@ are only a dozen different objects. Taken one by one like other values, they wou
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import chain, compress
 from operator import not_
 from typing import Any, NamedTuple
@@ -14,7 +14,10 @@ import numpy as np
 
 from shardline.format.values import pack_value
 from shardline.plan.boxes import VALUE, Ints, starts_of
-from shardline.worker.state import Box, FlatState, State, same_name_error
+from shardline.state.names import same_name_error
+from shardline.state.recording import Recorder
+from shardline.state.tree import TREES, RankEntry
+from shardline.worker.state import AnyCopy, Box, FlatState, PerRank, State, TupleItems, notes_on
 
 SCALAR_TYPES = frozenset((bool, int, float, str, type(None)))
 _MANY_KEYS = 64
@@ -43,6 +46,11 @@ class PackedScalars(NamedTuple):
     boxes: list[Box]
     pointers: Ints
     memory: object
+    names: list[list[str]]
+    values: list[Any]
+    """Each different object once."""
+    positions: Ints
+    """Of each name's value in `values`."""
 
 
 class Scalars:
@@ -95,8 +103,9 @@ class Scalars:
         """Pack each different object once. Equal values cannot share their bytes, since 1 == 1.0 and 0.0 == -0.0."""
         ids = np.fromiter(map(id, self._values), np.int64, len(self._values))
         _, firsts, numbers = np.unique(ids, return_index=True, return_inverse=True)
+        values = [self._values[position] for position in firsts.tolist()]
         try:
-            packed = [pack_value(self._values[position]) for position in firsts.tolist()]
+            packed = list(map(pack_value, values))
         except ValueError:  # A string has a lone surrogate. Pack them again to raise the error that has its name.
             for name, value in zip(chain.from_iterable(self._names), self._values, strict=True):
                 pack_plain(name, value)
@@ -111,7 +120,9 @@ class Scalars:
             kept = self._boxes = _Boxes(self._names, sizes, boxes, name_set)
         if clashes := kept.name_set.intersection(other_names):
             raise same_name_error(min(clashes))
-        return PackedScalars(kept.boxes, memory.ctypes.data + starts_of(lengths)[numbers], memory)
+        return PackedScalars(
+            kept.boxes, memory.ctypes.data + starts_of(lengths)[numbers], memory, kept.names, values, numbers
+        )
 
 
 def _is_scalar(value: Any) -> bool:
@@ -121,9 +132,21 @@ def _is_scalar(value: Any) -> bool:
 class FlatToSave(FlatState):
     """A state's leaves, of which `scalars` takes its own. A restore cannot use this, since it fills no dict."""
 
-    def __init__(self, state: State, scalars: Scalars, last_boxes: list[Box]) -> None:
-        self._scalars = scalars
+    def __init__(self, state: State, scalars: Scalars, recorder: Recorder, last_boxes: list[Box]) -> None:
+        self._scalars, self._recorder = scalars, recorder
         super().__init__(state, last_boxes)
+        # The names of a flat state say all about it, and an adapter may have added a tree of its own.
+        if (len(recorder) > 1 or self.keyed) and TREES not in state:
+            trees = recorder.entries(lambda: notes_on(recorder.items()), (self.boxes, self.keyed))
+            super()._descend("", tree_entries(trees))
+        recorder.release()
 
     def _descend(self, prefix: str, parent: Any) -> None:
+        self._recorder.add(prefix, tuple(parent) if isinstance(parent, TupleItems) else parent)
         super()._descend("", self._scalars.take_from(prefix, parent))
+
+
+def tree_entries(trees: Mapping[str, bytes], values: Sequence[Any] = (), positions: bytes = b"") -> dict[str, Any]:
+    """Return what a rank saves for the parts of its tree. The other arguments are those of `RankEntry`."""
+    own = PerRank(tuple(RankEntry(tuple(trees), values, positions)))
+    return {name: AnyCopy(data) for name, data in trees.items()} | {TREES: own}

@@ -1,9 +1,8 @@
 """The caller's state: nested dicts of shards, arrays and plain values."""
 
+import contextlib
 import math
 import operator
-import zlib
-from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass
 from functools import cache
@@ -13,17 +12,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.errors import InvalidInputError
-from shardline.format.values import check_time
+from shardline.format.values import check_time, pack_value
 from shardline.limits import DIMENSIONS_MAX
 from shardline.plan.boxes import EMPTY_LIST, PER_RANK, VALUE, Tensor, padded
 from shardline.plan.layout import Holdings, Layout
 from shardline.plan.ranges import boxes_of_range
+from shardline.state.names import beginnings, gains_keys, is_outline, items_of, same_name_error
+from shardline.state.tree import ARRAY, PLACED, Note
 from shardline.worker.devices import DeviceArray, Typed
 
 State = Mapping[Any, Any]
 Array = NDArray[Any]
-
-_OUTLINE = "shardline_outline-"
 
 
 @dataclass(slots=True, eq=False)
@@ -150,7 +149,7 @@ class ValueRef(NamedTuple):
         return EMPTY_LIST if isinstance(self.value, list) and not self.value else VALUE
 
 
-class _TupleItems(list[Any]):
+class TupleItems(list[Any]):
     """The items of a tuple that is walked like a list. Setting one puts a new tuple in the old one's place."""
 
     def __init__(self, parent: Any, key: Any) -> None:
@@ -187,8 +186,8 @@ class FlatState:
         self.slots: list[ValueRef] = []
         self.growing: dict[str, Mapping[Any, Any]] = {}
         """The mappings for which `gains_keys` holds, by name."""
-        self.short: list[str] = []
-        """The names of the lists and the empty dicts. They may have had more entries when they were saved."""
+        self.may_change_form = gains_keys(state)
+        """Whether it has a branch that takes its keys or their order from the checkpoint, as an empty dict does."""
         self.keyed: set[str] = set()
         """The names of the Keyed values, without their keys."""
         self.names: set[str] = set()
@@ -197,7 +196,7 @@ class FlatState:
         self._descend("", state)
 
     def _descend(self, prefix: str, parent: Any) -> None:
-        for key, value in parent.items() if isinstance(parent, Mapping) else enumerate(parent):
+        for key, value in items_of(parent):
             name = f"{prefix}{key}"
             if isinstance(value, Shard):
                 self._add(name, value)
@@ -218,23 +217,21 @@ class FlatState:
                     self.slots.append(ValueRef(full_name, vars(keyed), "value", may_differ=True))
                     self._claim(full_name)
                 continue
-            elif isinstance(value, Mapping) or (isinstance(value, list | tuple) and _holds_leaves(value)):
+            elif isinstance(value, Mapping) or (isinstance(value, list | tuple) and holds_leaves(value)):
                 if gains_keys(value):
                     self.growing[name] = value  # type: ignore[assignment]
-                elif not (isinstance(value, Mapping) and value):
-                    self.short.append(name)
+                self.may_change_form |= type(value) is not dict or not value
                 is_replaceable = isinstance(value, tuple) and isinstance(parent, MutableMapping | list)
-                self._descend(f"{name}.", _TupleItems(parent, key) if is_replaceable else value)
+                self._descend(f"{name}.", TupleItems(parent, key) if is_replaceable else value)
                 continue
             else:
-                self.slots.append(ValueRef(name, parent, key))
+                self.slots.append(slot := ValueRef(name, parent, key))
+                self.may_change_form |= slot.kind == EMPTY_LIST
             self._claim(name)
 
     def passes_over(self, name: str) -> bool:
         """Whether a saved name has no place here. An outline needs none, and nor does another key of a Keyed value."""
-        if name in self.names or is_outline(name):
-            return False
-        return not any(name[:end] in self.keyed for end, character in enumerate(name) if character == ".")
+        return name not in self.names and not is_outline(name) and self.keyed.isdisjoint(beginnings(name))
 
     def _claim(self, name: str) -> None:
         if name in self.names:
@@ -265,29 +262,33 @@ class FlatState:
         self.arrays.append(data)
 
 
-def same_name_error(name: str) -> InvalidInputError:
-    return InvalidInputError(f"Two entries of the state are both named {name!r}.")
+def notes_on(items: Iterable[tuple[str, Any]]) -> dict[str, Note]:
+    """Return what the tree says of the arrays, Shards and Keyed values among these entries."""
+    notes: dict[str, Note] = {}
+    for name, item in items:
+        if isinstance(item, np.ndarray):
+            notes[name] = ARRAY, _example_of(item.dtype), "F" if np.isfortran(item) else "C"
+        elif shards_in(item) or by_full_name(name, item):
+            notes[name] = (PLACED,)
+    return notes
 
 
-def gains_keys(value: object) -> bool:
-    """The keys of a Counter or a defaultdict are data, so a restore must not skip those that a fresh one lacks."""
-    return isinstance(value, Counter | defaultdict)
+@cache
+def _example_of(dtype: np.dtype[Any]) -> bytes:
+    """A dtype's name does not always tell how to make it. Return nothing for one that cannot be described."""
+    with contextlib.suppress(TypeError, ValueError):
+        return pack_value(np.empty(0, dtype))
+    return b""
 
 
-def outline_key(names: Iterable[str]) -> str:
-    """The key of the entry that tells a branch's form, which these names of its leaves do not.
-
-    It depends on the names, so ranks with other leaves do not collide, and a restore can see whether it fits.
-    """
-    return f"{_OUTLINE}{zlib.crc32(ascii(sorted(names)).encode()):08x}"
-
-
-def is_outline(name: str) -> bool:
-    return name.rpartition(".")[2].startswith(_OUTLINE)
+def shards_in(value: Any) -> list[Shard]:
+    """Return none unless the value is a Shard, or a list of nothing else."""
+    items = value if isinstance(value, list | tuple) else [value]
+    return list(items) if all(isinstance(item, Shard) for item in items) else []
 
 
 def require_saved_keys(name: str, mapping: Mapping[Any, Any], saved: Iterable[Tensor]) -> None:
-    """Raise if `mapping` lacks a saved key. A restore cannot add it, since the name does not tell 3 from "3"."""
+    """Raise if `mapping` lacks a saved key. A reader that goes by names cannot add it: is it 3 or "3"?"""
     keys = {f"{name}.{key}" for key in mapping}
     for each in saved:
         if each.name.startswith(f"{name}.") and not is_outline(each.name):
@@ -296,7 +297,7 @@ def require_saved_keys(name: str, mapping: Mapping[Any, Any], saved: Iterable[Te
                 raise InvalidInputError(
                     f"The state has no place for {each.name!r}: the {type(mapping).__name__} {name!r} lacks that "
                     "key. Give it the keys that it had, or use a plain dict to ask for only some. To have one saved "
-                    "and restored whole, put it in a tuple, or under JAX in a Keyed."
+                    "and restored whole, put it in a tuple."
                 )
 
 
@@ -352,14 +353,14 @@ def _check(box: Box, rank: int) -> Tensor:
     return Tensor(box.name, box.dtype, shape)
 
 
-def _holds_leaves(value: object, in_tuple: bool = False) -> bool:
+def holds_leaves(value: object, in_tuple: bool = False) -> bool:
     """A sequence is one plain value unless something in it must be filled in place. Tuples stay whole if they can."""
     check_time.get()()
     if isinstance(value, Mapping):
         value = list(value.values())
     if not isinstance(value, list | tuple):
         return isinstance(value, Shard | PerRank | Keyed) or (isinstance(value, np.ndarray) and not in_tuple)
-    return any(_holds_leaves(item, in_tuple or isinstance(value, tuple)) for item in value)
+    return any(holds_leaves(item, in_tuple or isinstance(value, tuple)) for item in value)
 
 
 @cache

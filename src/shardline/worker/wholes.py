@@ -1,6 +1,6 @@
 """Fills arrays from those that were saved as plain values, as `StorageWriter` and `import` save NumPy's."""
 
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from typing import Any
 
 import numpy as np
@@ -8,11 +8,11 @@ import numpy as np
 from shardline.errors import InvalidInputError
 from shardline.worker.aliases import Filled
 from shardline.worker.fitting import Fitting
-from shardline.worker.state import Array, Box, FlatState, ValueRef, layout_of
+from shardline.worker.state import Array, Box, FlatState, layout_of
 
 
 class WholeArrays:
-    """Asks for plain values in place of a state's arrays with these names. Call `fill` once they have been read."""
+    """Takes the arrays with these names out of a state. Call `fit` with their values, and then `fill`."""
 
     def __init__(self, flat: FlatState, names: Container[str], rank: int) -> None:
         self._targets: list[tuple[Box, Array]] = []
@@ -27,16 +27,19 @@ class WholeArrays:
         if self._targets:
             layout_of([box for box, _ in self._targets], rank)  # This refuses a box that is out of bounds.
         self._filled = Filled(flat.arrays.copy())
-        self._values: dict[str, Any] = dict.fromkeys(box.name for box, _ in self._targets)
-        flat.slots += [ValueRef(name, self._values, name) for name in self._values]
+        self.names = {box.name for box, _ in self._targets}
+        self._items: list[Array] = []
 
-    def fill(self, fitting: Fitting) -> None:
+    def fit(self, values: Mapping[str, Any], fitting: Fitting) -> None:
         for box, array in self._targets:
-            if not isinstance(saved := self._values[box.name], np.ndarray):
+            if not isinstance(saved := values[box.name], np.ndarray):
                 raise InvalidInputError(f"{box.name!r} was saved as a plain value, and cannot be restored as an array.")
             part: Any = (*(slice(at, at + size) for at, size in zip(box.offset, box.shape, strict=True)), ...)
             (whole := np.zeros(box.global_shape, array.dtype))[part] = array
-            items = fitting.fitted(box.name, saved, whole)[part]
+            self._items.append(fitting.fitted(box.name, saved, whole)[part])
+
+    def fill(self) -> None:
+        for (box, array), items in zip(self._targets, self._items, strict=True):
             if self._filled.claim(array):
                 array[...] = items
             elif array.tobytes() != items.tobytes():

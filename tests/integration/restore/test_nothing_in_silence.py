@@ -32,9 +32,17 @@ def ckpt(healthy: Cluster) -> Iterator[Checkpointer]:
         yield job.ranks[0]
 
 
+@pytest.mark.parametrize("pair", [Checkpointer], indirect=True)
 @pytest.mark.parametrize("value", [np.ones(2), [np.ones(2)], PerRank(7)], ids=["array", "list", "PerRank"])
-def test_a_defaultdict_that_lacks_a_saved_array_is_refused(pair: Job, value: Any) -> None:
+def test_a_defaultdict_gets_just_the_saved_keys(pair: Job, value: Any) -> None:
     pair.each(lambda ckpt: ckpt.commit(1, {"stats": defaultdict(list, web=value)}))
+    fresh: Any = [defaultdict(list), defaultdict(list, later=1)]
+    pair.each(lambda ckpt: ckpt.restore({"stats": fresh[ckpt.rank]}))
+    assert repr(fresh) == repr([defaultdict(list, web=value)] * 2)
+
+
+def test_a_defaultdict_that_lacks_a_key_is_refused_if_only_names_were_saved(pair: Job) -> None:
+    pair.each(lambda ckpt: ckpt.commit(1, {"stats.web": np.ones(2)}))
     with pytest.raises(InvalidInputError, match=r"no place for 'stats\.web"):
         pair.each(lambda ckpt: ckpt.restore({"stats": defaultdict(list)}))
 
@@ -53,12 +61,12 @@ def test_an_empty_list_in_place_of_an_array_is_warned_of(pair: Job, caplog: pyte
 
 def test_every_rank_warns_of_what_it_has_no_place_for(pair: Job, caplog: pytest.LogCaptureFixture) -> None:
     def state_of(rank: int, length: int) -> Any:
-        return {"queue": [np.ones(2) for _ in range(length)]} if rank else {"w": np.ones(2)}
+        return {"queue": [{"w": Shard(np.ones(2), (2,), (0,))} for _ in range(length)]} if rank else {"w": np.ones(2)}
 
     pair.each(lambda ckpt: ckpt.commit(1, state_of(ckpt.rank, 2)))
     pair.each(lambda ckpt: ckpt.restore(state_of(ckpt.rank, 1)))
     (warning,) = caplog.messages
-    assert warning.startswith("'queue.1' and 0 more were saved")
+    assert warning.startswith("'queue.1.w' and 0 more were saved")
 
 
 @pytest.mark.parametrize("lists", [([], [1, 2]), ([1, 2], [])])
@@ -207,7 +215,9 @@ def test_copies_of_over_64_mib_that_differ_only_in_their_padding_are_saved(pair:
     pair.each(lambda ckpt: ckpt.commit(1, {"table": padded(ckpt.rank, 850_000)}))
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="A rank cannot tell that another holds the key.")
+@pytest.mark.parametrize("pair", [Checkpointer], indirect=True)
 def test_ranks_may_have_different_keys_in_a_defaultdict(pair: Job) -> None:
     pair.each(lambda ckpt: ckpt.commit(1, {"seen": defaultdict(int, {ckpt.rank: 7})}))
-    pair.each(lambda ckpt: ckpt.restore({"seen": defaultdict(int, {ckpt.rank: 0})}))
+    fresh: Any = [defaultdict(int, {0: 0}), defaultdict(int)]
+    pair.each(lambda ckpt: ckpt.restore({"seen": fresh[ckpt.rank]}))
+    assert fresh == [{0: 7}, {1: 7}]

@@ -15,10 +15,10 @@ from shardline.errors import NotFoundError
 from shardline.limits import MIB
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Tensor
+from shardline.state.names import is_outline
 from shardline.worker import Checkpointer, PerRank, Shard
 from shardline.worker.devices import Typed
 from shardline.worker.pinned import Pinned
-from shardline.worker.state import is_outline
 
 BATCH_BYTES = 128 * MIB
 

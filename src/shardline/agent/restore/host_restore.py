@@ -1,6 +1,7 @@
 """Streams a checkpoint's blocks through a fixed window to the workers of one host that restore together."""
 
 import asyncio
+import contextlib
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
@@ -41,11 +42,14 @@ _DATA_LOSS_TRIES = 5
 class Reader:
     """One worker's call to fill its arrays."""
 
-    def __init__(self, call: Call, rank: int, layout: bytes, timeout: float, runs_sent: list[BlockRun]) -> None:
+    def __init__(
+        self, call: Call, rank: int, layout: bytes, timeout: float, runs_sent: list[BlockRun], is_aside: bool = False
+    ) -> None:
         self.call = call
         self.rank = rank
         self.layout = layout
         self.timeout = timeout
+        self.is_aside = is_aside
         self.runs_sent = runs_sent
         """The worker has copied its part of these, from this agent or an earlier one, or is about to."""
         self.is_finished = self.is_left_behind = False
@@ -124,7 +128,8 @@ class HostRestore:
     async def _deliver(self) -> None:
         readers = list(self._readers)
         layouts = [reader.layout for reader in readers]
-        async with asking_others_to_wait(self._context, self._restore):
+        is_shared = not readers[0].is_aside
+        async with asking_others_to_wait(self._context, self._restore) if is_shared else contextlib.nullcontext():
             lookup, overlaps = await self._persist(lambda: look_up(self._context, self._save, layouts))
         for number, error in lookup.errors.items():
             readers[number].call.answer(Failure.of(error))
@@ -133,7 +138,7 @@ class HostRestore:
             return
         source = BlockFetcher(self._context, self._save, overlaps.demands, min(reader.timeout for reader in readers))
         ranks = [reader.rank for reader in readers]
-        block_fetches = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
+        block_fetches = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress, is_shared))
         self._span_recorder.begin("fetching")
         window = SharedMemory.create("window", self._slots.stop)
         async with source.sharing(self._restore, lambda: [reader.rank for reader in self._readers]):

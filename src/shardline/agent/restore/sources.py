@@ -98,10 +98,12 @@ class BlockFetcher:
         self._locate_error: UnavailableError | None = None
         """Why the last try to renew the placements failed, if it did."""
 
-    async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> list[Fetch]:
+    async def plan(
+        self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None], is_shared: bool = True
+    ) -> list[Fetch]:
         hold = _hold_seconds(restore)
         demand = api.Demand(restore, ranks, self.nonce, self._context.peer_address, pack_table(self._demands), hold)
-        while not self._owners.is_ready:
+        while is_shared and not self._owners.is_ready:
             self._owners = await self._context.leader.call(demand, api.Owners, held_seconds=hold)
             on_waiting()
         partitions = unpack_table(Partitions, self._owners.partitions) if self._owners.partitions else no_partitions()

@@ -1,0 +1,93 @@
+"""What a checkpoint's trees say about each name, for one restore."""
+
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any
+
+from shardline.state.names import Listing, beginnings, is_outline, prefixes_above
+from shardline.state.tree import Branch, Note, Tree
+
+
+class Saved:
+    """Has the tree that this rank saved, or else those of all ranks. All names are the new ones, after any `rename`."""
+
+    def __init__(self, listing: Listing, trees: list[Tree], own_values: Mapping[str, Any], is_own: bool) -> None:
+        new_names = listing.new_names
+        self.listing, self.is_own = listing, is_own
+        self.own_values = {new_names[name]: value for name, value in own_values.items() if name in new_names}
+        in_parts = {prefix[:-1] for tree in trees if "" not in tree.branches for prefix in tree.branches}
+        leaves = (set(tree.leaves()) - (in_parts if "" in tree.branches else set()) for tree in trees)
+        self.leaves = {new_names.get(name, name) for names in leaves for name in names}
+        self.is_exact = any(tree.is_exact for tree in trees)
+        self.notes: dict[str, Note] = {}
+        self.same: dict[str, str] = {}
+        self._branches: dict[str, list[Branch]] = {}
+        for tree in _renamed(trees, new_names):
+            self.notes |= {name: note for name, note in tree.notes.items() if name not in self.notes}
+            self.same |= tree.same
+            for prefix, branch in tree.branches.items():
+                self._branches.setdefault(prefix, []).append(branch)
+        # What is one object on one rank need not be on another.
+        self.same = {
+            name: first for name, first in self.same.items() if len(self.branches(prefixes_above(name)[0])) < 2
+        }
+        moved = (new for old, new in new_names.items() if old != new and new in self.leaves)
+        self._known = self._branches.keys() | {prefix for name in moved for prefix in prefixes_above(name)}
+
+    def branches(self, prefix: str) -> list[Branch]:
+        """The forms in which ranks saved this branch. With none, only the names tell what it had."""
+        return self._branches.get(prefix, [])
+
+    def has_leaf(self, name: str) -> bool:
+        return name in self.listing and (name in self.leaves or f"{name}." not in self._branches)
+
+    def is_of_other_ranks(self, name: str) -> bool:
+        """Whether this rank's own tree shows that it saved nothing under the name."""
+        if not self.is_own or f"{name}." in self._known or not self.leaves.isdisjoint(beginnings(name)):
+            return False
+        return "" in self._known
+
+    def assume_dict(self, prefix: str, held: Mapping[Any, Any]) -> None:
+        """Give a form to a branch that has none, for a caller who knows that it is a dict whose new keys are words."""
+        if prefix in self._branches:
+            return
+        known = {f"{key}": key for key in held}
+        paths = (name.removeprefix(prefix) for name in self.listing.names_under(prefix))
+        texts = (next((each for each in beginnings(path) if each in known), path.partition(".")[0]) for path in paths)
+        keys = dict.fromkeys(known.get(text, text) for text in texts if not is_outline(text))
+        traceless = [key for key, item in held.items() if isinstance(item, Mapping) and not item and key not in keys]
+        self._branches[prefix] = [Branch({}, (*keys, *traceless))]
+
+
+def _renamed(trees: list[Tree], new_names: Mapping[str, str]) -> Iterator[Tree]:
+    """A branch keeps its form if all its leaves have moved together, and no other leaf has moved into it."""
+    if not (moved := {old: new for old, new in new_names.items() if old != new}):
+        yield from trees
+        return
+    targets: dict[str, set[str | None]] = {}
+    for old, new in new_names.items():
+        for prefix in () if is_outline(old) else prefixes_above(old):
+            rest = old.removeprefix(prefix)
+            targets.setdefault(prefix, set()).add(new.removesuffix(rest) if f".{new}".endswith(f".{rest}") else None)
+    entered = {prefix for new in moved.values() for prefix in prefixes_above(f"{new}.")}
+
+    def new_prefix(prefix: str) -> str | None:
+        """A branch with no leaves goes where its parent goes."""
+        above = next(each for each in prefixes_above(prefix) if each in targets)
+        target = next(iter(targets[above])) if len(targets[above]) == 1 else None
+        if target is None and above == prefix:
+            return None
+        new = prefix if target is None else target + prefix.removeprefix(above)
+        return None if new == prefix and prefix in entered else new
+
+    def new_name(name: str) -> str | None:
+        return (
+            new_prefix(name)
+            if name.endswith(".")
+            else new_names.get(name) or (new_prefix(f"{name}.") or "")[:-1] or None
+        )
+
+    def rekeyed(table: Mapping[str, Any], change: Callable[[str], str | None]) -> dict[str, Any]:
+        return {key: row for old, row in table.items() if (key := change(old)) is not None}
+
+    for tree in trees:
+        yield Tree(rekeyed(tree.branches, new_prefix), rekeyed(tree.notes, new_name), rekeyed(tree.same, new_name))
