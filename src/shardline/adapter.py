@@ -25,7 +25,7 @@ from shardline.state.names import (
 from shardline.state.rebuilding import Later, Mode, Rebuilder, warn_of_passed_over
 from shardline.state.recording import PLAIN_MAPPINGS, Recorder
 from shardline.state.saved import Saved
-from shardline.state.tree import ARRAY, OBJECT, PLACED, Branch, Note, Tree
+from shardline.state.tree import ARRAY, OBJECT, PLACED, Branch, Note, Tree, is_hidden
 from shardline.worker.aliases import Filled, one_object_error
 from shardline.worker.continuity import ProcessMemory, memory_of
 from shardline.worker.devices import Index, PageLocker, Read
@@ -56,6 +56,7 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "Tensor",
     "Tree",
     "gains_keys",
+    "is_hidden",
     "is_outline",
     "keep_from_saves",
     "numpy_dtype",

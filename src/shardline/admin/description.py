@@ -11,6 +11,7 @@ from shardline.format.timeline import HostLane, Timeline, unpack_timeline
 from shardline.protocol.coordinator_api import Describe, Described
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.manifests import look_at
+from shardline.state.tree import is_hidden
 
 _SLOWEST = 3
 
@@ -39,7 +40,7 @@ class Shown(msgspec.Struct):
 async def describe(leader: LeaderClient, run: str, step: int | None, is_wanted: Callable[[str], bool]) -> Shown:
     async def look(checkpoint: Checkpoint, save: SaveId) -> Shown:
         described = await leader.call(Describe(save), Described)
-        entries = await list_entries(leader, save, is_wanted)
+        entries = await list_entries(leader, save, lambda name: is_wanted(name) and not is_hidden(name))
         timings = _timings(unpack_timeline(described.timeline)) if described.timeline else None
         return Shown(run, checkpoint.step, checkpoint.size, checkpoint.world_size, described.codes, timings, entries)
 

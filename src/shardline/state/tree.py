@@ -15,6 +15,8 @@ from shardline.format.values import pack_value, unpack_value
 
 TREES = "shardline_tree"
 """The name of the PerRank value that has a `RankEntry`. A tree's name is this, a dash and its hash."""
+SOURCE = "shardline_source/"
+"""Begins the names under which an import keeps its source's side files and headers."""
 ARRAY, PLACED, OBJECT = "array", "placed", "object"
 """Kinds of notes: a NumPy array, a leaf whose place on a rank only the program can say, and an object's state."""
 _PARTS_MAX = 32
@@ -130,3 +132,8 @@ class Tree:
 
 def is_tree(name: str) -> bool:
     return name == TREES or name.startswith(f"{TREES}-")
+
+
+def is_hidden(name: str) -> bool:
+    """Whether the entry is none of the program's."""
+    return is_tree(name) or name.startswith(SOURCE)

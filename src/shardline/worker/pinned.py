@@ -17,7 +17,7 @@ from shardline.protocol import agent_api as api
 from shardline.state.names import Listing, is_outline
 from shardline.state.older import trees_of_outlines
 from shardline.state.saved import Saved
-from shardline.state.tree import TREES, RankEntry, Tree, is_tree
+from shardline.state.tree import TREES, RankEntry, Tree, is_hidden, is_tree
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.filling import Arrays, being_filled
 from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
@@ -169,7 +169,7 @@ class Pinned:
 
     @cached_property
     def _tree_names(self) -> list[str]:
-        return [each.name for each in self._listed if is_tree(each.name) and each.name != TREES]
+        return [each.name for each in self.listed if is_tree(each.name) and each.name != TREES]
 
     @property
     def _own_entry(self) -> RankEntry | None:
@@ -181,10 +181,11 @@ class Pinned:
 
     @cached_property
     def _saved(self) -> list[Tensor]:
-        return [each for each in self._listed if not is_tree(each.name)]
+        return [each for each in self.listed if not is_hidden(each.name)]
 
     @cached_property
-    def _listed(self) -> list[Tensor]:
+    def listed(self) -> list[Tensor]:
+        """All entries, with those that Shardline has saved for itself."""
         return self._link.ask_for(partial(api.AskContents, serial=self._serial), api.Contents, self._timeout).tensors
 
     def _read(self, target: RestoreTarget, is_aside: bool = False) -> None:

@@ -42,7 +42,8 @@ def restore_state(pinned: Pinned, state: State, options: RestoreOptions) -> None
         pinned.fill(state, **options)
     except (InvalidInputError, NotFoundError):
         restore = (template := Template(pinned, options, names)).plan(state)
-        if template.flat.keys() == flat.names and not template.arrays_saved_as_values:
+        asked = FlatState(template.flat)
+        if (asked.names, len(asked.boxes)) == (flat.names, len(flat.boxes)) and not template.arrays_saved_as_values:
             raise
         restore()
 
@@ -120,7 +121,7 @@ class Template(Rebuilder):
 
     def leaf(self, name: str, held: Any, mode: Mode) -> Later:
         saved = self.contents.get(name)
-        if saved and mode is not Mode.CHOSEN:
+        if saved and (mode is not Mode.CHOSEN or (held is None and name in self.saved.leaves)):
             if saved.dtype == PER_RANK and held is None:
                 return self.entry(name, PerRank(None), mode)
             if not saved.is_array:
