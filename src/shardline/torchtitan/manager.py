@@ -110,6 +110,8 @@ class CheckpointManager(stock.CheckpointManager):
         # Without the rewind, the store would refuse to let the job go on from a step that is several commits old.
         if rewind := step != -1 and not self.load_only:
             logger.warning(f"checkpoint.load_step rewinds the run to step {step}. Take it out before the next restart.")
+        if saved.step == 0 and any(name.startswith(f"{OPTIMIZER}.") for name in saved.tensors):
+            logger.warning("Only the model is loaded from step 0. To resume from an import, import it with its --step.")
         self._restore(self.checkpointer, saved, model_only=saved.step == 0, rewind=rewind)
         # The job that committed the last step may have died before its final weights were whole, and no save follows.
         if saved.step == self._last_step() and not self.load_only:

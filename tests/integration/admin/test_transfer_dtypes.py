@@ -14,8 +14,10 @@ from harness import Cluster
 from shardline import Checkpointer, InvalidInputError, Shard, Typed
 from shardline.admin.transfer import safetensors
 from shardline.admin.transfer.exporting import exporting
+from shardline.admin.transfer.source import Source
 from shardline.format.values import pack_value
-from shardline.torch.dcp.folders import read_folder, write_folder
+from shardline.torch.dcp.folder_writing import write_folder
+from shardline.torch.dcp.folders import read_folder
 from shardline.torch.tensors import name_of
 from shardline.torch.values import to_plain
 
@@ -23,6 +25,7 @@ EXTENSIONS = [each for each in vars(ml_dtypes).values() if isinstance(each, type
 OTHERS: list[Any] = [*"?bhiqBHIQefdgFDG", ">f4", ">i8", ">c8", "S3", "U2", ">U2", "V5", "M8[s]", ">m8[3ms]"]
 OTHERS += [[("a", "u1"), ("b", ">f8", (2,))], [("a", ml_dtypes.int4), ("b", "f4")], np.dtype("u1,f8", align=True)]
 USUAL = {"array bfloat16", "array float32", "array int64", "torch float8_e4m3fnuz", "torch bool"}
+USUAL |= {"torch float4_e2m1fn_x2"}
 
 
 def entries() -> dict[str, Any]:
@@ -57,7 +60,7 @@ def test_every_dtype_comes_back_or_is_refused_by_name(healthy: Cluster, tmp_path
             except InvalidInputError as error:
                 assert repr(tensor.name) in str(error) and not any(folder.iterdir())
                 continue
-            ((box, read),) = read_folder(folder) if is_dcp else safetensors.read_source(folder)
+            ((box, read),) = (read_folder if is_dcp else safetensors.read_source)(Source(folder))
             saved = state[tensor.name]
             saved = state[tensor.name].data[0] if isinstance(saved, Shard) else saved
             assert (box.name, box.dtype, box.shape) == (tensor.name, tensor.dtype, tensor.shape)

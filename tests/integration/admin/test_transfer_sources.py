@@ -18,13 +18,14 @@ from safetensors.torch import save_file
 
 from shardline import InvalidInputError
 from shardline.admin.transfer.exporting import Exporter
+from shardline.admin.transfer.source import Source
 from shardline.cli import export, import_
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
 
 def read(source: Path, *exclude: str) -> dict[str, bytes]:
-    return {each.box.name: b"".join(each.read()) for each in import_._read(source, True, list(exclude))}
+    return {each.box.name: b"".join(each.read()) for each in import_._read(Source(source, exclude), True)}
 
 
 def write_index(path: Path, **files: str) -> None:
@@ -65,7 +66,7 @@ def test_a_folder_with_two_models_is_refused_until_one_is_named(tmp_path: Path, 
 
 def test_a_tensor_of_an_unknown_type_can_be_excluded(tmp_path: Path) -> None:
     entry = {"dtype": "U8", "shape": [1], "data_offsets": [0, 1]}
-    header = json.dumps({"w": entry, "packed": {"dtype": "F4", "shape": [2], "data_offsets": [1, 2]}}).encode()
+    header = json.dumps({"w": entry, "packed": {"dtype": "F6_E2M3", "shape": [1], "data_offsets": [1, 2]}}).encode()
     (tmp_path / "model.safetensors").write_bytes(struct.pack("<Q", len(header)) + header + b"ab")
     assert read(tmp_path, "packed") == {"w": b"a"}
 

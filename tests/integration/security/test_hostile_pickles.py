@@ -20,6 +20,7 @@ import torch.distributed.checkpoint as dcp
 
 from integration.security.test_forged_arrays import ROADS, Call
 from shardline import InvalidInputError
+from shardline.admin.transfer.source import Source
 from shardline.torch.dcp import allowance, unpickling
 from shardline.torch.dcp.folders import read_folder
 
@@ -73,7 +74,7 @@ def import_with_chunk(folder: Path, pickled: bytes) -> None:
     (place,) = metadata.storage_data.values()
     place.length = (folder / place.relative_path).write_bytes(archive_with(pickled))
     (folder / ".metadata").write_bytes(pickle.dumps(metadata))
-    (incoming,) = read_folder(folder)
+    (incoming,) = read_folder(Source(folder))
     list(incoming[1]())
 
 
@@ -198,7 +199,7 @@ def test_no_allowed_constructor_takes_far_more_memory_than_the_pickle(how: str) 
 def test_an_imported_value_is_not_far_larger_than_its_folder(tmp_path: Path, value: Any) -> None:
     dcp.save({"value": value}, checkpoint_id=tmp_path, no_dist=True)
     with pytest.raises(InvalidInputError, match=r"'value'.*memory"):
-        read_folder(tmp_path)
+        read_folder(Source(tmp_path))
 
 
 @pytest.mark.filterwarnings("ignore:torch.distributed is")

@@ -8,6 +8,7 @@ import pytest
 import torch.distributed.checkpoint as dcp
 
 from shardline import InvalidInputError
+from shardline.admin.transfer.source import Source
 from shardline.torch.dcp.folders import read_folder
 from shardline.torch.dcp.unpickling import load_state
 
@@ -22,12 +23,12 @@ def folder(tmp_path: Path) -> Path:
 
 def test_a_value_that_repeats_one_array_is_not_called_damaged(folder: Path) -> None:
     with pytest.raises(InvalidInputError, match=r"'masks' in .* is not imported, since .* Leave it out with --exclude"):
-        read_folder(folder)
+        read_folder(Source(folder))
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="It would take 900 times the folder's size.")
 def test_a_value_that_repeats_one_array_is_imported(folder: Path) -> None:
-    read_folder(folder)
+    read_folder(Source(folder))
 
 
 @pytest.mark.xfail(strict=True, raises=pickle.UnpicklingError, reason="All of a circle counts as one nest.")

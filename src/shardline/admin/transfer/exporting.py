@@ -4,7 +4,7 @@ import contextlib
 import math
 import secrets
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import product
 from typing import Any, NamedTuple
 
@@ -16,6 +16,7 @@ from shardline.limits import MIB
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Tensor
 from shardline.state.names import is_outline
+from shardline.state.tree import Tree, is_hidden
 from shardline.worker import Checkpointer, PerRank, Shard
 from shardline.worker.devices import Typed
 from shardline.worker.pinned import Pinned
@@ -58,6 +59,8 @@ class Exporter:
         self.step = pinned.step
         self.tensors = [each for each in pinned.contents().under("") if not (each.is_array and is_outline(each.name))]
         """They lack the digests of DDP's buffers, for which a model would have no place."""
+        self.hidden = [each for each in pinned.listed if is_hidden(each.name)]
+        """The state's trees, and what an import has kept of its source."""
         self._pinned = pinned
         self._progress = progress
         self._done = self._total = 0
@@ -77,6 +80,13 @@ class Exporter:
         self._done += sum(map(len, buffers))
         self._progress(self._done, self._total)
         return buffers
+
+    def stream(self, batches: Iterable[Sequence[Slab]]) -> Iterator[memoryview]:
+        for batch in batches:
+            yield from (each.data for each in self.read(batch))
+
+    def tree(self) -> Tree:
+        return Tree.joined(self._pinned.trees())
 
     def read_values(self, names: Sequence[str]) -> dict[str, Any]:
         self._pinned.fill(state := dict.fromkeys(names))

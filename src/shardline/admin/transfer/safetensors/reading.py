@@ -1,6 +1,7 @@
 """Finds the tensors in a source, or the pieces of them that DCP's ranks have written."""
 
 import math
+import operator
 import re
 import struct
 from collections import defaultdict
@@ -122,14 +123,15 @@ def _whole_set(folder: Path) -> list[str]:
 def _pieces(name: str, headers: Sequence[_Header]) -> list[Incoming]:
     """No file says how large a tensor in pieces is. It ends where its last piece does, as for DCP's own reader."""
     pieces = [_incoming(name, header) for header in headers]
-    boxes = [each.box for each in pieces if math.prod(each.box.shape)] or [pieces[0].box]
-    if len({box.offset for box in boxes}) < len(boxes) or len({(box.dtype, len(box.shape)) for box in boxes}) > 1:
+    filled = [each for each in pieces if all(each.box.shape)]
+    boxes = [each.box for each in filled or pieces]
+    are_alike = len({(box.dtype, len(box.shape)) for box in boxes}) == 1
+    if not are_alike or len({each.box.offset for each in filled}) < len(filled):
         raise InvalidInputError(f"{name!r} is in {headers[-1].path.name} and in another file too.")
-    whole = tuple(max(box.offset[axis] + box.shape[axis] for box in boxes) for axis in range(len(boxes[0].shape)))
+    whole = tuple(map(max, zip(*(map(operator.add, box.offset, box.shape) for box in boxes), strict=True)))
     if sum(math.prod(box.shape) for box in boxes) < math.prod(whole):
         raise InvalidInputError(f"The source is incomplete: {headers[0].path.name} has only a piece of {name!r}.")
-    wanted = set(map(id, boxes))
-    return [each._replace(box=each.box._replace(global_shape=whole)) for each in pieces if id(each.box) in wanted]
+    return [each._replace(box=each.box._replace(global_shape=whole)) for each in filled or pieces[:1]]
 
 
 def _incoming(name: str, header: _Header) -> Incoming:
