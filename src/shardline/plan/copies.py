@@ -80,7 +80,8 @@ class CopyCheck:
             others = f" {len(arrays) - 1} more differ, up to {tensors[arrays[-1]].name!r}." if arrays[1:] else ""
             raise InvalidInputError(
                 f"{describe(arrays[0])}{others} If one rank's copy will do, as for batch-norm statistics, name it in "
-                "the Checkpointer's option `may_differ`. If each rank needs its own back, put it in PerRank(...), or "
+                "the Checkpointer's option `may_differ`. That loses the other ranks' values, so it is wrong for parts "
+                "of a split tensor or optimizer. If each rank needs its own back, put it in PerRank(...), or "
                 "give each pipeline stage's state a name of its own."
             )
         advice = "Only one copy was saved. State that differs by rank belongs in PerRank(...)."

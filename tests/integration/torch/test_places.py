@@ -219,6 +219,10 @@ def save_and_restore_every_kind(store, run):
     assert held(fresh) == held({name: state[name] for name in fresh})
     with pytest.raises(dcp.CheckpointException, match="DCP misplaces the shards of 'fields'"):
         dcp.save({"fields": state["fields"]}, storage_writer=StorageWriter(store, run, 4))
+    (weight := nn.Parameter(torch.ones(3))).grad = torch.full((3,), float(rank))
+    (optimizer := torch.optim.SGD([weight], momentum=0.9)).step()
+    with pytest.raises(dcp.CheckpointException, match=r"'sgd\.state\.0\.momentum_buffer' differs between the ranks"):
+        dcp.save({"sgd": optimizer}, storage_writer=StorageWriter(store, f"{run}-split", 1))
     with pytest.raises(dcp.CheckpointException, match=r"DCP misplaces the strided shards of 'fused\.weight'"):
         dcp.load({"fused": state["fused"]}, storage_reader=StorageReader(store, run, 2))
 

@@ -40,7 +40,7 @@ from shardline.adapter import (
 from shardline.torch.by_name import optimizer_of_group
 from shardline.torch.dcp.endings import Load, frame_of
 from shardline.torch.dcp.launches import RankInfo, job_of
-from shardline.torch.dcp.places import refuse_misplaced
+from shardline.torch.dcp.places import digests_of_moments, first_to_differ, refuse_misplaced, split_optimizer_error
 from shardline.torch.dcp.versions import require_supported_torch
 from shardline.torch.extra_state import is_no_pickle, require_restorable_extra_state, require_safe_extra_state
 from shardline.torch.group import identity
@@ -86,6 +86,7 @@ class StorageWriter(dcp.StorageWriter):
         """Once the step is committed, its name together with the launch that saved it."""
         self._rank_info: RankInfo | None = None
         self._has_coordinator = self._is_coordinator = True
+        self._split_moment: str | None = None
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         self._rank_info = job_of(self._store, self._run).rank_info_of(kwargs.get("rank", 0))
@@ -104,16 +105,17 @@ class StorageWriter(dcp.StorageWriter):
         if self._must_be_new and (self._is_coordinator or not self._has_coordinator):
             with self._logging_errors():
                 self._refuse_existing_step()
-        return replace(plan, storage_data=self._rank_info)
+        return replace(plan, storage_data=(self._rank_info, digests_of_moments(_local_of_this_save(dcp.SavePlanner))))
 
     def prepare_global_plan(self, plans: list[dcp.SavePlan]) -> list[dcp.SavePlan]:
         """Go on with the launch if all ranks are still in it."""
         if not self._has_coordinator:
             return [replace(plan, storage_data=self._rank_info) for plan in plans]
+        self._split_moment = first_to_differ(plan.storage_data[1] for plan in plans if plan.storage_data)
         if not all(plan.usable for plan in plans):
             return _seated(plans, _AS_CACHED)
         launch = self._rank_info.launch if self._rank_info else ""
-        if any(plan.storage_data != (rank, len(plans), launch) for rank, plan in enumerate(plans)):
+        if any(plan.storage_data[0] != (rank, len(plans), launch) for rank, plan in enumerate(plans)):
             launch = secrets.token_hex(8)
         return _seated(plans, launch)
 
@@ -122,7 +124,9 @@ class StorageWriter(dcp.StorageWriter):
         with self._logging_errors():
             launch = job_of(self._store, self._run).join(_seat_in(plan, planner), self._options)
             with launch.turns:
-                save = launch.checkpointer.save(self.step, cast(Any, partial(_state_to_save, plan, planner)))
+                save = launch.checkpointer.save(
+                    self.step, cast(Any, partial(_state_to_save, plan, planner, self._split_moment))
+                )
         outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
         if outcome.status != "committed":
             raise launch.checkpointer.error_for(outcome)
@@ -399,7 +403,9 @@ def _seat_in(plan: dcp.SavePlan, planner: object) -> RankInfo:
     return seat
 
 
-def _state_to_save(plan: dcp.SavePlan, planner: Any) -> dict[str, Any]:
+def _state_to_save(plan: dcp.SavePlan, planner: Any, split_moment: str | None) -> dict[str, Any]:
+    if split_moment:
+        raise split_optimizer_error(split_moment)
     refuse_misplaced(planner)
     state: dict[str, Any] = defaultdict(list)
     for item in plan.items:
