@@ -6,3 +6,4 @@
 | `test_a_save_after_a_write_through_data_replaces_no_step`, which was expected to fail | It is a case of `test_another_job_finds_what_a_path_stands_for`, and also checks the second path and the resume. |
 | The cases of that test | They run in one process, each in a run and a folder of its own, with the same assertions. |
 | `test_an_async_save_that_python_waits_for_at_exit_reaches_a_store_that_has_a_host_name` | It is the case `async_save` in `test_saves_at_exit.py`, where the host also has no agent yet. |
+| `test_a_tensor_of_an_unknown_type_can_be_excluded` | Its unknown type is now `F6_E2M3`, since `F4` is imported. |

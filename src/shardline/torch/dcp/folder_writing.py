@@ -3,7 +3,7 @@
 import contextlib
 import io
 import json
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -16,9 +16,9 @@ from shardline.admin.transfer.exporting import Exporter, Slab
 from shardline.admin.transfer.side_files import PER_RANK_NAME, durable_file
 from shardline.errors import InvalidInputError, NotFoundError
 from shardline.plan.boxes import PER_RANK, Tensor
-from shardline.state.tree import Tree
 from shardline.torch.dcp import unpickling
 from shardline.torch.dcp.folders import register_types_for
+from shardline.torch.dcp.paths import paths_in
 from shardline.torch.tensors import dtype_named
 from shardline.torch.values import from_plain
 
@@ -34,7 +34,7 @@ def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) ->
     value_items = [dcp.WriteItem(dcp.metadata.MetadataIndex(name), WriteItemType.BYTE_IO) for name in values]
     plans = [dcp.SavePlan(value_items), *(dcp.SavePlan([_item_of(slab) for slab in batch]) for batch in batches)]
     plans, metadata = dcp.default_planner.create_default_global_save_plan(plans)
-    metadata.planner_data = _paths(exporter.tree(), metadata.state_dict_metadata)
+    metadata.planner_data = paths_in(exporter.tree(), metadata.state_dict_metadata)
 
     writer = dcp.FileSystemWriter(folder)
     writer.set_up_storage_writer(is_coordinator=True)
@@ -49,24 +49,6 @@ def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) ->
             file.write(f"{json.dumps(per_rank)}\n".encode())
     writer.finish(metadata, results)
     return [tensor.name for tensor in tensors if tensor.name not in metadata.state_dict_metadata]
-
-
-def _paths(tree: Tree, names: Collection[str]) -> dict[str, tuple[str | int, ...]]:
-    """Say how each entry is nested, as DCP does: a list's positions are integers, and all other keys are strings."""
-    known: dict[str, tuple[str | int, ...]] = {}
-    for name, keys in tree.paths().items():
-        prefix, known[name] = "", ()
-        for key in keys:
-            known[name] += (key if tree.branches[prefix].is_sequence else f"{key}",)
-            prefix += f"{key}."
-
-    def path_of(name: str) -> tuple[str | int, ...]:
-        leaf = name  # One leaf of the state may be several entries, as a Keyed is.
-        while leaf and leaf not in known:
-            leaf = leaf.rpartition(".")[0]
-        return (*known[leaf], name[len(leaf) + 1 :]) if leaf and leaf not in names else known.get(name, (name,))
-
-    return {name: path_of(name) for name in names}
 
 
 def _values(exporter: Exporter, tensors: Sequence[Tensor]) -> dict[str, Any]:

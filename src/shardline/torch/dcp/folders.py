@@ -23,13 +23,12 @@ from shardline.errors import InvalidInputError
 from shardline.torch.dcp import unpickling
 from shardline.torch.dcp.allowance import allowance, charge_for_walking
 from shardline.torch.dcp.archives import load_value, naming_damage, open_item, read_chunk
+from shardline.torch.dcp.paths import are_paths
 from shardline.torch.tensors import name_of
 from shardline.torch.values import to_plain
 from shardline.worker.state import Box
 
 _MEGATRON_COMMON = "common_state/shard_0_1"
-_DEPTH_MAX = 100
-"""A tree keeps the name of every level, so its size grows with the square of a path's length."""
 
 
 def register_types_for(names: Container[str]) -> None:
@@ -99,18 +98,12 @@ def _read_metadata(source: Source, file_name: str) -> Any:
         metadata = unpickling.load(file)
         charge_for_walking([metadata.state_dict_metadata, paths := metadata.planner_data])
         additions = sorted(vars(metadata).keys() - {each.name for each in fields(dcp.Metadata)})
-        if isinstance(paths, dict) and all(map(_is_path_of, paths.values(), paths)):
+        if are_paths(paths):
             source.nesting |= paths
-        elif paths is not None:  # A planner of the program's own may put anything there.
+        elif paths is not None:
             additions.append("planner_data")
     source.left_out += [f"{each!a} in {file_name}" for each in additions]
     return metadata
-
-
-def _is_path_of(path: object, name: object) -> bool:
-    if not (isinstance(path, tuple) and 0 < len(path) <= _DEPTH_MAX):
-        return False
-    return {*map(type, path)} <= {str, int} and ".".join(map(str, path)) == name
 
 
 def _per_rank_names(source: Source) -> set[str]:

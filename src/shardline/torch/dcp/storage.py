@@ -40,6 +40,7 @@ from shardline.adapter import (
 from shardline.torch.by_name import optimizer_of_group
 from shardline.torch.dcp.endings import Load, frame_of
 from shardline.torch.dcp.launches import RankInfo, job_of
+from shardline.torch.dcp.paths import tree_entries
 from shardline.torch.dcp.places import digests_of_moments, first_to_differ, refuse_misplaced, split_optimizer_error
 from shardline.torch.dcp.versions import require_supported_torch
 from shardline.torch.extra_state import is_no_pickle, require_restorable_extra_state, require_safe_extra_state
@@ -418,7 +419,7 @@ def _state_to_save(plan: dcp.SavePlan, planner: Any, split_moment: str | None) -
             data = data if data.numel() else data.new_empty(chunk.sizes)
             state[name].append(Shard(data_of(name, data), tuple(item.tensor_data.size), tuple(chunk.offsets)))
         require_restorable_extra_state(name, data, {})
-    return state
+    return state | tree_entries(getattr(planner, "mappings", None))
 
 
 def _load_value(planner: Any, item: dcp.ReadItem, value: object) -> None:
