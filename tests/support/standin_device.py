@@ -1,4 +1,4 @@
-"""A stand-in for CUDA on the CPU: its streams, events, current device and page-locking.
+"""A stand-in for CUDA on the CPU: its streams, events, current device, memory and page-locking.
 
 It follows CUDA's documented rules, so it shows what Shardline asks of a device, but not how a real one answers.
 Nothing in it takes time. Where a real call would wait for kernels that are still running, it raises `WouldBlock`.
@@ -6,6 +6,7 @@ Nothing in it takes time. Where a real call would wait for kernels that are stil
 
 import contextlib
 import threading
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
@@ -75,6 +76,10 @@ class Cuda:
         self.locking_threads: list[threading.Thread] = []
         self.refuses_locks = self.was_unmapped_while_locked = False
         self._here = _PerThread()
+        self.total, self.reserved, self.peak, self.fraction = 100 << 20, 10 << 20, 10 << 20, 1.0
+        self.is_fragmented = False
+        self.clones: list[tuple[Stream, weakref.ref[torch.UntypedStorage]]] = []
+        """The stream on which each was made, and its memory."""
 
     @contextlib.contextmanager
     def installed(self) -> Iterator[None]:
@@ -86,6 +91,12 @@ class Cuda:
             mock.patch.multiple(torch.accelerator, is_available=lambda: True, **accelerator),
             mock.patch.object(torch.accelerator, "set_device_index", self.set_device),
             mock.patch.multiple(torch.cuda, cudart=lambda: self, set_device=self.set_device, device=self._on_device),
+            mock.patch.multiple(
+                torch.cuda,
+                mem_get_info=lambda _: (self.total - self.reserved, self.total),
+                memory_stats_as_nested_dict=lambda _: {"reserved_bytes": {"all": {"current": self.reserved, "peak": self.peak}}},
+                get_per_process_memory_fraction=lambda _: self.fraction,
+            ),
             mock.patch.object(torch, "Stream", self._take_stream),
         ):
             try:
@@ -164,4 +175,9 @@ class OnGpu(torch.Tensor):
             return None if is_list else args[0]
         if function in (aten.index.Tensor, aten.equal.default, aten.copy_.default):  # Each waits for a transfer.
             Cuda.active.current_stream().synchronize()
-        return tree_map_only(torch.Tensor, OnGpu, function(*args, **kwargs))
+        result = function(*args, **kwargs)
+        if function is aten.cat.default:
+            if Cuda.active.is_fragmented:
+                raise torch.OutOfMemoryError
+            Cuda.active.clones.append((Cuda.active.current_stream(), weakref.ref(result.untyped_storage())))
+        return tree_map_only(torch.Tensor, OnGpu, result)

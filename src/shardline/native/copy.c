@@ -1,5 +1,7 @@
 /* Copies whole lists of strided boxes in one call, without the GIL. See copy.py for the table's columns. */
 
+#include <setjmp.h>
+#include <signal.h>
 #include <stdint.h>
 #include <string.h>
 #include <time.h>
@@ -64,6 +66,42 @@ static inline void move(int64_t target, int64_t source, int64_t size) {
     }
 }
 
+/* ---- Memory that the program unmaps while it is read. Holding a tensor does not hold its memory. ---- */
+
+enum { FAULT = -1 };
+
+/* This model needs no allocation, which a signal handler must not make. */
+static __thread sigjmp_buf *volatile way_out __attribute__((tls_model("initial-exec")));
+static struct sigaction handlers_before[2];
+
+static void on_fault(int number, siginfo_t *info, void *context) {
+    int is_sent = info->si_code <= 0;
+    if (way_out && !is_sent) siglongjmp(*way_out, 1);
+    /* Any other fault recurs, and goes to the handler that was there. If that one passes it back, the process ends. */
+    struct sigaction *before = &handlers_before[number == SIGBUS];
+    sigaction(number, before, NULL);
+    *before = (struct sigaction){.sa_handler = SIG_DFL};
+    if (is_sent) raise(number);
+}
+
+/* Each copy does this anew, since the program may have set a handler since the last one, as `faulthandler` does. */
+static void catch_faults(int number) {
+    struct sigaction ours = {.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO | SA_ONSTACK}, found;
+    if (sigaction(number, &ours, &found) == 0 && found.sa_sigaction != on_fault)
+        handlers_before[number == SIGBUS] = found;
+}
+
+#define RETURN_OR_FAULT(call)                        \
+    sigjmp_buf here;                                 \
+    volatile int result = FAULT;                     \
+    catch_faults(SIGSEGV), catch_faults(SIGBUS);     \
+    if (sigsetjmp(here, 1) == 0) {                   \
+        way_out = &here;                             \
+        result = call;                               \
+    }                                                \
+    way_out = NULL;                                  \
+    return result
+
 /* ---- Whole boxes, against a deadline ---- */
 
 typedef struct {
@@ -96,7 +134,7 @@ static int copy_box(const Box *box, int depth, int64_t source, int64_t target, C
     return 1;
 }
 
-int copy_boxes(const int64_t *table, int64_t rows, int dimensions, double deadline) {
+static __attribute__((noinline)) int copy_all(const int64_t *table, int64_t rows, int dimensions, double deadline) {
     Clock clock = {deadline, BYTES_PER_CLOCK_CHECK};
     Box box;
     for (int64_t row = 0; row < rows; row++, table += 3 + 3 * dimensions) {
@@ -104,6 +142,11 @@ int copy_boxes(const int64_t *table, int64_t rows, int dimensions, double deadli
         if (!copy_box(&box, box.depth, box.source, box.target, &clock)) return 0;
     }
     return !is_overdue(&clock);
+}
+
+/* Returns 1 when it is done, 0 if it gave up at the deadline, or FAULT. */
+int copy_boxes(const int64_t *table, int64_t rows, int dimensions, double deadline) {
+    RETURN_OR_FAULT(copy_all(table, rows, dimensions, deadline));
 }
 
 /* ---- The parts of boxes whose sources fall in a range of addresses. Sources are in C order. ---- */
@@ -237,9 +280,9 @@ static void feed_sample(Hash *hash, const Box *box, int64_t itemsize, uint64_t s
     clock->bytes_until_check -= taken * STRIPE_BYTES;
 }
 
-/* Writes two hashes for each box, of its sample and of the whole. Returns 0 if it gave up at the deadline. */
-int fingerprint_boxes(const int64_t *table, int64_t rows, int dimensions, const int64_t *modes, uint64_t seed,
-                      double deadline, uint32_t *hashes) {
+static __attribute__((noinline)) int fingerprint_all(const int64_t *table, int64_t rows, int dimensions,
+                                                     const int64_t *modes, uint64_t seed, double deadline,
+                                                     uint32_t *hashes) {
     Clock clock = {deadline, BYTES_PER_CLOCK_CHECK};
     Box box;
     for (int64_t row = 0; row < rows; row++, table += 3 + 3 * dimensions, hashes += 2) {
@@ -257,4 +300,10 @@ int fingerprint_boxes(const int64_t *table, int64_t rows, int dimensions, const 
         }
     }
     return 1;
+}
+
+/* Writes two hashes for each box, of its sample and of the whole. Returns as `copy_boxes` does. */
+int fingerprint_boxes(const int64_t *table, int64_t rows, int dimensions, const int64_t *modes, uint64_t seed,
+                      double deadline, uint32_t *hashes) {
+    RETURN_OR_FAULT(fingerprint_all(table, rows, dimensions, modes, seed, deadline, hashes));
 }

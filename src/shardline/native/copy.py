@@ -1,4 +1,4 @@
-"""Copies of many strided boxes at once. Addresses are raw: the caller keeps their memory alive."""
+"""Copies of many strided boxes at once. Addresses are raw, and one that is not mapped raises `BufferError`."""
 
 from ctypes import c_double, c_int, c_int64, c_uint64, c_void_p
 from typing import Self
@@ -40,7 +40,7 @@ class Copies:
     ) -> Self:
         return cls(np.column_stack([source, target, itemsize, counts, source_strides, target_strides]))
 
-    def __getitem__(self, rows: slice) -> Self:
+    def __getitem__(self, rows: slice | NDArray[np.bool_]) -> Self:
         return type(self)(self._table[rows])
 
     def moved(self, sources_by: Ints, targets_by: int) -> Self:
@@ -50,9 +50,35 @@ class Copies:
         table[:, 1] += targets_by
         return type(self)(table)
 
+    def divided(self, starts: Ints, stops: Ints) -> tuple[Self, Self]:
+        """Return copies that read only within each box's range of addresses, and copies of the rest.
+
+        Targets must be in C order, and no source stride negative. A box is cut between items if its source is in C
+        order too, and otherwise between the slices that lie furthest apart.
+        """
+        table, rows = self._table.copy(), np.arange(len(self._table))
+        sources, itemsizes, (counts, strides, target_strides) = table[:, 0], table[:, 2], np.hsplit(table[:, 3:], 3)
+        is_run = ((strides == target_strides) | (counts == 1)).all(axis=1)
+        counts[is_run, 0], counts[is_run, 1:] = counts[is_run].prod(axis=1), 1
+        strides[is_run, 0] = target_strides[is_run, 0] = itemsizes[is_run]
+        axes = np.argmax(strides * (counts > 1), axis=1)
+        count, stride, target_stride = counts[rows, axes], strides[rows, axes], target_strides[rows, axes]
+        slice_bytes = ((counts - 1) * strides).sum(axis=1) - (count - 1) * stride + itemsizes
+        first = np.clip(-((sources - starts) // np.maximum(stride, 1)), 0, count)
+        stop = np.clip(((stops - slice_bytes - sources) // np.maximum(stride, 1) + 1) * (stride > 0), first, count)
+
+        def slices(lo: Ints, hi: Ints) -> Ints:
+            part = table.copy()
+            part[:, 0] += lo * stride
+            part[:, 1] += lo * target_stride
+            part[rows, 3 + axes] = hi - lo
+            return np.compress(hi > lo, part, axis=0)
+
+        return type(self)(slices(first, stop)), type(self)(np.vstack([slices(0 * first, first), slices(stop, count)]))
+
     def run(self, deadline: float) -> bool:
         """Copy every box. Give up and return False once `time.monotonic()` passes the deadline."""
-        return bool(kernels.copy_boxes(*self._arguments, deadline))
+        return _is_done(kernels.copy_boxes(*self._arguments, deadline))
 
     def run_from(self, start: int, stop: int, memory: int) -> None:
         """Copy only the bytes whose sources lie in [start, stop), a range that is now at `memory`."""
@@ -64,5 +90,11 @@ class Copies:
         A fingerprint is two 32-bit hashes, of the box's sample and of the whole. One that `modes` leaves out is 0.
         """
         modes, found = np.ascontiguousarray(modes, np.int64), np.zeros(len(self._table), np.uint64)
-        is_done = kernels.fingerprint_boxes(*self._arguments, modes.ctypes.data, seed, deadline, found.ctypes.data)
-        return found if is_done else None
+        result = kernels.fingerprint_boxes(*self._arguments, modes.ctypes.data, seed, deadline, found.ctypes.data)
+        return found if _is_done(result) else None
+
+
+def _is_done(result: int) -> bool:
+    if result < 0:
+        raise BufferError("an array's memory was freed while it was being copied")
+    return bool(result)

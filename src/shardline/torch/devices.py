@@ -1,4 +1,4 @@
-"""What a save asks of an accelerator besides copies: a stream of its own, and page-locked memory.
+"""What a save asks of an accelerator besides copies: room for a clone, a stream of its own, and locked pages.
 
 None of this has run on a real accelerator. The tests use a stand-in that follows CUDA's documented rules.
 """
@@ -18,6 +18,8 @@ from shardline.adapter import pointer_to
 log = logging.getLogger("shardline")
 
 _POLL_SECONDS = 0.0005
+_SPARE_SHARE = 0.05
+"""Of a device's memory, a clone leaves this much for a step that needs a little more than any before it."""
 _HOST_REGISTER_PORTABLE = 1
 """With this flag, the memory counts as locked for all of the process's devices."""
 
@@ -60,6 +62,19 @@ def on_side_stream(device: torch.device) -> Iterator[bool]:
     finally:
         torch.accelerator.set_stream(before)
         stream.synchronize()
+
+
+def has_room(device: torch.device, size: int) -> bool:
+    """Whether so many more bytes would have fitted beside the most that the trainer has taken so far.
+
+    What the allocator has cached counts as taken. It is what a step needs, even if the program resets the statistics.
+    """
+    if device.type != "cuda":
+        return False
+    free, total = torch.cuda.mem_get_info(device)
+    reserved = torch.cuda.memory_stats_as_nested_dict(device)["reserved_bytes"]["all"]
+    limit = min(reserved["current"] + free, total * torch.cuda.get_per_process_memory_fraction(device))
+    return bool(reserved["peak"] + size <= limit * (1 - _SPARE_SHARE))
 
 
 def lock_pages(device: torch.device, memory: memoryview) -> Callable[[], None] | None:

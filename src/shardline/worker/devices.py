@@ -2,7 +2,7 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Collection, Hashable, Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -50,6 +50,14 @@ class DeviceArray(ABC):
     @abstractmethod
     def target_for(host: NDArray[np.uint8]) -> Any:
         """Return the library's own view of this memory. The caller keeps the views of an arena between saves."""
+
+    @staticmethod
+    def set_aside(arrays: Collection["DeviceArray"]) -> Iterable["DeviceArray"] | None:
+        """For an overlapped save, return arrays with these values that no later work of the trainer can change.
+
+        Called on the trainer's thread, just before `plan_reads`. With None, the save copies them before it returns.
+        """
+        return None
 
     def page_locker(self) -> PageLocker:
         """The result must not keep the array alive."""

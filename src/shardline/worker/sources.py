@@ -58,5 +58,5 @@ class LocatedState(dict[str, Any]):
     def __init__(self, values: Mapping[str, Any], sources: Sources, scalars: PackedScalars) -> None:
         super().__init__(values)
         self.sources, self.scalars = sources, scalars
-        self.require_unchanged: Callable[[], None] | None = None
-        """Set by an adapter that can tell whether the arrays have changed. The local copy calls it when it is done."""
+        self.may_change = frozenset[str]()
+        """The names of the arrays that an overlapped save must copy before it returns."""

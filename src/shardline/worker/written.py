@@ -1,76 +1,127 @@
-"""Asks Linux which pages have been written, whatever code has written them.
+"""Asks Linux whether pages have been written, whatever code has written them.
 
 Since 6.7 the kernel can protect pages so that the first write to each only clears a mark. That raises no signal, wakes
-no thread and fails no system call. Where the kernel lacks this or the container forbids it, nothing is watched.
+no thread and fails no system call. Only a positive answer counts: a range is watched if the kernel says that it has
+marked every page, and unchanged if it says that every page still has its mark.
 """
 
 import ctypes
+import mmap
 import os
 import platform
-import weakref
-from collections.abc import Sequence
+import re
+from functools import cache
+
+import numpy as np
+
+from shardline.limits import KIB
+from shardline.plan.boxes import Ints, Mask, product
+from shardline.worker.logs import log
+
+WATCHED_BYTES_MIN = 64 * KIB
+"""To copy a smaller box costs less than to have the kernel watch it."""
+_WATCHED_BOXES_MAX = 4096
+"""Each can split a mapping in three, and a process may have only 65,530 mappings."""
 
 _USERFAULTFD = {"x86_64": 323, "aarch64": 282}.get(platform.machine())
 _USER_MODE_ONLY, _VERSION, _UNPOPULATED_TOO, _ASYNCHRONOUS = 1, 0xAA, 1 << 13, 1 << 15
 _API, _REGISTER, _UNREGISTER, _SCAN = 0xC018AA3F, 0xC020AA00, 0x8010AA01, 0xC0606610
-_FOR_PROTECTING, _PROTECT_OR_FAIL, _WRITTEN, _WATCHED, _SCAN_BYTES = 2, 3, 2, 1, 96
-_OF_A_FILE, _PRESENT_OR_SWAPPED = 4, 8 | 16
+_FOR_PROTECTING, _PROTECT_OR_FAIL, _SCAN_BYTES = 2, 3, 96
+_REGISTERED, _WRITTEN, _SHARED, _PRESENT, _SWAPPED = 1, 2, 4, 8, 16
+_PRIVATE_MAPPING = re.compile(rb"\n(\w{1,15})-(\w+) r..p \w+ 00:00 0 ")
 
 _libc = ctypes.PyDLL(None)
 """Its calls keep the GIL. Beside a busy thread, each of thousands would otherwise wait 5 ms to get it back."""
 
 
-class WrittenPages:
-    """Watches ranges of whole pages, until it is closed or dropped. It passes over any that another is watching."""
+def watchable_bytes(itemsizes: Ints, shapes: Ints, strides: Ints) -> Ints:
+    """Return how far each box reaches from its first item, or 0 if it is small, runs backwards or has gaps.
 
-    def __init__(self, ranges: Sequence[tuple[int, int, int]]) -> None:
-        """Each range has a number of the caller's choice, an address and a size."""
+    A gap may hold the items of another array, which the program is free to change.
+    """
+    reaches = (shapes - 1) * strides
+    sizes = reaches.sum(axis=1) + itemsizes
+    is_dense = (reaches >= 0).all(axis=1) & (sizes == product(np.where(strides == 0, 1, shapes)) * itemsizes)
+    return np.where(is_dense & (sizes >= WATCHED_BYTES_MIN), sizes, 0)
+
+
+class PageWatch:
+    """Watches the memory of one copy, from `begin` until `close`. Neither may be interrupted."""
+
+    def __init__(self) -> None:
+        self._faults = self._pages = -1
+        self._registered: list[tuple[int, int]] = []
         self._watched: list[tuple[int, int, int]] = []
-        faults = _open() if ranges else -1
-        self._pages = pages = _libc.open(b"/proc/self/pagemap", os.O_RDONLY | os.O_CLOEXEC) if faults >= 0 else -1
-        self.close = weakref.finalize(self, _release, faults, pages, self._watched, os.getpid())
-        self.close.atexit = False
-        for number, start, size in ranges if pages >= 0 else ():
-            if _control(faults, _REGISTER, start, size, _FOR_PROTECTING, 0) == 0:
-                if _scan(pages, start, size, _PROTECT_OR_FAIL, 0, _WRITTEN) == 0:
-                    self._watched.append((number, start, size))
-                else:  # All its pages would look written.
-                    _control(faults, _UNREGISTER, start, size)
 
-    def first_written(self) -> int | None:
-        """Return the number of a range in which a page has been written."""
-        found = (ctypes.c_uint64 * 3)()
-        for number, start, size in self._watched:
-            if _scan(self._pages, start, size, 0, ctypes.addressof(found), _WATCHED | _WRITTEN) > 0:
+    def begin(self, pointers: Ints, sizes: Ints) -> tuple[Ints, Ints]:
+        """Watch the whole pages within each range. Return where those start and stop, or zeros where it cannot.
+
+        It cannot watch shared memory, a file's pages, or pages that another copy is watching.
+        """
+        starts, stops = np.zeros_like(pointers), np.zeros_like(pointers)
+        largest = np.argsort(-sizes)[: min(np.count_nonzero(sizes), _WATCHED_BOXES_MAX)]
+        if len(largest) and self._open():
+            ends = np.stack([pointers + mmap.PAGESIZE - 1, pointers + sizes])[:, largest] & -mmap.PAGESIZE
+            for number, start, stop in np.vstack([largest, ends]).T[_are_private(*ends)].tolist():
+                if _control(self._faults, _REGISTER, start, stop - start, _FOR_PROTECTING, 0) == 0:
+                    self._registered.append((start, stop - start))
+                    if self._scan(_PROTECT_OR_FAIL, start, stop, 0, 0, 0, 0, _WRITTEN, 0, _WRITTEN) == 0:
+                        self._watched.append((number, start, stop))
+                        starts[number], stops[number] = start, stop
+        return starts, stops
+
+    def first_changed(self) -> int | None:
+        """Return the number of a range that may have been written, freed or moved."""
+        run, none_of, any_of = (ctypes.c_uint64 * 3)(), _WRITTEN | _SHARED, _PRESENT | _SWAPPED
+        query = ctypes.addressof(run), 1, 0, none_of, none_of | _REGISTERED, any_of, _REGISTERED
+        for number, start, stop in self._watched:
+            # The kernel reports the first run of untouched pages, which must be the whole range.
+            if (self._scan(0, start, stop, *query), run[0], run[1]) != (1, start, stop):
                 return number
         return None
 
+    def close(self) -> None:
+        """A forked child shares the descriptors, so to close them is not enough."""
+        while self._registered:
+            _control(self._faults, _UNREGISTER, *self._registered.pop())
+        for descriptor in (self._faults, self._pages):
+            if descriptor >= 0:
+                _libc.close(descriptor)
+        self._faults = self._pages = -1
 
-def _open() -> int:
-    """Return -1 if this process cannot watch pages."""
-    descriptor: int = _libc.syscall(_USERFAULTFD, os.O_CLOEXEC | _USER_MODE_ONLY) if _USERFAULTFD else -1
-    if descriptor >= 0 and _control(descriptor, _API, _VERSION, _ASYNCHRONOUS | _UNPOPULATED_TOO, 0) != 0:
-        _libc.close(descriptor)
-        return -1
-    return descriptor
+    def _open(self) -> bool:
+        self._faults = _libc.syscall(_USERFAULTFD, os.O_CLOEXEC | _USER_MODE_ONLY) if _USERFAULTFD else -1
+        self._pages = _libc.open(b"/proc/self/pagemap", os.O_RDONLY | os.O_CLOEXEC)
+        if self._pages >= 0 and _control(self._faults, _API, _VERSION, _ASYNCHRONOUS | _UNPOPULATED_TOO, 0) == 0:
+            return True
+        _warn_once()
+        return False
+
+    def _scan(self, flags: int, start: int, stop: int, *query: int) -> int:
+        return _control(self._pages, _SCAN, _SCAN_BYTES, flags, start, stop, 0, *query)
 
 
-def _release(faults: int, pages: int, watched: list[tuple[int, int, int]], pid: int) -> None:
-    """A forked child shares the descriptors. So to close them is not enough, and the child must leave them alone."""
-    if faults >= 0 and os.getpid() == pid:
-        while watched:
-            _control(faults, _UNREGISTER, *watched.pop()[1:])
-        _libc.close(faults)
-        _libc.close(pages)
+def _are_private(starts: Ints, stops: Ints) -> Mask:
+    """Whether each range is the process's own memory. A write to any other, through another mapping, leaves no sign."""
+    descriptor = _libc.open(b"/proc/self/maps", os.O_RDONLY | os.O_CLOEXEC)
+    text, buffer = bytearray(b"\n"), ctypes.create_string_buffer(64 * KIB)
+    while (size := _libc.read(descriptor, buffer, len(buffer))) > 0:
+        text += ctypes.string_at(buffer, size)
+    _libc.close(descriptor)
+    edges = set[int]()
+    for pair in _PRIVATE_MAPPING.findall(text):
+        edges ^= {int(each, 16) for each in pair}  # Mappings that touch are joined.
+    ordered = np.array(sorted(edges), np.int64)
+    before = np.searchsorted(ordered, starts, "right")
+    return np.asarray((before % 2 == 1) & (before == np.searchsorted(ordered, stops)))
 
 
-def _scan(pages: int, start: int, size: int, flags: int, found: int, kind: int) -> int:
-    """If `found` is an address, stop at the first page of that kind that is the process's own, and return 1.
-
-    A file's page can lose its mark when the kernel takes it back. A private one is the process's once written.
-    """
-    query = (found, 1, 1, _OF_A_FILE, kind | _OF_A_FILE, _PRESENT_OR_SWAPPED) if found else (0, 0, 0, 0, kind, 0)
-    return _control(pages, _SCAN, _SCAN_BYTES, flags, start, start + size, 0, *query, kind)
+@cache
+def _warn_once() -> None:
+    log.warning(
+        "With `overlap`, arrays on the host are still copied before the call returns, since their pages cannot be "
+        "watched. That needs Linux 6.7 and the system call `userfaultfd`."
+    )
 
 
 def _control(descriptor: int, request: int, *fields: int) -> int:

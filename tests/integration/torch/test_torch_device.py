@@ -1,4 +1,4 @@
-"""What a save asks of an accelerator, checked on a stand-in. No test here has run on a real one."""
+"""What a save asks of an accelerator, checked on a stand-in. test_cuda.py needs a real one."""
 
 import gc
 import math
@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 import torch
 from harness import PATIENCE, Cluster, eventually
+from overlapping import save_around
 from standin_device import GPU, Cuda, OnGpu
 from torch import nn
 
@@ -65,8 +66,9 @@ def test_planning_the_copy_of_replicas_does_not_wait_for_kernels(cuda: Cuda) -> 
     copy_thread.close()
 
 
-@pytest.mark.parametrize("overlap", [False, True])
-def test_the_stall_limit_holds_behind_kernels_that_do_not_end(cuda: Cuda, opened: Open, overlap: bool) -> None:
+@pytest.mark.parametrize(("overlap", "is_full"), [(False, False), (True, False), (True, True)])
+def test_the_stall_limit_holds_behind_kernels_that_do_not_end(cuda: Cuda, opened: Open, overlap: bool, is_full: bool) -> None:
+    cuda.is_fragmented = is_full
     with opened(stall_limit=0.2) as ckpt, cuda.trainer_stream.running_kernels():
         outcome = ckpt.save(1, weights(2), overlap=overlap).wait(PATIENCE)
         assert outcome.status == "failed" and "overran the stall_limit" in outcome.reason
@@ -80,17 +82,33 @@ def test_copies_are_queued_in_batches(cuda: Cuda, opened: Open, monkeypatch: pyt
     assert cuda.most_bytes_queued == 3 * 4 * ITEMS
 
 
-def test_the_replay_of_a_graph_during_the_copy_fails_the_save(cuda: Cuda, opened: Open) -> None:
-    model = nn.ParameterDict(weights(40))
+def test_the_replay_of_a_graph_during_the_copy_changes_nothing_in_the_save(cuda: Cuda, opened: Open) -> None:
+    state = weights(40) | {"columns": OnGpu(torch.randn(6, 8).T[::2]), "count": OnGpu(torch.tensor(3).char())}
+    expected = {name: each.hidden.clone() for name, each in state.items()}
     with opened() as ckpt:
-        ckpt.wait_before_step(torch.optim.SGD(model.parameters()))
         with cuda.trainer_stream.running_kernels():
-            save = ckpt.save(1, {"model": model}, overlap=True)
-            for weight in model.values():
-                weight.hidden.add_(1)
-        outcome = save.wait(PATIENCE)
-        assert outcome.status == "failed" and "replay of a CUDA graph" in outcome.reason
-        assert ckpt.steps() == []
+            save = ckpt.save(1, state, overlap=True)
+            for each in state.values():
+                each.hidden.add_(1)
+        assert save.wait(PATIENCE) == Outcome("committed")
+        ckpt._copy_thread.finish()
+        assert [(stream, memory()) for stream, memory in cuda.clones] == [(cuda.trainer_stream, None)]
+        ckpt.restore(restored := {name: torch.zeros_like(each) for name, each in expected.items()})
+    torch.testing.assert_close(restored, expected, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize(
+    "shortage", [{"reserved": 95 << 20, "peak": 95 << 20}, {"peak": 95 << 20}, {"fraction": 0.11}, {"is_fragmented": True}]
+)
+def test_without_room_for_a_clone_the_call_makes_the_transfer(cuda: Cuda, opened: Open, shortage: Any) -> None:
+    vars(cuda).update(shortage)
+    with opened() as ckpt:
+        state = weights(2)
+        expected = state["w0"].hidden.clone()
+        assert save_around(ckpt, state, state["w0"].hidden.zero_) == Outcome("committed")
+        ckpt.restore({"w0": (restored := torch.zeros(ITEMS))})
+    assert restored.equal(expected) and not cuda.clones
+    assert (cuda.bytes_to_pageable, cuda.contexts) == (0, {GPU.index})
 
 
 def test_each_arena_is_locked_once_and_unlocked_before_it_is_unmapped(cuda: Cuda, opened: Open) -> None:

@@ -1,6 +1,7 @@
 """An overlapped save commits the values that the state had when `save` was called, or it fails and names a tensor."""
 
-import contextlib
+import copy
+import gc
 import secrets
 import threading
 import tracemalloc
@@ -12,15 +13,18 @@ import numpy as np
 import pytest
 import torch
 from harness import PATIENCE, Cluster
+from overlapping import assert_failed_for, needs_watched_pages, save_around
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_model_state_dict, get_state_dict
 from torch.distributed.fsdp import fully_shard
 from torch_ranks import Remote, mesh_of, on_ranks
 
-from shardline import Outcome, Shard
+from shardline import InvalidInputError, Outcome, Shard
 from shardline.torch import Checkpointer, overlap
 
-ITEMS = 1000
+pytestmark = needs_watched_pages
+
+ITEMS, MIDDLE = 1 << 16, 9001
 
 
 @pytest.fixture
@@ -35,41 +39,17 @@ def nothing_is_small(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(overlap, "UNKNOWN_BYTES_MAX", 0)
 
 
-def save_around(ckpt: Checkpointer, state: Any, change: Callable[[], object], step: int = 1) -> Outcome:
-    """Run `change` after `save` has returned. The copy begins only when that is over, or waits for the copy."""
-    go, wait_staged = threading.Event(), ckpt.wait_staged
-
-    def hold() -> None:
-        go.wait(PATIENCE)
-
-    def let_go_and_wait() -> None:
-        go.set()
-        wait_staged()
-
-    ckpt._copy_thread.run(hold)
-    try:
-        save = ckpt.save(step, state, overlap=True)
-        with mock.patch.object(ckpt, "wait_staged", let_go_and_wait):
-            change()
-    finally:
-        go.set()
-    return save.wait(PATIENCE)
-
-
-def assert_failed_for(outcome: Outcome, name: str) -> None:
-    assert outcome.status == "failed"
-    assert name in outcome.reason and "was changed while an overlapped save" in outcome.reason
-
-
 class Scaled(nn.Module):
     """Its forward pass changes buffers and extra state, as FP8 layers do."""
 
     def __init__(self) -> None:
         super().__init__()
-        self.linear, self.norm, self.amax = nn.Linear(4, 4), nn.BatchNorm1d(4), torch.zeros(4)
+        self.linear, self.norm, self.amax = nn.Linear(4, 4), nn.BatchNorm1d(4), torch.zeros(ITEMS)
+        self.register_buffer("queue", torch.zeros(ITEMS))
 
     def forward(self, batch: torch.Tensor) -> Any:
         self.amax += 1
+        self.queue += 1
         return self.norm(self.linear(batch))
 
     def get_extra_state(self) -> Any:
@@ -96,8 +76,8 @@ def test_buffers_and_extra_state_are_of_the_saved_step(
     ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch, wrap: Any, small: int
 ) -> None:
     monkeypatch.setattr(overlap, "UNKNOWN_BYTES_MAX", small)
-    for step in (1, 2):  # The second model is new to a Checkpointer that has already searched for the first.
-        model, restored = Scaled(), Scaled()
+    for step in (1, 2):  # The second model is new to a Checkpointer that has already seen the first.
+        model, restored = copy.deepcopy(Scaled()), Scaled()
         ckpt.wait_before_step(optimizer := torch.optim.AdamW(model.parameters()))
         train(model, optimizer)
         expected = torch.utils._pytree.tree_map(torch.clone, model.state_dict())
@@ -123,7 +103,7 @@ def test_loose_tensors_and_arrays_are_taken_at_once(ckpt: Checkpointer) -> None:
 def test_an_inference_tensor_is_taken_at_once(ckpt: Checkpointer) -> None:
     with torch.inference_mode():
         cache = torch.ones(ITEMS)
-        assert save_around(ckpt, {"cache": cache}, lambda: cache[1].zero_()) == Outcome("committed")
+        assert save_around(ckpt, {"cache": cache}, lambda: cache[MIDDLE].zero_()) == Outcome("committed")
     ckpt.restore({"cache": (restored := torch.zeros(ITEMS))})
     assert restored.sum() == ITEMS
 
@@ -131,7 +111,7 @@ def test_an_inference_tensor_is_taken_at_once(ckpt: Checkpointer) -> None:
 @pytest.mark.usefixtures("nothing_is_small")
 def test_a_large_numpy_array_is_taken_at_once(ckpt: Checkpointer) -> None:
     counts = np.ones(ITEMS)
-    assert save_around(ckpt, {"counts": counts}, lambda: counts.put(1, 0)) == Outcome("committed")
+    assert save_around(ckpt, {"counts": counts}, lambda: counts.put(MIDDLE, 0)) == Outcome("committed")
     ckpt.restore({"counts": (restored := np.zeros(ITEMS))})
     assert restored.sum() == ITEMS
 
@@ -148,10 +128,10 @@ def test_a_shard_is_taken_at_once_or_watched(ckpt: Checkpointer, monkeypatch: py
 
 
 CHANGES: dict[str, tuple[Callable[[Any], Any], Callable[[Any], Any]]] = {
-    "one item": (lambda weight: weight, lambda weight: weight[1].zero_()),
-    "saved detached": (lambda weight: weight.detach(), lambda weight: weight[1].zero_()),
-    "saved as data": (lambda weight: weight.data, lambda weight: weight[1].zero_()),
-    "saved as a view": (lambda weight: weight.detach()[:500], lambda weight: weight[1].zero_()),
+    "one item": (lambda weight: weight, lambda weight: weight[MIDDLE].zero_()),
+    "saved detached": (lambda weight: weight.detach(), lambda weight: weight[MIDDLE].zero_()),
+    "saved as data": (lambda weight: weight.data, lambda weight: weight[MIDDLE].zero_()),
+    "saved as a view": (lambda weight: weight.detach()[: ITEMS // 2], lambda weight: weight[MIDDLE].zero_()),
     "written through data": (lambda weight: weight, lambda weight: weight.data.mul_(2)),
 }
 
@@ -160,6 +140,7 @@ CHANGES: dict[str, tuple[Callable[[Any], Any], Callable[[Any], Any]]] = {
 @pytest.mark.parametrize("how", CHANGES)
 def test_a_parameter_that_changes_fails_the_save(ckpt: Checkpointer, how: str) -> None:
     (entry, change), weights = CHANGES[how], nn.ParameterList([torch.ones(ITEMS)])
+    ckpt.wait_before_step(_optimizer := torch.optim.SGD(weights))
     with torch.no_grad():
         assert_failed_for(save_around(ckpt, {"w": entry(weights[0])}, lambda: change(weights[0])), "'w'")
     assert ckpt.steps() == []
@@ -167,9 +148,8 @@ def test_a_parameter_that_changes_fails_the_save(ckpt: Checkpointer, how: str) -
 
 
 @pytest.mark.usefixtures("nothing_is_small")
-@pytest.mark.parametrize("home", [torch.Tensor.detach, Remote], ids=["host", "device"])
-def test_a_large_loose_tensor_that_changes_fails_the_save(ckpt: Checkpointer, home: Any) -> None:
-    average = home(torch.ones(ITEMS))
+def test_a_large_loose_tensor_that_changes_fails_the_save(ckpt: Checkpointer) -> None:
+    average = torch.ones(ITEMS)
     assert_failed_for(save_around(ckpt, {"average": average}, lambda: average.mul_(2)), "'average'")
 
 
@@ -177,14 +157,14 @@ KINDS: dict[str, Any] = {"loop": {"foreach": False}, "foreach": {"foreach": True
 
 
 def step_with_and_without_waiting(store: str, run: str) -> None:
-    """The step changes one item of the weight, which is not among those that are sampled."""
+    """The step changes only one item of the weight."""
     with Checkpointer(store, run) as ckpt:
         for number, (kind, is_sharded) in enumerate((kind, each) for kind in KINDS for each in (False, True)):
             model = nn.Linear(ITEMS, 1, bias=False)
             if is_sharded:
                 fully_shard(model, mesh=mesh_of(-1))
             optimizer, other = torch.optim.Adam(model.parameters(), **KINDS[kind]), torch.optim.SGD([torch.ones(1)])
-            model(torch.eye(ITEMS)[1]).sum().backward()
+            model((torch.arange(ITEMS) == MIDDLE).float()).sum().backward()
             assert_failed_for(save_around(ckpt, {"model": model}, optimizer.step, 3 * number), "'model.weight'")
             assert save_around(ckpt, {"model": model}, other.step, 3 * number + 1) == Outcome("committed")
             ckpt.wait_before_step(optimizer)
@@ -198,7 +178,8 @@ def test_a_step_without_wait_before_step_fails_the_save_with_every_kind_of_optim
 def change_a_local_tensor_on_one_rank(store: str, run: str) -> None:
     model: Any = fully_shard(nn.Linear(ITEMS, 2), mesh=mesh_of(-1))
     with Checkpointer(store, run) as ckpt, torch.no_grad(), mock.patch.object(overlap, "UNKNOWN_BYTES_MAX", 0):
-        change = model.weight.to_local()[0, 1].zero_ if ckpt.rank else lambda: None
+        ckpt.wait_before_step(_optimizer := torch.optim.SGD(model.parameters()))
+        change = model.weight.to_local()[0, MIDDLE].zero_ if ckpt.rank else lambda: None
         assert_failed_for(save_around(ckpt, get_model_state_dict(model), change), "'weight'")
 
 
@@ -206,19 +187,50 @@ def test_a_change_to_a_local_tensor_fails_the_save_on_all_ranks(healthy: Cluster
     on_ranks(healthy, 2, change_a_local_tensor_on_one_rank, secrets.token_hex(8))
 
 
-def test_detached_weights_and_moments_are_not_cloned_and_are_searched_for_once(ckpt: Checkpointer) -> None:
-    model = nn.Sequential(*(nn.Linear(1024, 1024) for _ in range(6)))
-    model[:3].requires_grad_(False)
-    state = dict(enumerate(get_state_dict(model, optimizer := torch.optim.AdamW(model[3:].parameters()))))
-    search = mock.Mock(wraps=overlap._find_modules_and_optimizers)
-    with contextlib.ExitStack() as stack:
-        stack.enter_context(mock.patch.object(overlap, "_find_modules_and_optimizers", search))
-        assert ckpt.save(1, state, overlap=True).wait(PATIENCE) == Outcome("committed")
-        tracemalloc.start()  # which sees NumPy's memory, where clones on the host are
-        stack.callback(tracemalloc.stop)
-        assert ckpt.save(2, state, overlap=True).wait(PATIENCE) == Outcome("committed")
-        assert tracemalloc.get_traced_memory()[1] < model[0].weight.nbytes  # type: ignore[operator]
-    assert (search.call_count, len(optimizer.state)) == (1, 6)
+def test_detached_weights_and_moments_are_left_for_the_copy(ckpt: Checkpointer) -> None:
+    model = nn.Sequential(nn.Linear(256, 256), Scaled())
+    ckpt.wait_before_step(optimizer := torch.optim.AdamW(model.parameters()))
+    state = dict(enumerate(get_state_dict(model, optimizer)))
+    assert ckpt.adapt(state, True).may_change == {"0.1.queue", "0.1._extra_state.amax"}
+
+
+@pytest.mark.usefixtures("nothing_is_small")
+def test_a_buffer_may_change_however_it_came_into_the_state(ckpt: Checkpointer) -> None:
+    models = [Scaled(), copy.deepcopy(Scaled()), copy.deepcopy(Scaled())]
+    state = {"bare": models[0].queue, "module": models[1], "dict": models[2].state_dict()}
+    gc.freeze()
+    try:
+        assert save_around(ckpt, state, lambda: [each(torch.ones(2, 4)) for each in models]) == Outcome("committed")
+    finally:
+        gc.unfreeze()
+    ckpt.restore(state)
+    assert not any(each.queue.any() for each in models)
+
+
+def test_page_locked_memory_is_copied_at_once(ckpt: Checkpointer) -> None:
+    weight = nn.Parameter(torch.ones(ITEMS))
+    with mock.patch.object(torch.Tensor, "is_pinned", lambda tensor: tensor.data_ptr() == weight.data_ptr()):
+        assert ckpt.adapt({"w": weight, "other": nn.Parameter(torch.ones(ITEMS))}, True).may_change == {"w"}
+
+
+class Prepared(torch.optim.Optimizer):
+    """As Accelerate's, it never calls the constructor of its base class, and so has no hooks."""
+
+    def __init__(self, optimizer: torch.optim.Optimizer) -> None:
+        self.optimizer = optimizer
+
+    def step(self) -> None:
+        self.optimizer.step()
+
+
+def test_a_wrapper_without_hooks_waits_before_its_step(ckpt: Checkpointer) -> None:
+    (weight := nn.Parameter(torch.ones(ITEMS))).grad = torch.ones(ITEMS)
+    handle = ckpt.wait_before_step(optimizer := Prepared(Prepared(torch.optim.SGD([weight]))))
+    assert save_around(ckpt, {"w": weight}, optimizer.step) == Outcome("committed")
+    handle.remove()
+    assert_failed_for(save_around(ckpt, {"w": weight}, optimizer.step, 2), "'w'")
+    with pytest.raises(InvalidInputError, match="has no hooks"):
+        ckpt.wait_before_step(Prepared(None))
 
 
 class Container(torch.optim.Optimizer):
@@ -232,23 +244,20 @@ class Container(torch.optim.Optimizer):
         return {f"{number}": each.state_dict()["state"] for number, each in enumerate(self.optimizers)}
 
 
-@pytest.mark.usefixtures("nothing_is_small")
-def test_shards_and_the_optimizers_within_another_need_no_search(ckpt: Checkpointer) -> None:
-    train(model := nn.Linear(4, 4), optimizer := torch.optim.AdamW(model.parameters()))
-    state = {"optimizer": Container(optimizer), "rows": Shard(model.weight.detach(), (4, 4), (0, 0))}
-    with mock.patch.object(overlap, "_find_modules_and_optimizers", side_effect=AssertionError("it has searched")):
-        assert ckpt.save(1, state, overlap=True).wait(PATIENCE) == Outcome("committed")
-        change = optimizer.state[model.weight]["exp_avg"].data.zero_
-        assert_failed_for(save_around(ckpt, state, change, 2), "exp_avg")
+def test_the_moments_of_the_optimizers_within_another_are_watched(ckpt: Checkpointer) -> None:
+    train(model := nn.Linear(4, ITEMS), optimizer := torch.optim.AdamW(model.parameters()))
+    state = {"optimizer": Container(optimizer), "rows": Shard(model.weight.detach(), (ITEMS, 4), (0, 0))}
+    assert ckpt.save(1, state, overlap=True).wait(PATIENCE) == Outcome("committed")
+    assert_failed_for(save_around(ckpt, state, optimizer.state[model.weight]["exp_avg"].data.zero_, 2), "exp_avg")
 
 
 @pytest.mark.usefixtures("nothing_is_small")
 @pytest.mark.parametrize("changed", [0, 1])
 def test_a_shard_that_is_a_view_of_a_parameter_is_watched_as_that_is(ckpt: Checkpointer, changed: int) -> None:
-    """The change is to one item that the sample does not have, as when a program rescales one head of a weight."""
+    """The change is to one item, as when a program rescales one head of a weight."""
     weights = nn.ParameterList([torch.ones(ITEMS), torch.ones(ITEMS)])
     shards = [Shard(each.detach(), (2 * ITEMS,), (number * ITEMS,)) for number, each in enumerate(weights)]
     state = {"w": shards, "optimizer": torch.optim.SGD(weights.parameters())}
     assert save_around(ckpt, state, lambda: None) == Outcome("committed")
     with torch.no_grad():
-        assert_failed_for(save_around(ckpt, state, lambda: weights[changed][1].zero_(), 2), "'w'")
+        assert_failed_for(save_around(ckpt, state, lambda: weights[changed][MIDDLE].zero_(), 2), "'w'")

@@ -1,6 +1,7 @@
-"""A write that raises no version fails an overlapped save, though it is to one item."""
+"""No write gets into an overlapped save, whatever makes it and whatever memory it is to."""
 
 import ctypes
+import faulthandler
 import gc
 import mmap
 import os
@@ -10,6 +11,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any, cast
 from unittest import mock
@@ -18,30 +20,21 @@ import numpy as np
 import pytest
 import torch
 from harness import PATIENCE, Cluster
+from overlapping import assert_failed_for, needs_watched_pages, save_around
 from torch import nn
+from torch_ranks import Remote, on_ranks
 
-from integration.torch.test_torch_overlap import assert_failed_for, save_around
 from shardline import InvalidInputError, Outcome
 from shardline.torch import Checkpointer
 from shardline.worker import written
 
+pytestmark = needs_watched_pages
+
 ITEMS = 1 << 20
-
-
-def can_watch_pages() -> bool:
-    """This asks the kernel itself, so that a fault in `written` fails the tests and does not skip them."""
-    libc, call = ctypes.CDLL(None), {"x86_64": 323, "aarch64": 282}.get(platform.machine())
-    if not call or (descriptor := libc.syscall(call, 1)) < 0:  # userfaultfd(UFFD_USER_MODE_ONLY)
-        return False
-    libc.ioctl(descriptor, ctypes.c_ulong(0xC018AA3F), api := (ctypes.c_uint64 * 3)(0xAA))  # UFFDIO_API
-    os.close(descriptor)
-    return bool(api[1] & 1 << 15)  # UFFD_FEATURE_WP_ASYNC
 
 
 @pytest.fixture
 def ckpt(healthy: Cluster) -> Iterator[Checkpointer]:
-    if not can_watch_pages():
-        pytest.skip("It needs Linux 6.7 and the system call userfaultfd.")
     with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
         yield ckpt
 
@@ -54,34 +47,75 @@ def in_a_file(folder: Path, is_shared: bool = False) -> torch.Tensor:
 MEMORIES: dict[str, Callable[[Path], torch.Tensor]] = {
     "ordinary": lambda _: torch.ones(ITEMS),
     "transposed": lambda _: torch.ones(1024, 1024).t(),
-    "untouched huge pages": lambda _: torch.from_numpy(np.zeros(10 * ITEMS, np.float32)),
     "huge pages": lambda _: torch.from_numpy(np.ones(10 * ITEMS, np.float32)),
+    "untouched huge pages": lambda _: torch.from_numpy(np.zeros(10 * ITEMS, np.float32)),
+}
+UNWATCHED: dict[str, Callable[[Path], torch.Tensor]] = {
     "private file": in_a_file,
+    "shared file": lambda folder: in_a_file(folder, is_shared=True),
+    "shared memory": lambda _: torch.ones(ITEMS).share_memory_(),
+    "with gaps": lambda _: torch.ones(ITEMS)[::2],
 }
 
 
+def assert_saved_as_before(ckpt: Checkpointer, weight: torch.Tensor, change: Callable[[], object], step: int) -> None:
+    """The change writes a 7, which the weight did not have."""
+    assert save_around(ckpt, {"w": weight}, change, step) == Outcome("committed")
+    ckpt.restore({"w": (restored := torch.full(weight.shape, 7.0))})
+    assert restored.max() == restored.min() < 7
+
+
 @pytest.mark.parametrize("memory", MEMORIES)
-def test_a_write_to_any_item_fails_the_save(ckpt: Checkpointer, tmp_path: Path, memory: str) -> None:
-    state = {"other": nn.Parameter(torch.ones(ITEMS)), "w": (weight := nn.Parameter(MEMORIES[memory](tmp_path)))}
-    items = weight.detach().numpy()
-    for step, item in enumerate((1, items.size // 2 + 1, items.size - 2)):
-        assert save_around(ckpt, state, items.sum, 2 * step) == Outcome("committed")
-        assert_failed_for(save_around(ckpt, state, lambda: items.put(item, 7), 2 * step + 1), "'w'")  # noqa: B023
+def test_a_write_fails_the_save_unless_it_is_to_an_end_that_is_copied(
+    ckpt: Checkpointer, tmp_path: Path, memory: str
+) -> None:
+    weight = nn.Parameter(MEMORIES[memory](tmp_path))
+    state, items = {"other": nn.Parameter(torch.ones(ITEMS)), "w": weight}, weight.detach().numpy().ravel("K")
+    ends = [0, -1] if weight.data_ptr() % mmap.PAGESIZE else []  # These share their pages with other memory.
+    assert_saved_as_before(ckpt, weight, lambda: items.put(ends, 7), 1)
+    assert save_around(ckpt, state, items.sum, 2) == Outcome("committed")
+    assert_failed_for(save_around(ckpt, state, lambda: items.put(items.size // 2 + 500, 7), 3), "'w'")
 
 
-@pytest.mark.skipif(not can_watch_pages(), reason="It needs Linux 6.7 and the system call userfaultfd.")
-def test_a_file_s_page_that_has_lost_its_mark_is_not_taken_for_written(tmp_path: Path) -> None:
-    """The kernel drops the marks of a huge page that it takes back. Here UFFDIO_WRITEPROTECT takes them off."""
-    start, size = (weight := in_a_file(tmp_path)).data_ptr(), 4 * ITEMS
-    pages = written.WrittenPages([(7, start, size)])
-    try:
-        faults = cast(Any, pages.close.peek())[2][0]
-        assert written._control(faults, 0xC018AA06, start, size, 0) == 0
-        assert (weight.sum().item(), pages.first_written()) == (0, None)
-        weight[9001] = 1
-        assert pages.first_written() == 7
-    finally:
-        pages.close()
+@pytest.mark.parametrize("memory", UNWATCHED)
+def test_what_cannot_be_watched_is_copied_at_once(ckpt: Checkpointer, tmp_path: Path, memory: str) -> None:
+    items = (weight := nn.Parameter(UNWATCHED[memory](tmp_path))).detach().numpy()
+    assert_saved_as_before(ckpt, weight, lambda: items.fill(7), 1)
+
+
+@pytest.mark.parametrize("home", [torch.Tensor.detach, Remote], ids=["no help from the kernel", "subclass"])
+def test_so_is_all_where_the_kernel_cannot_watch(ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch, home: Any) -> None:
+    monkeypatch.setattr(written, "_USERFAULTFD", None)
+    items = np.ones(ITEMS, np.float32)
+    assert_saved_as_before(ckpt, nn.Parameter(home(torch.from_numpy(items))), lambda: items.put(9001, 7), 1)
+
+
+FREEING: dict[str, Callable[[Any], object]] = {
+    "resize the storage": lambda weight: weight.untyped_storage().resize_(0),
+    "share": lambda weight: weight.share_memory_(),
+    "send": lambda weight: torch.multiprocessing.reductions.reduce_storage(weight.untyped_storage()),
+    "grow the tensor": lambda weight: weight.data.resize_(1 << 25),
+    "grow like another": lambda weight: weight.data.resize_as_(torch.empty(1 << 25)),
+    "grow as an output": lambda weight: torch.empty(1 << 25, out=weight.data[:0]),
+    "get the same address again": lambda weight: weight.untyped_storage().resize_(0).resize_(4 << 24),
+}
+
+
+def free_during_the_copy(store: str, run: str) -> None:
+    """The weight is so large that the allocator gives its memory back to the kernel, so a read of it would crash."""
+    methods = dict(vars(torch.Tensor)), dict(vars(torch.UntypedStorage))
+    with Checkpointer(store, run) as ckpt:
+        for step, free in enumerate(FREEING.values()):
+            weight = nn.Parameter(torch.ones(1 << 24))
+            assert_failed_for(save_around(ckpt, {"w": weight}, partial(free, weight), step), "'w'")
+            faulthandler.enable() if step % 2 else faulthandler.disable()
+        assert ckpt.steps() == []
+        ckpt.commit(9, {"w": torch.ones(1)})
+    assert methods == (dict(vars(torch.Tensor)), dict(vars(torch.UntypedStorage)))
+
+
+def test_memory_that_is_freed_under_the_copy_fails_the_save_and_not_the_trainer(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, free_during_the_copy, secrets.token_hex(8))
 
 
 def test_a_system_call_may_write_and_is_noticed(ckpt: Checkpointer) -> None:
@@ -135,14 +169,6 @@ def test_a_child_that_is_forked_during_the_copy_disturbs_no_save(ckpt: Checkpoin
         os.close(writing)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A shared page's mark says nothing of who wrote it.")
-@pytest.mark.parametrize("is_a_file", [False, True])
-def test_a_write_to_shared_memory_fails_the_save(ckpt: Checkpointer, tmp_path: Path, is_a_file: bool) -> None:
-    shared = in_a_file(tmp_path, is_shared=True) if is_a_file else torch.ones(ITEMS).share_memory_()
-    items = (weight := nn.Parameter(shared)).detach().numpy()
-    assert_failed_for(save_around(ckpt, {"w": weight}, lambda: items.put(9001, 7)), "'w'")
-
-
 def test_a_refused_save_whose_error_is_kept_blinds_no_later_one(ckpt: Checkpointer) -> None:
     items = (weight := nn.Parameter(torch.ones(ITEMS))).detach().numpy()
     with pytest.raises(InvalidInputError) as kept:
@@ -155,6 +181,8 @@ def test_watching_never_waits_for_another_python_thread() -> None:
     """To win the GIL back after each of thousands of system calls took half a minute."""
     memory, turns, is_over = mmap.mmap(-1, 2000 * mmap.PAGESIZE, mmap.MAP_PRIVATE), [0], threading.Event()
     start, interval = np.frombuffer(memory, np.uint8).ctypes.data, sys.getswitchinterval()
+    memory.write(bytes(len(memory)))
+    starts = start + np.arange(0, 2000, 2) * mmap.PAGESIZE
 
     def take_turns() -> None:
         while not is_over.wait(0.0001):
@@ -166,14 +194,14 @@ def test_watching_never_waits_for_another_python_thread() -> None:
         sys.setswitchinterval(60)
         time.sleep(0.05)  # The other thread's last wait for the GIL had the old interval.
         before = turns[0]
-        pages = written.WrittenPages([(at, start + at * mmap.PAGESIZE, mmap.PAGESIZE) for at in range(0, 2000, 2)])
-        found = pages.first_written(), pages.close(), turns[0]
+        _, stops = (watch := written.PageWatch()).begin(starts, np.full(1000, mmap.PAGESIZE))
+        found = watch.first_changed(), watch.close(), turns[0] - before
     finally:
         gc.enable()
         sys.setswitchinterval(interval)
         is_over.set()
         other.join()
-    assert found == (None, None, before)
+    assert stops.all() and found[0] is None and found[2] < 20  # NumPy gives the GIL up a few times.
 
 
 def test_nor_does_a_kept_error_blind_another_checkpointer(healthy: Cluster, ckpt: Checkpointer) -> None:
