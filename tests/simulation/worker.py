@@ -44,6 +44,7 @@ def _put(packets: _Packets, message: Message, memory: SharedMemory | None) -> No
 
 class _AgentEnd(WorkerChannel):
     is_backed_up = False
+    has_worker = True
 
     def __init__(self) -> None:
         self.last_heard, self.is_open = clock.now(), True
@@ -56,7 +57,7 @@ class _AgentEnd(WorkerChannel):
             yield _FROM_WORKER.decode(packet[0]), packet[1]
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> None:
-        if self.is_open:
+        if self.is_open and self.has_worker:
             _put(self.to_worker, message, memory)
 
     def close(self) -> None:
@@ -101,7 +102,7 @@ class Worker:
         self.away_seconds = 0.0
         self._question: api.Ask | None = None
         self._news = Notifier()
-        process.on_death.append(lambda: self._link.to_agent.put_nowait(None) if self._link else None)
+        process.on_death.append(self._die)
         for job in (self._listen(), self._beat()):
             process.spawn(job).add_done_callback(lambda task: task.result())
 
@@ -192,6 +193,15 @@ class Worker:
         finally:
             self._question = None
 
+    def _die(self) -> None:
+        """The kernel closes a dead worker's files, and those that were on their way to it."""
+        self._stager.files.begin_anew(None)
+        if link := self._link:
+            link.to_agent.put_nowait(None)
+            link.has_worker = False
+            while not link.to_worker.empty():
+                link.to_worker.get_nowait()
+
     def _send(self, message: Message, memory: SharedMemory | None) -> bool:
         if self._link:
             _put(self._link.to_agent, message, memory)
@@ -206,6 +216,8 @@ class Worker:
             while packet := await channel.to_worker.get():
                 if isinstance(message := _FROM_AGENT.decode(packet[0]), api.Answer):
                     self._answers.put_nowait((message, packet[1], channel))
+                elif isinstance(message, api.SignOfLife | api.BlankFile):
+                    self._stager.files.hear(message, packet[1])
                 elif not isinstance(message, api.Greeting | api.Proof):
                     self.protocol.hear(message, clock.calendar_time())
                     self.on_news()

@@ -319,7 +319,7 @@ class Conversation:
                     await calls.list_steps(self._context, launch.id.run, call)
                 case api.AskContents():
                     await calls.list_contents(self._context, launch, ask.serial, call)
-                case api.EvictWarmCache():
+                case api.MakeRoom():
                     self._context.free_spare_memory()
                     await freeing.until_freed()
                     call.answer(Done())

@@ -27,6 +27,14 @@ class Greeting(Message):
     is_service: bool
 
 
+class SignOfLife(Message):
+    """Comes with a locked file, which the worker keeps open until it closes. It drops all earlier blank files."""
+
+
+class BlankFile(Message):
+    """Comes with an empty file in the agent's memory folder, for one of the worker's next arenas."""
+
+
 class Adopt(Message):
     """From an agent to the host's service agent, in place of `Hello`. Comes with a worker's socket."""
 
@@ -136,8 +144,8 @@ class AskContents(Ask):
     serial: int
 
 
-class EvictWarmCache(Ask):
-    """The worker is short of memory, so the agent should free what it can spare of launches that have ended."""
+class MakeRoom(Ask):
+    """The worker is short of memory, so the agent should free that of dead jobs. A `Failure` says what is left."""
 
 
 class Copied(Message):
@@ -182,6 +190,12 @@ class LaunchNews(Message):
 
 class Fenced(Message):
     """Why the worker should begin no more saves."""
+
+    reason: str
+
+
+class NoRoom(Message):
+    """A snapshot has failed because of what a dead job has left on this host. The worker's next call raises that."""
 
     reason: str
 
@@ -260,7 +274,7 @@ class AgentTraffic(Message):
     """By run. Read from a save kept in memory, for peers or for this host."""
 
 
-Question = Join | Resolve | Read | MayReturn | AskSteps | AskContents | EvictWarmCache
+Question = Join | Resolve | Read | MayReturn | AskSteps | AskContents | MakeRoom
 FromWorker = (
     GetTraffic
     | Hello
@@ -276,5 +290,5 @@ FromWorker = (
     | Copied
     | RestoreDone
 )
-News = RollCall | Decided | Whole | LaunchNews | Fenced
-FromAgent = Proof | Greeting | Answer | News
+News = RollCall | Decided | Whole | LaunchNews | Fenced | NoRoom
+FromAgent = Proof | Greeting | SignOfLife | BlankFile | Answer | News

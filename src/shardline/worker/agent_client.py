@@ -29,11 +29,11 @@ from shardline.rpc.host_channel import Channel, SharedMemory
 from shardline.runtime.threads import start_daemon
 from shardline.worker.continuity import memory_of
 from shardline.worker.copy_thread import CopyThread, Latch
-from shardline.worker.flights import Arenas
 from shardline.worker.logs import log
 from shardline.worker.outcome import log_trouble
 from shardline.worker.protocol import WorkerProtocol
 from shardline.worker.spawn import AgentFinder
+from shardline.worker.staging import Stager
 
 C = TypeVar("C")
 
@@ -67,13 +67,14 @@ class _Received(NamedTuple):
 
 class AgentClient:
     def __init__(
-        self, store: str, host: str, token: str, launch: LaunchId, member: LaunchMember, arenas: Arenas
+        self, store: str, host: str, token: str, launch: LaunchId, member: LaunchMember, arenas: Stager
     ) -> None:
         self.protocol = WorkerProtocol(launch, member, self.send, arenas, memory_of(store, launch.run))
         self.lock = threading.RLock()
         """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
         self._copy_thread = CopyThread("shardline-calls")
         self._finder = AgentFinder(store, host, token)
+        self._files = arenas.files
         self._closed = Latch()
         self._channel: Channel[api.FromAgent] | None = None
         self._answers: queue.SimpleQueue[_Received] = queue.SimpleQueue()
@@ -314,6 +315,8 @@ class AgentClient:
     def _take(self, message: api.FromAgent, memory: SharedMemory | None) -> None:
         if isinstance(message, api.Proof):  # from an agent that needed none
             return None
+        if isinstance(message, api.SignOfLife | api.BlankFile):
+            return self._files.hear(message, memory)
         if isinstance(message, api.Answer):
             return self._answers.put(_Received(message, memory, self._channel))
         if isinstance(message, api.Decided) and self.protocol.awaits(message.outcome):

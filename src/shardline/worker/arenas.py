@@ -3,14 +3,17 @@
 import contextlib
 import math
 import mmap
+import os
 import time
 import weakref
+from collections import deque
 
 import numpy as np
 
 from shardline.errors import StagingError
 from shardline.limits import MIB
-from shardline.rpc.host_channel import Arena
+from shardline.protocol.agent_api import BlankFile, SignOfLife
+from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.runtime.memory import available_bytes
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.devices import PageLocker
@@ -34,6 +37,42 @@ def lock_pages_once(arena: Arena, locker: PageLocker) -> None:
             weakref.finalize(arena, unlock).atexit = False
 
 
+class ArenaFiles:
+    """The empty files that an agent with a memory folder has given this rank for its next arenas."""
+
+    def __init__(self) -> None:
+        self.blanks = deque[SharedMemory]()
+        self._sign_of_life: SharedMemory | None = None
+        _all_files.add(self)
+
+    def hear(self, message: SignOfLife | BlankFile, file: SharedMemory | None) -> None:
+        if isinstance(message, SignOfLife):
+            self.begin_anew(file)
+        elif file:
+            self.blanks.append(file)
+
+    def begin_anew(self, sign_of_life: SharedMemory | None) -> None:
+        """An agent that finds this rank's snapshots knows that it lives, for as long as `sign_of_life` is open."""
+        self.blanks.clear()
+        self._sign_of_life = sign_of_life
+
+    def new_arena(self, size: int) -> Arena:
+        try:
+            return Arena.in_file(self.blanks.popleft(), size)
+        except IndexError:
+            return Arena.create("arena", size)
+
+
+def _let_go_in_child() -> None:
+    """A data loader that outlives its trainer must not pass for it."""
+    for files in list(_all_files):
+        files.begin_anew(None)
+
+
+_all_files: weakref.WeakSet[ArenaFiles] = weakref.WeakSet()
+os.register_at_fork(after_in_child=_let_go_in_child)
+
+
 class ArenaSlot:
     """Holds one arena, which it allocates on first use and replaces when the state outgrows it.
 
@@ -41,8 +80,9 @@ class ArenaSlot:
     method that changes the slot is interrupted by another. `Stager` sees to that.
     """
 
-    def __init__(self, rank: int, copy_thread: CopyThread) -> None:
+    def __init__(self, rank: int, copy_thread: CopyThread, files: ArenaFiles) -> None:
         self._rank = rank
+        self._files = files
         self._arena: Arena | None = None
         self._touched_bytes = 0
         self._is_touching = False
@@ -59,7 +99,7 @@ class ArenaSlot:
         """Return the arena if a copy of this size needs no change to the slot."""
         arena = self._arena
         is_idle = self.is_ready and not self._is_touching and arena is self._arena
-        return arena if arena and is_idle and arena.capacity >= size else None
+        return arena if arena and is_idle and self._will_do(arena, size) else None
 
     def begin_preparing(self, size: int) -> None:
         self._begin_touching(self._arena_of(size))
@@ -83,7 +123,7 @@ class ArenaSlot:
         if (untouched := arena.capacity - self._touched_bytes) and untouched > available_bytes() / _SHARES:
             self._touch(arena, deadline)
         else:  # with so much to spare, the copy may touch the pages as it goes
-            self._touched_bytes = arena.capacity
+            self._allocate_the_rest(arena)
         return arena
 
     def release(self) -> None:
@@ -93,10 +133,18 @@ class ArenaSlot:
 
     def _arena_of(self, size: int) -> Arena:
         self._stop_touching()
-        if self._arena is None or self._arena.capacity < size:
+        if self._arena is None or not self._will_do(self._arena, size):
             self._arena = None
-            self._arena, self._touched_bytes = _allocate(size + _SPARE_BYTES, self._rank), 0
+            self._arena, self._touched_bytes = _allocate(size + _SPARE_BYTES, self._rank, self._files), 0
         return self._arena
+
+    def _will_do(self, arena: Arena, size: int) -> bool:
+        """An arena that would end with the agent is replaced as soon as some agent offers a file."""
+        return arena.capacity >= size and (arena.is_file or not self._files.blanks)
+
+    def _allocate_the_rest(self, arena: Arena) -> None:
+        arena.allocate(self._touched_bytes, arena.capacity - self._touched_bytes)
+        self._touched_bytes = arena.capacity
 
     def _touch(self, arena: Arena, deadline: float) -> None:
         shortage = self._begin_touching(arena, deadline)
@@ -121,6 +169,7 @@ class ArenaSlot:
                 while is_wanted() and (start := self._touched_bytes) < arena.capacity:
                     share = min(_require_room(arena.capacity, start, self._rank) / _SHARES, _TOUCHED_AT_ONCE)
                     stop = min(start + int(share) // mmap.PAGESIZE * mmap.PAGESIZE, arena.capacity)
+                    arena.allocate(start, stop - start)
                     np.asarray(arena.view)[start : stop : mmap.PAGESIZE] = 0
                     self._touched_bytes = stop
             except (StagingError, OSError) as error:
@@ -141,10 +190,10 @@ class ArenaSlot:
             self._copy_thread.finish()
 
 
-def _allocate(size: int, rank: int) -> Arena:
+def _allocate(size: int, rank: int, files: ArenaFiles) -> Arena:
     _require_room(size, 0, rank)
     try:
-        return Arena.create("arena", size)
+        return files.new_arena(size)
     except OSError as error:
         raise StagingError(f"{_describe_need(size, rank)}, and cannot get that memory: {error.strerror}.") from error
 

@@ -54,7 +54,6 @@ log = logging.getLogger("shardline")
 _OUTCOME_SECONDS = 2.0
 """How long `commit` and `close` wait for a save's outcome after its deadline has passed."""
 _STEPS_SECONDS_MAX = 30.0
-_EVICTION_SECONDS_MAX = 60.0
 """The kernel frees about 2.5 GB a second, and an agent may have 60 GB to spare."""
 _LOOK_SECONDS = 0.01
 _INT64 = range(-(1 << 63), 1 << 63)
@@ -429,12 +428,22 @@ class Checkpointer:
     def _prepare(self, state: State) -> None:
         self._require_open()
         if self._may_touch_arena():
-            try:
-                self._stager.prepare(state)
-            except StagingError:
-                with contextlib.suppress(UnavailableError):
-                    self._link.ask_for(api.EvictWarmCache, Done, min(self._timeout, _EVICTION_SECONDS_MAX))
-                self._stager.prepare(state)
+            self._with_room(partial(self._stager.prepare, state), time.monotonic() + self._timeout)
+
+    def _with_room(self, stage: Callable[[], T], deadline: float) -> T:
+        """If the host lacks memory, have the agent free that of dead jobs, and try once more."""
+        with contextlib.suppress(StagingError):
+            return stage()
+        obstacle = ""
+        try:
+            # Half of the time is left for the copy.
+            self._link.ask_for(api.MakeRoom, Done, (deadline - time.monotonic()) / 2)
+        except (StagingError, UnavailableError) as error:
+            obstacle = str(error)
+        try:
+            return stage()
+        except StagingError as error:
+            raise StagingError(f"{error} {obstacle}".strip()) from None
 
     def _may_touch_arena(self) -> bool:
         return not self._protocol.member.read_only and self._protocol.flights.is_free(0)
@@ -486,9 +495,8 @@ class Checkpointer:
                 raise _OverrunError
 
         try:
-            return _checking_time(
-                require_time, partial(self._stager.plan, state, flight.attempt.step, deadline, flight.slot)
-            )
+            plan = partial(self._stager.plan, state, flight.attempt.step, deadline, flight.slot)
+            return self._with_room(partial(_checking_time, require_time, plan), deadline)
         except StagingError as error:
             if not flight.attempt.is_snapshot:
                 raise
@@ -528,8 +536,6 @@ class Checkpointer:
 
     def _abandon(self, copying: _Copying, error: BaseException) -> None:
         """Before `save` raises, cancel its copy and tell the other ranks. If the copy has begun, wait for it."""
-        if isinstance(error, StagingError):
-            self._link.locked(partial(self._link.send, api.EvictWarmCache(call=0)))
         copying.save._note_raising(error)
         for flight in self._link.locked(self._protocol.flights.undecided):  # it waits for a `_begin_save` under way
             if flight.save is copying.save:

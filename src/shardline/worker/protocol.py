@@ -10,7 +10,7 @@ from threading import Thread
 
 import msgspec
 
-from shardline.errors import InvalidInputError, LaunchError, NotSavedError
+from shardline.errors import InvalidInputError, LaunchError, NotSavedError, StagingError
 from shardline.format.records import Pin, ResumePoint, SaveOutcome
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
@@ -51,6 +51,7 @@ class WorkerProtocol:
         self._launch = launch
         self._send = send
         self._attempts = Attempts()
+        self._no_room = ""
         self._sequence = self._committed_sequence = 0
         self._is_restoring = self._began_with_a_snapshot = False
         self._last_save: Flight | None = None
@@ -153,6 +154,8 @@ class WorkerProtocol:
 
     def hear(self, news: api.News, wall_time: float) -> None:
         match news:
+            case api.NoRoom(reason):
+                self._no_room = reason
             case api.Fenced(reason):
                 self.fenced = reason
             case api.RollCall():
@@ -273,6 +276,9 @@ class WorkerProtocol:
     def _why_not_to_save(self, step: int) -> Exception | None:
         if self.fenced:
             return LaunchError(self.fenced)
+        if reason := self._no_room:
+            self._no_room = ""
+            return StagingError(reason)
         if self._is_restoring:  # only a signal handler gets here
             return InvalidInputError("A restore is still filling the state, so a save would mix two steps.")
         if reason := self.continuity.why_not_to_save(step) or self._unequal_restores:
