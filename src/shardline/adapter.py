@@ -29,7 +29,7 @@ from shardline.state.tree import ARRAY, OBJECT, PLACED, Branch, Note, Tree, is_h
 from shardline.worker.aliases import Filled, one_object_error
 from shardline.worker.continuity import ProcessMemory, memory_of
 from shardline.worker.devices import Index, PageLocker, Read
-from shardline.worker.filling import keep_from_saves, refuse_half_filled
+from shardline.worker.filling import keep_from_saves
 from shardline.worker.fitting import numpy_dtype
 from shardline.worker.pinned import Contents
 from shardline.worker.scalars import SCALAR_TYPES, PackedScalars, Scalars, tree_entries
@@ -45,8 +45,8 @@ from shardline.worker.state import (
     require_saved_keys,
     shards_in,
 )
-from shardline.worker.taking import ClonesAndSamples
 from shardline.worker.template import Template, holds_dicts
+from shardline.worker.written import WATCHED_BYTES_MIN
 
 __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     # Listing a checkpoint, and checking a state against it
@@ -62,7 +62,6 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "numpy_dtype",
     "one_object_error",
     "outline_key",
-    "refuse_half_filled",
     "require_saved_keys",
     "same_name_error",
     "warn_of_passed_over",
@@ -96,12 +95,12 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "by_full_name",
     "pack_plain",
     "pack_value",
-    # Finding a state's memory ahead of the copy, and guarding it during an overlapped one
+    # Finding a state's memory ahead of the copy
     "Box",
-    "ClonesAndSamples",
     "FlatState",
     "LocatedState",
     "Sources",
+    "WATCHED_BYTES_MIN",
     # Implementing a `DeviceArray`
     "Index",
     "MIB",

@@ -51,5 +51,3 @@ def save_around(ckpt: Checkpointer, state: Any, change: Callable[[], object], st
 def assert_failed_for(outcome: Outcome, name: str) -> None:
     assert outcome.status == "failed"
     assert name in outcome.reason and "was changed while an overlapped save" in outcome.reason
-
-

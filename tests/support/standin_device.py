@@ -94,7 +94,9 @@ class Cuda:
             mock.patch.multiple(
                 torch.cuda,
                 mem_get_info=lambda _: (self.total - self.reserved, self.total),
-                memory_stats_as_nested_dict=lambda _: {"reserved_bytes": {"all": {"current": self.reserved, "peak": self.peak}}},
+                memory_stats_as_nested_dict=lambda _: {
+                    "reserved_bytes": {"all": {"current": self.reserved, "peak": self.peak}}
+                },
                 get_per_process_memory_fraction=lambda _: self.fraction,
             ),
             mock.patch.object(torch, "Stream", self._take_stream),

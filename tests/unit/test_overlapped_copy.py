@@ -57,7 +57,10 @@ def test_random_writes_to_and_beside_random_arrays(stager, monkeypatch):
         state = {"w": Shard(array, array.shape, (0,) * array.ndim, rng.randrange(replicas), replicas), "step": seed}
         first, stop = (edge - memory.ctypes.data for edge in np.lib.array_utils.byte_bounds(array))
         head, tail = -(memory.ctypes.data + first) % mmap.PAGESIZE, (memory.ctypes.data + stop) % mmap.PAGESIZE
-        ends, anywhere = np.r_[: min(first + head, stop), max(stop - tail, first) : len(memory)], rng.randrange(first, stop)
+        ends, anywhere = (
+            np.r_[: min(first + head, stop), max(stop - tail, first) : len(memory)],
+            rng.randrange(first, stop),
+        )
         for places in (np.r_[:first, stop : len(memory)], ends, anywhere):
             expected = staged(stager, state)
             try:

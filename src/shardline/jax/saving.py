@@ -52,6 +52,11 @@ class OnDevice(DeviceArray):
         return partial(_read, data)
 
     @staticmethod
+    def set_aside(arrays: Iterable[DeviceArray]) -> Iterable[DeviceArray]:
+        """A JAX array never changes, and `plan_reads` sees to those that are donated."""
+        return arrays
+
+    @staticmethod
     def target_for(host: NDArray[np.uint8]) -> NDArray[np.uint8]:
         return host
 

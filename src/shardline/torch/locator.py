@@ -19,7 +19,7 @@ from shardline.adapter import Box, FlatState, LocatedState, Scalars, Sources, pa
 from shardline.torch import tensors
 from shardline.torch.extra_state import has_engine, require_restorable_extra_state
 from shardline.torch.protocols import MARKS
-from shardline.torch.tensors import PLAIN_TYPES, InStorage, Sharder, parts_of, require_dense, version_of
+from shardline.torch.tensors import PLAIN_TYPES, InStorage, Sharder, parts_of, require_dense
 from shardline.torch.tree import Tree
 from shardline.torch.values import from_plain
 
@@ -30,18 +30,12 @@ class TensorColumns:
 
     names: list[str] = field(default_factory=list)
     tensors: list[Tensor] = field(default_factory=list)
-    locals: list[Tensor] = field(default_factory=list)
-    """The tensors that have the memory. FSDP may give a DTensor another local tensor during the copy."""
     storages: list[UntypedStorage] = field(default_factory=list)
-    sizes: list[int] = field(default_factory=list)
-    """Of the storages, in bytes."""
-    versions: list[int] = field(default_factory=list)
 
     def add(self, name: str, tensor: Tensor) -> None:
-        storage = (local := parts_of(tensor)[-1]).untyped_storage()
-        row = name, tensor, local, storage, storage.nbytes(), version_of(tensor, local)
-        for column, entry in zip(vars(self).values(), row, strict=True):
-            column.append(entry)
+        self.names.append(name)
+        self.tensors.append(tensor)
+        self.storages.append(parts_of(tensor)[-1].untyped_storage())
 
 
 class TreeToSave(Tree):
@@ -176,10 +170,7 @@ class Locator:
             elif signature != last or (view and not view.is_at(storage, pointer)):
                 changed[len(pointers)] = signature, self._work_out(columns.names[len(pointers)], tensor, local)
             pointers.append(pointer)
-            columns.locals.append(local)
             columns.storages.append(storage)
-            columns.sizes.append(size)
-            columns.versions.append(version_of(tensor, local))
         return known.updated(changed) if changed else known, pointers
 
     def _work_out(self, name: str, tensor: Tensor, local: Tensor) -> _Kept | None:

@@ -46,6 +46,7 @@ from shardline.worker.pinned import Description, Pinned
 from shardline.worker.staging import Copy, Stager
 from shardline.worker.state import State
 from shardline.worker.template import restore_state
+from shardline.worker.written import PageWatch
 
 T = TypeVar("T")
 
@@ -71,6 +72,18 @@ class _Copying:
     """The thread that makes or cancels the copy takes this and never releases it, so only one of those happens."""
     has_returned: bool = False
     """Whether `save` has returned. A signal handler that waited for a save which it had interrupted would hang."""
+    watch: PageWatch = field(default_factory=PageWatch)
+
+    def begin(self, copy: Copy, deadline: float) -> Copy:
+        """Run this aside. A signal handler may have called the save off, and given its arena to another."""
+        if not (rest := copy if self.copier.locked() else copy.begin(self.watch, deadline)):
+            raise _OverrunError
+        return rest
+
+    def end(self) -> None:
+        """Run this aside too, or on the copy thread."""
+        self.watch.close()
+        self.save._copy_is_over.set()
 
     @property
     def can_be_waited_for(self) -> bool:
@@ -78,7 +91,7 @@ class _Copying:
 
 
 class _OverrunError(Exception):
-    """The `stall_limit` has passed while plain values were encoded."""
+    """The `stall_limit` has passed before the copy thread got the copy."""
 
 
 class _Ending(NamedTuple):
@@ -227,8 +240,8 @@ class Checkpointer:
         saved. Some mistakes, such as shards that leave a gap, show only once all ranks have saved. After two such
         failures in a row the next call raises, unless the program has read the `status` of either.
 
-        With `overlap`, this returns before the arrays are copied, so do not change them until `Save.wait_staged()` has
-        returned. Plain values may be changed at once.
+        With `overlap`, this returns before large arrays are copied, so leave them alone until `Save.wait_staged()` has
+        returned. The checkpoint has the state as it was at this call, or the save fails and names what has changed.
         """
         return self._save(step, state, overlap, is_snapshot=False)
 
@@ -468,10 +481,12 @@ class Checkpointer:
                     save._copy_is_over = running[-1].save._copy_is_over
                 return save
             try:
-                copy = self._plan(state, flight, started + self._stall_limit)
+                copy = self._plan(state, flight, deadline := started + self._stall_limit, overlap)
+                if overlap:
+                    copy = self._link.aside(partial(copying.begin, copy, deadline))
             except _OverrunError:
                 self._fail_copy(flight, self._overrun())
-                save._copy_is_over.set()
+                self._link.aside(copying.end)
                 return save
             flight.stall_seconds = time.monotonic() - self._called_at if overlap else 0
             self._copy_thread.run(partial(self._stage, copying, flight, copy))
@@ -489,13 +504,13 @@ class Checkpointer:
         self._copyings = [*earlier, copying]
         return earlier, self._protocol.begin_save(copying.save, is_snapshot)
 
-    def _plan(self, state: State, flight: Flight, deadline: float) -> Copy:
+    def _plan(self, state: State, flight: Flight, deadline: float, overlap: bool) -> Copy:
         def require_time() -> None:
             if time.monotonic() > deadline:
                 raise _OverrunError
 
         try:
-            plan = partial(self._stager.plan, state, flight.attempt.step, deadline, flight.slot)
+            plan = partial(self._stager.plan, state, flight.attempt.step, deadline, flight.slot, overlap)
             return self._with_room(partial(_checking_time, require_time, plan), deadline)
         except StagingError as error:
             if not flight.attempt.is_snapshot:
@@ -525,7 +540,7 @@ class Checkpointer:
         except Exception as error:
             self._fail_copy(flight, error)
         finally:
-            copying.save._copy_is_over.set()
+            copying.end()
 
     def _overrun(self) -> TimeoutError:
         return TimeoutError(f"overran the stall_limit of {self._stall_limit:g} s")
@@ -540,7 +555,7 @@ class Checkpointer:
         for flight in self._link.locked(self._protocol.flights.undecided):  # it waits for a `_begin_save` under way
             if flight.save is copying.save:
                 if copying.copier.acquire(blocking=False):
-                    copying.save._copy_is_over.set()
+                    self._link.aside(copying.end)
                     self._give_up(flight, self._protocol.blame(error), isinstance(error, InvalidInputError))
                 copying.has_returned = True
                 copying.save._copy_is_over.wait()
@@ -550,7 +565,7 @@ class Checkpointer:
         for copying in self._link.locked(self._copyings_in_flight):
             flight = next((each for each in self._protocol.flights.undecided() if each.save is copying.save), None)
             if flight and not (flight.attempt.is_snapshot or copying.has_returned) and copying.copier.acquire(False):
-                copying.save._copy_is_over.set()
+                self._link.aside(copying.end)
                 outcome = SaveOutcome(flight.attempt, "skipped", f"On rank {self.rank}, a commit took its place.")
                 self._link.locked(partial(self._protocol.give_up, outcome))
 

@@ -1,6 +1,6 @@
 """Where the bytes of a state are at the moment of a save."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from ctypes import c_size_t
 from dataclasses import dataclass, field
 from typing import Any

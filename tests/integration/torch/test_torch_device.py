@@ -67,7 +67,9 @@ def test_planning_the_copy_of_replicas_does_not_wait_for_kernels(cuda: Cuda) -> 
 
 
 @pytest.mark.parametrize(("overlap", "is_full"), [(False, False), (True, False), (True, True)])
-def test_the_stall_limit_holds_behind_kernels_that_do_not_end(cuda: Cuda, opened: Open, overlap: bool, is_full: bool) -> None:
+def test_the_stall_limit_holds_behind_kernels_that_do_not_end(
+    cuda: Cuda, opened: Open, overlap: bool, is_full: bool
+) -> None:
     cuda.is_fragmented = is_full
     with opened(stall_limit=0.2) as ckpt, cuda.trainer_stream.running_kernels():
         outcome = ckpt.save(1, weights(2), overlap=overlap).wait(PATIENCE)
@@ -98,7 +100,8 @@ def test_the_replay_of_a_graph_during_the_copy_changes_nothing_in_the_save(cuda:
 
 
 @pytest.mark.parametrize(
-    "shortage", [{"reserved": 95 << 20, "peak": 95 << 20}, {"peak": 95 << 20}, {"fraction": 0.11}, {"is_fragmented": True}]
+    "shortage",
+    [{"reserved": 95 << 20, "peak": 95 << 20}, {"peak": 95 << 20}, {"fraction": 0.11}, {"is_fragmented": True}],
 )
 def test_without_room_for_a_clone_the_call_makes_the_transfer(cuda: Cuda, opened: Open, shortage: Any) -> None:
     vars(cuda).update(shortage)

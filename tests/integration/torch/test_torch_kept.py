@@ -6,17 +6,18 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pytest
 import torch
 from harness import PATIENCE, Cluster
+from overlapping import assert_failed_for, needs_watched_pages, save_around
 from torch import nn
 from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.tensor import DTensor, Partial, Replicate, Shard
 from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 
-from integration.torch.test_torch_overlap import assert_failed_for, save_around
 from shardline import InvalidInputError, Outcome
 from shardline.torch import Checkpointer, overlap, tensors
 
@@ -28,6 +29,9 @@ def ckpt(healthy: Cluster, request: pytest.FixtureRequest, monkeypatch: pytest.M
         monkeypatch.setattr(tensors, "is_on_host", lambda tensor: False)
     with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
         yield ckpt
+
+
+ON_THE_HOST = pytest.mark.parametrize("ckpt", ["on the host"], indirect=True)
 
 
 def move_storage(state: Any) -> None:
@@ -136,12 +140,15 @@ def test_memory_that_is_freed_before_a_copy_by_torch_is_not_read(
 ) -> None:
     monkeypatch.setattr(tensors, "is_on_host", lambda tensor: False)
     weight = nn.Parameter(torch.ones(1 << 24))
-    outcome = save_around(ckpt, {"w": weight}, lambda: weight.untyped_storage().resize_(0))
+    with mock.patch.object(tensors.QueuedWork, "wait", lambda *_: [weight.untyped_storage().resize_(0)]):
+        outcome = ckpt.save(1, {"w": weight}).wait(PATIENCE)
     assert outcome.status == "failed" and "memory was freed during the copy" in outcome.reason
 
 
+@needs_watched_pages
+@ON_THE_HOST
 def test_the_tensor_that_changed_is_named_whatever_its_strides(ckpt: Checkpointer) -> None:
-    state = {name: nn.Parameter(torch.ones(6, 40, 5).permute(2, 0, 1)[:, :, ::2]) for name in "abc"}
+    state = {name: nn.Parameter(torch.ones(60, 400, 5).permute(2, 0, 1)) for name in "abc"}
     for step, name in enumerate(state):
         assert_failed_for(save_around(ckpt, state, lambda: state[name].data[2:].mul_(2), step), repr(name))  # noqa: B023
 
@@ -179,11 +186,13 @@ def test_a_tensor_and_another_entry_of_its_name_are_refused(ckpt: Checkpointer, 
             ckpt.save(step, {"a": {"b": inner}, "a.b": outer})
 
 
+@needs_watched_pages
+@ON_THE_HOST
 def test_a_parameter_that_becomes_a_buffer_is_cloned_from_then_on(
     ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(overlap, "UNKNOWN_BYTES_MAX", 0)
-    model = nn.Linear(4, 4, bias=False)
+    model = nn.Linear(256, 256, bias=False)
     weight = model.weight.data
     assert_failed_for(save_around(ckpt, {"model": model}, lambda: weight.add_(1)), "'model.weight'")
     del model.weight
@@ -191,11 +200,14 @@ def test_a_parameter_that_becomes_a_buffer_is_cloned_from_then_on(
     assert save_around(ckpt, {"model": model}, lambda: weight.add_(1), 2) == Outcome("committed")
 
 
+@needs_watched_pages
+@ON_THE_HOST
 def test_a_name_that_passes_from_a_parameter_to_a_buffer_is_cloned_from_then_on(
     ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(overlap, "UNKNOWN_BYTES_MAX", 0)
-    norm = nn.BatchNorm1d(4)
+    norm = nn.BatchNorm1d(1 << 16)
+    ckpt.wait_before_step(_optimizer := torch.optim.SGD(norm.parameters()))
     weight, mean = norm.state_dict()["weight"], norm.state_dict()["running_mean"]
     assert_failed_for(save_around(ckpt, {"x": weight}, lambda: weight.add_(1)), "'x'")
     assert save_around(ckpt, {"x": mean}, lambda: mean.add_(1), 2) == Outcome("committed")

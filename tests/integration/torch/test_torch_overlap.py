@@ -3,8 +3,6 @@
 import copy
 import gc
 import secrets
-import threading
-import tracemalloc
 from collections.abc import Callable, Iterator
 from typing import Any
 from unittest import mock

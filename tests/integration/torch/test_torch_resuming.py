@@ -9,7 +9,6 @@ import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from concurrent.futures.process import BrokenProcessPool
 from typing import Any
 from unittest import mock
 
@@ -18,6 +17,7 @@ import pytest
 import torch
 import torch.distributed.checkpoint as dcp
 from harness import PATIENCE, Cluster
+from overlapping import save_around
 from torch import nn
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 from torch.distributed.checkpoint.state_dict_loader import _load_state_dict_from_keys
@@ -27,7 +27,6 @@ from torch.distributed.tensor import Replicate, Shard
 from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_module
 from torch_ranks import on_ranks, random_tensor, spread
 
-from integration.torch.test_torch_overlap import save_around
 from shardline import InvalidInputError, Keyed, Outcome
 from shardline.adapter import is_outline
 from shardline.torch import Checkpointer, StorageReader
@@ -278,36 +277,6 @@ def test_dcp_load_refuses_rows_that_dcp_misplaces(healthy: Cluster) -> None:
     on_ranks(healthy, 6, load_uneven_rows_through_dcp, secrets.token_hex(8))
 
 
-FREEING: dict[str, Callable[[Any], object]] = {
-    "resize the storage": lambda weight: weight.untyped_storage().resize_(0),
-    "share": lambda weight: weight.share_memory_(),
-    "send": lambda weight: torch.multiprocessing.reductions.reduce_storage(weight.untyped_storage()),
-    "grow the tensor": lambda weight: weight.data.resize_(1 << 27),
-    "grow like another": lambda weight: weight.data.resize_as_(torch.empty(1 << 27)),
-    "grow as an output": lambda weight: torch.empty(1 << 27, out=weight.data[:0]),
-}
-
-
-def free_during_the_copy(store: str, run: str, how: str) -> None:
-    """The weight is so large that the allocator gives its memory back to the kernel, so a read of it would crash."""
-    weight = nn.Parameter(random_tensor(1, (1 << 25,)))
-    with Checkpointer(store, run) as ckpt:
-        ckpt.prepare({"w": weight})
-        assert save_around(ckpt, {"w": weight}, lambda: FREEING[how](weight)) == Outcome("committed")
-        ckpt.restore({"w": (restored := torch.zeros(1 << 25))})
-    assert restored.equal(random_tensor(1, (1 << 25,)))
-
-
-CRASHES = pytest.mark.xfail(
-    strict=True, raises=BrokenProcessPool, reason="An operator that grows its output does not wait for the copy."
-)
-
-
-@pytest.mark.parametrize("how", [*list(FREEING)[:-1], pytest.param("grow as an output", marks=CRASHES)])
-def test_memory_is_not_freed_under_an_overlapped_copy(healthy: Cluster, how: str) -> None:
-    on_ranks(healthy, 1, free_during_the_copy, secrets.token_hex(8), how)
-
-
 def test_a_functionalized_pass_may_resize_during_an_overlapped_copy(ckpt: Checkpointer) -> None:
     forward = torch.func.functionalize(lambda x: x.new_empty(0).resize_(4).fill_(1.0) + x)
     assert save_around(ckpt, {"model": nn.Linear(2, 2)}, lambda: forward(torch.ones(4))) == Outcome("committed")
@@ -460,7 +429,6 @@ def test_a_group_s_numpy_array_stays_an_array(
     assert repr((group["rates"], group["scale"])) == repr((np.arange(3.0), ONES))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The search of the process misses frozen objects.")
 def test_an_overlapped_save_clones_a_large_buffer_of_a_frozen_module(ckpt: Checkpointer) -> None:
     (model := nn.Module()).register_buffer("mean", mean := torch.zeros(5 << 20))
     gc.freeze()

@@ -2,16 +2,13 @@
 
 import secrets
 from collections.abc import Iterator
-from typing import Any
 
-import numpy as np
 import pytest
 import torch
 from harness import PATIENCE, Cluster, outcome_of, tensor_of
+from overlapping import save_around
 from torch import nn
-from torch_ranks import Remote
 
-from integration.torch.test_torch_overlap import save_around
 from shardline.torch import Checkpointer
 
 UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A sound program makes the same calls.")
@@ -35,15 +32,6 @@ def test_an_overlapped_save_does_not_commit_a_later_write_through_numpy(ckpt: Ch
     if save_around(ckpt, {"w": weight}, lambda: weight.detach().numpy().put(1, 7)).status == "committed":
         ckpt.restore({"w": restored})
     assert not restored.any()
-
-
-@UNSEEN
-@pytest.mark.parametrize("home", [torch.Tensor.detach, Remote], ids=["no help from the kernel", "device"])
-def test_nor_where_the_kernel_cannot_watch(ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch, home: Any) -> None:
-    monkeypatch.setattr("shardline.worker.written._USERFAULTFD", None)
-    monkeypatch.setattr("shardline.torch.overlap.UNKNOWN_BYTES_MAX", 0)
-    items = np.zeros(1 << 16, np.float32)
-    assert save_around(ckpt, {"w": home(torch.from_numpy(items))}, lambda: items.put(9001, 7)).status == "failed"
 
 
 @UNSEEN

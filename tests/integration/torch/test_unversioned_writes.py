@@ -1,11 +1,9 @@
 """No write gets into an overlapped save, whatever makes it and whatever memory it is to."""
 
-import ctypes
 import faulthandler
 import gc
 import mmap
 import os
-import platform
 import secrets
 import sys
 import threading
@@ -13,7 +11,7 @@ import time
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
-from typing import Any, cast
+from typing import Any
 from unittest import mock
 
 import numpy as np
@@ -84,7 +82,9 @@ def test_what_cannot_be_watched_is_copied_at_once(ckpt: Checkpointer, tmp_path: 
 
 
 @pytest.mark.parametrize("home", [torch.Tensor.detach, Remote], ids=["no help from the kernel", "subclass"])
-def test_so_is_all_where_the_kernel_cannot_watch(ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch, home: Any) -> None:
+def test_so_is_all_where_the_kernel_cannot_watch(
+    ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch, home: Any
+) -> None:
     monkeypatch.setattr(written, "_USERFAULTFD", None)
     items = np.ones(ITEMS, np.float32)
     assert_saved_as_before(ckpt, nn.Parameter(home(torch.from_numpy(items))), lambda: items.put(9001, 7), 1)
