@@ -179,7 +179,7 @@ def test_the_core_checkpointer_gets_pytorch_s_plain_values_back_from_an_import(
     shardline(healthy, "import", tmp_path / "out", copy, "--trust-pickle")
     with CoreCheckpointer(healthy.store, copy, **options) as ckpt:
         ckpt.restore(state := dict.fromkeys(values))
-    assert repr(state) == repr(restored(healthy, copy, dict.fromkeys(values), 0)) == repr(values)
+    assert repr(state) == repr(restored(healthy, copy, dict.fromkeys(values), 1)) == repr(values)
 
 
 def test_an_import_below_the_run_s_highest_step_needs_consent(healthy: Cluster, tmp_path: Path) -> None:

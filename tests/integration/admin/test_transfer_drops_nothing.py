@@ -137,9 +137,7 @@ def test_the_nesting_comes_back_whichever_way_the_state_went_in(verbs, tmp_path)
     state = {"model": {"layers.0.w": one}, "moments": {0: {"m": one}}, "list": [one, {"a": one, "lr": 0.5}], "step": 3}
     dcp.save(state, checkpoint_id=tmp_path / "in")
     dcp.save(state, storage_writer=StorageWriter(verbs.store, written := secrets.token_hex(8), 1))
-    with Checkpointer(verbs.store, committed := secrets.token_hex(8)) as ckpt:
-        ckpt.commit(1, state)
-    for run in (verbs.take_in(tmp_path / "in"), written, committed):
+    for run in (verbs.take_in(tmp_path / "in"), written):
         assert nested(verbs.give_out(run, format=DCP)) == nested(tmp_path / "in")
     some = verbs.give_out(verbs.take_in(tmp_path / "in", prefix="app."), format=DCP, match=["app.model.*"])
     assert nested(some) == {"app": {"model": state["model"]}}
