@@ -124,3 +124,21 @@ def test_a_power_cut_is_sure_to_keep_only_what_was_synced_along_with_every_name_
         )
     assert set.intersection(*endings) == {"synced/whole"}
     assert set.union(*endings) == {"synced/whole", "synced/only-its-bytes", "unsynced/whole"}
+
+
+def test_room_is_set_aside_and_given_back(disk: Disk) -> None:
+    files, path = disk[0](), disk[1] / "reserve"
+    for size in (8192, 65536, 100, 0):
+        files.allocate(path, size)
+        assert files.size(path) == size
+
+
+def test_a_full_drive_has_room_only_for_what_is_freed_on_it() -> None:
+    files = Mount(drive := Drive())
+    files.allocate(Path("/reserve"), 100)
+    drive.is_full = True
+    files.allocate(Path("/reserve"), 100 - len(DATA))
+    files.write(Path("/first"), DATA, sync=True)
+    for fill in (partial(files.write, Path("/second"), DATA, sync=True), partial(files.allocate, Path("/reserve"), 91)):
+        with pytest.raises(OSError, match="No space"):
+            fill()

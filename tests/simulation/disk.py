@@ -22,6 +22,10 @@ class File:
     is_rotten: bool = False
     bad_sector: tuple[int, int] | None = None
     """Where a read fails, and with which error number. Such a file counts as rotten."""
+    allocated: int = 0
+
+    def size(self) -> int:
+        return max(len(self.data), self.allocated)
 
     def read(self, offset: int, size: int) -> bytes:
         if self.bad_sector and offset <= self.bad_sector[0] < offset + size:
@@ -43,8 +47,8 @@ class Folder:
             entry = (self.entries if random and random.random() < 0.3 else self.synced).get(name)
             if isinstance(entry, Folder):
                 kept[name] = entry.after_power_cut(random)
-            elif entry and entry.is_synced:
-                kept[name] = File(entry.data, True, entry.is_rotten, entry.bad_sector)
+            elif entry and (entry.is_synced or entry.allocated):
+                kept[name] = File(entry.data, True, entry.is_rotten, entry.bad_sector, entry.allocated)
             elif entry:
                 kept[name] = File(bytes(random.choice([0, len(entry.data)]) if random else 0), True, True)
         return Folder(kept, dict(kept), self.changed_at)
@@ -58,7 +62,7 @@ class Folder:
                 entry.is_synced = True
 
     def size(self) -> int:
-        return sum(each.size() if isinstance(each, Folder) else len(each.data) for each in self.entries.values())
+        return sum(each.size() for each in self.entries.values())
 
     def durable_file(self, path: str) -> File | None:
         found: File | Folder | None = self
@@ -89,7 +93,10 @@ class Drive:
         """Writes and syncs wait, as under `fsfreeze`. Listings and reads still work."""
         self.hangs_reads = False
         """Reads of fragments wait. Listings and writes still work."""
-        self.is_full = self.is_read_only = self.fails_syncs = False
+        self.is_read_only = self.fails_syncs = False
+        self.is_full = False
+        """Somebody else has taken every free byte. What the node frees from then on, it can use again."""
+        self._size_when_filled: int | None = None
         self.capacity: int | None = None
         """In bytes. Without one, the files take up no room."""
         self.holder: object = None
@@ -103,8 +110,15 @@ class Drive:
 
     def usage(self) -> Usage:
         total = self.capacity or _SIZE
-        used = total if self.is_full else min(self.root.size(), total) if self.capacity else 0
-        return Usage(total, used, total - used)
+        self.note_fullness()
+        room = min(total, total if self._size_when_filled is None else self._size_when_filled)
+        free = max(room - self.root.size(), 0) if self.is_full or self.capacity else total
+        return Usage(total, total - free, free)
+
+    def note_fullness(self) -> None:
+        """Call this before each change, since anybody may have set `is_full` meanwhile."""
+        if self.is_full != (self._size_when_filled is not None):
+            self._size_when_filled = self.root.size() if self.is_full else None
 
 
 class Mount(FileSystem):
@@ -140,7 +154,7 @@ class Mount(FileSystem):
         return [root, *below] if self.is_folder(root) else []
 
     def size(self, path: Path | str) -> int:
-        return len(self._file(path).data)
+        return self._file(path).size()
 
     def changed_at(self, folder: Path | str) -> int:
         return self._folder(folder).changed_at
@@ -166,6 +180,14 @@ class Mount(FileSystem):
 
     write = FileSystem.write  # it only calls `create`
 
+    def allocate(self, path: Path, size: int) -> None:
+        self._begin_change("write", path)
+        if not self.exists(path):
+            self._link(path, File(b""))
+        if size - (file := self._file(path)).size() > self._drive.usage().free:
+            raise _error(errno.ENOSPC)
+        file.data, file.allocated = file.data[:size], size
+
     def sync_folder(self, folder: Path) -> None:
         if isinstance(found := self._find(folder), File):
             return
@@ -178,7 +200,7 @@ class Mount(FileSystem):
     def make_folder(self, folder: Path) -> None:
         if not self.is_folder(folder):
             self._begin_change("create", folder)
-            if self._drive.is_full:
+            if self._drive.is_full and not self._drive.usage().free:
                 raise _error(errno.ENOSPC)
             if isinstance(found := self._look_up(folder), File):
                 raise _error(errno.EEXIST)
@@ -220,6 +242,7 @@ class Mount(FileSystem):
         for watcher in list(self._drive.watchers):
             watcher(verb, str(path))
         self._wait(0)  # the process may just have been killed
+        self._drive.note_fullness()
 
     def _sync(self, path: Path) -> None:
         self._wait(self._drive.sync_seconds)
