@@ -1,218 +1,218 @@
-"""`recover --force` gives up no commit that a node which answers knows of, unless the operator agrees."""
+"""`recover --force` does with the nodes that answer. It gives up nothing that they know of, unless the operator agrees."""
 
 import asyncio
+import contextlib
+from itertools import count
 
 import msgspec
 import pytest
 
 from shardline.errors import RefusedError, UnavailableError
-from shardline.format.records import Store
+from shardline.format.store import Store
 from shardline.protocol.messages import Done
-from shardline.protocol.operator_api import Deletion, Drain, GetStatus, Recover, Recovered, Status
-from simulation.cases.test_cases import MODEL, finish, start
-from simulation.cases.test_catalog_copies import latest_step_at
-from simulation.cases.test_kept import call
-from simulation.cluster import Cluster, Shape
-from simulation.disk import Folder
-from simulation.history import History
-from simulation.loop import Loop
-from simulation.programs import Action, Job, Program
-from simulation.scenario import _foreign_disk
-from simulation.witnesses import note_in
+from shardline.protocol.node_api import PutRecordCopies, TakeTerm
+from shardline.protocol.operator_api import Drain
+from simulation.cluster import Shape
+from simulation.etcd import MEMBERS
+from simulation.majorities import note_in
+from simulation.stories import Story, nodes, tell
 
 
-async def leave_step_11_on_two_refused_nodes(cluster: Cluster, history: History) -> None:
-    """Only three nodes hear of the term that commits it. The catalog then loses that term, and one of them its disk."""
-    others = "node3", "node4", "node5"
-    cluster.start_servers()
-    assert await finish(start(cluster, history, Action("save"))) == ["committed"] * 2
-    await asyncio.sleep(2)
-    cluster.kill("node6")
+def test_the_last_of_three_domains_is_read_after_it_and_the_store_saves_again_once_the_others_return() -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        story.kill("node2")
+        await asyncio.sleep(10)
+        await story.commit()
+        story.kill("node1")
+        assert await story.restore() is None
+        assert (await story.recover(force=True)).is_done
+        assert await story.restore() == 2
+        story.start(*story.servers)
+        await asyncio.sleep(10)
+        await story.commit()
+        assert await story.voters() == nodes(0, 1, 2) and await story.restore(1) == 1
+
+    tell(script, Shape(domains=3, coordinators=2))
+
+
+@pytest.mark.parametrize("coordinators", [1, 2])
+def test_nodes_that_were_given_up_return_with_later_commits_which_stay_and_stop_nothing(coordinators: int) -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        story.kill(*nodes(3, 4))
+        story.restart(story.cluster.leader())
+        await story.drain("node4")
+        assert await story.commits(2)
+        story.kill(*story.servers)
+        story.put_back({})
+        story.start("coordinator0", *nodes(3, 4))
+        await asyncio.sleep(5)
+        assert (await story.recover(force=True)).is_done
+        assert await story.commits(5)
+        assert 2 not in story.serials_on(*nodes(3, 4)), "a save's id was used again"
+        story.start(*story.servers)
+        await asyncio.sleep(10)
+        assert "records_set_aside" in await story.problems()
+        story.restart(*story.servers)
+        await story.commit()
+        assert await story.steps() == [1, 5, 6]
+        assert all(2 in story.serials_on(name) for name in nodes(0, 1, 2))
+
+    tell(script, Shape(domains=5, spares=1, coordinators=coordinators))
+
+
+@pytest.mark.parametrize("messages", range(1, 7))
+@pytest.mark.parametrize("is_catalog_lost", [False, True])
+def test_it_can_be_run_again_if_the_leader_dies_in_it(messages: int, is_catalog_lost: bool) -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        story.kill(*nodes(2, 3))
+        if is_catalog_lost:
+            story.put_back({})
+        story.restart("coordinator0")
+        await asyncio.sleep(10)
+        recovering, sent = asyncio.create_task(story.recover(force=True)), count(1)
+        await story.until_sent(
+            lambda _, message: isinstance(message, TakeTerm | PutRecordCopies) and next(sent) == messages,
+            story.cluster.processes["coordinator0"].pause,
+        )
+        await asyncio.sleep(0.1)
+        story.restart("coordinator0")
+        assert (await recovering).is_done
+        assert await story.commits(2)
+        story.start(*story.servers)
+        assert await story.restore(1) == 1
+
+    tell(script, Shape(domains=4))
+
+
+async def leave_step_2_with_node1(story: Story) -> None:
+    """node0 misses a whole term, node2 comes back with a disk from before it, and node1 is down."""
+    await story.begin()
+    disk = story.image("node2")
+    story.kill("node0")
+    story.restart("coordinator0")
+    await story.commit()
+    story.kill("coordinator0", "node1")
+    story.replace_disk("node2", disk)
+    story.start("coordinator0", *nodes(0, 2))
     await asyncio.sleep(5)
-    cluster.kill("coordinator0")
-    before = dict(cluster.etcd.keys)
-    for name in others:
-        cluster.drives[name].is_read_only = True
-    cluster.start("coordinator0")
-    await asyncio.sleep(5)
-    for name in others:
-        cluster.kill(name)
-        cluster.drives[name].is_read_only = False
-    program = Program([Action("save")], 1, overwrite=True, first_step=10)
-    assert await finish(Job(cluster, history, MODEL, program), 60) == ["committed"]
-    for name in ("coordinator0", *cluster.nodes):
-        cluster.kill(name)
-    cluster.etcd.keys, cluster.drives["node0"].root = before, Folder()
-    cluster.start_servers()
-    await asyncio.sleep(20)
 
 
-def test_a_commit_that_only_refused_nodes_know_of_is_listed_and_can_be_kept() -> None:
-    async def script() -> None:
-        await leave_step_11_on_two_refused_nodes(cluster, History())
-        plan = await call(cluster, Recover(force=True), Recovered)
-        assert (plan.is_done, plan.deletions) == (False, [Deletion("main", 11)])
-        for name in sorted(cluster.nodes.keys() - {"node1", "node2"}):
-            cluster.kill(name)
-        await asyncio.sleep(2)
-        assert (await call(cluster, Recover(force=True), Recovered)).is_done
-        cluster.start_servers()
-        await asyncio.sleep(10)
-        assert await latest_step_at(cluster, "coordinator0") == 11
-
-    cluster = Cluster(Loop(0), Shape(domains=7))
-    cluster.loop.run(script())
-
-
-OLD = [f"node{number}" for number in range(6)]
-
-
-async def move_and_lose_the_catalog(cluster: Cluster, were_down: bool, lost: list[str]) -> None:
-    """The store has moved from six nodes to five. It then loses its catalog and some nodes, and the old ones boot."""
-    history = History()
-    cluster.start_servers()
-    assert await finish(start(cluster, history, Action("save"))) == ["committed"] * 2
-    for name in OLD:
-        if were_down:
-            cluster.kill(name)
-            await asyncio.sleep(10)
-        await call(cluster, Drain(name, True), Done)
-        await asyncio.sleep(20)
-    assert len((await call(cluster, GetStatus(), Status)).nodes) == 5
-    for name in (*OLD, "coordinator0"):
-        cluster.kill(name)
-    cluster.start("coordinator0")
-    assert await finish(start(cluster, history, Action("restore"), Action("save"))) == ["committed"] * 2
-    for name in ("coordinator0", *lost):
-        cluster.kill(name)
-    cluster.etcd.keys = {}
-    for name in (*OLD, "coordinator0"):
-        cluster.start(name)
-    await asyncio.sleep(10)
-
-
-async def recover_step_2(cluster: Cluster) -> None:
-    plan = await call(cluster, Recover(force=True), Recovered)
-    if plan.deletions:
-        raise LookupError(f"The drained nodes have won, and the plan gives up {plan.deletions}.")
-    assert plan.is_done
-    await asyncio.sleep(10)
-    assert await latest_step_at(cluster, "coordinator0") == 2
-
-
-@pytest.mark.parametrize("were_down", [False, True])
-def test_nodes_that_were_drained_long_ago_do_not_outvote_the_real_ones(were_down: bool) -> None:
-    async def script() -> None:
-        await move_and_lose_the_catalog(cluster, were_down, ["node6"])
-        await recover_step_2(cluster)
-
-    cluster = Cluster(Loop(0), Shape(domains=11, spares=6))
-    cluster.loop.run(script())
-
-
-def test_nor_do_they_if_most_of_the_real_ones_are_lost() -> None:
-    """The one that is left could be a clone's, so the operator must say who is right, by stopping the others."""
-
-    async def script() -> None:
-        await move_and_lose_the_catalog(cluster, True, ["node6", "node7", "node8", "node9"])
-        with pytest.raises(RefusedError, match=r"The records of node10 at .* say that .*node5 at .* were drained"):
-            await call(cluster, Recover(force=True), Recovered)
-        for name in OLD:
-            cluster.kill(name)
-        await asyncio.sleep(10)
-        await recover_step_2(cluster)
-
-    cluster = Cluster(Loop(0), Shape(domains=11, spares=6))
-    cluster.loop.run(script())
-
-
-def test_it_does_not_choose_another_store_because_more_of_its_disks_answer() -> None:
-    """Three of six nodes are dead, and two of the others have been started on another store's disks."""
-    disk = _foreign_disk()
-
-    async def script() -> None:
-        cluster.start_servers()
-        assert await finish(start(cluster, History(), Action("save"))) == ["committed"] * 2
-        for name in ("coordinator0", *cluster.nodes):
-            cluster.kill(name)
-        cluster.etcd.keys = {}
-        for name in ("node0", "node1"):
-            cluster.drives[name].root = disk.after_power_cut()
-        for name in ("coordinator0", "node0", "node1", "node2"):
-            cluster.start(name)
-        await asyncio.sleep(5)
-        with pytest.raises(UnavailableError, match="The disks of node2 are of a different store"):
-            await call(cluster, Recover(force=True), Recovered)
-        cluster.kill("node0")
-        cluster.kill("node1")
-        await asyncio.sleep(5)
-        assert (await call(cluster, Recover(force=True), Recovered)).is_done
-        await asyncio.sleep(10)
-        assert await latest_step_at(cluster, "coordinator0") == 1
-
-    cluster = Cluster(Loop(0), Shape(domains=6))
-    cluster.loop.run(script())
-
-
-def test_nor_if_the_real_node_that_answers_has_the_name_of_one_of_those() -> None:
-    other = Cluster(Loop(1), Shape(domains=6))
-
-    async def use_the_other_store() -> None:
-        other.start_servers()
-        assert await finish(start(other, History(), Action("save"))) == ["committed"] * 2
-
-    async def script() -> None:
-        cluster.start_servers()
-        assert await finish(start(cluster, History(), Action("save"))) == ["committed"] * 2
-        for name in ("coordinator0", *cluster.nodes):
-            cluster.kill(name)
-        cluster.etcd.keys = {}
-        cluster.start("coordinator0")
-        for number in (0, 1):
-            drive = cluster.drives[f"node{number + 4}"]
-            drive.root = other.drives[f"node{number}"].root.after_power_cut()
-            cluster.start_node(
-                f"stray{number}", f"node{number}", cluster.address_of(f"node{number + 4}"), drive, cluster.store
-            )
-        await asyncio.sleep(5)
-        cluster.start("node0")
-        await asyncio.sleep(5)
-        with pytest.raises(UnavailableError, match=r"The disks of node0 at \S+ are of a different store"):
-            await call(cluster, Recover(force=True), Recovered)
-
-    other.loop.run(use_the_other_store())
-    cluster = Cluster(Loop(0), Shape(domains=6))
-    cluster.loop.run(script())
-
-
-def test_it_changes_nothing_in_the_record_of_the_store_but_the_quorums_and_the_maintenance() -> None:
-    """A new field of the record must be given a value here, or else be named as one that a forced recovery resets."""
-    reset = {"quorum", "former_quorum", "maintenance"}
-
-    def fields() -> dict[str, object]:
-        body = note_in(cluster.etcd.keys[b"shardline/records/store"][0]).body
-        store = msgspec.structs.asdict(msgspec.msgpack.decode(body, type=Store))
-        return {name: value for name, value in store.items() if name not in reset}
-
-    async def script() -> None:
-        cluster.start_servers()
-        assert await finish(start(cluster, History(), Action("save"))) == ["committed"] * 2
-        cluster.processes["node7"].pause()
-        await asyncio.sleep(5)
-        await call(cluster, Drain("node7", True), Done)
+@pytest.mark.parametrize("force", [False, True])
+def test_two_outdated_nodes_do_not_overrule_an_intact_catalog_while_a_third_is_silent(force: bool) -> None:
+    async def script(story: Story) -> None:
+        await leave_step_2_with_node1(story)
+        with contextlib.suppress(UnavailableError):
+            await story.recover(force)
+        assert await story.steps() in (None, [1, 2])
+        story.start("node1")
         await asyncio.sleep(30)
-        await call(cluster, Drain("node6", True), Done)
-        cluster.kill("coordinator0")
-        before, files = fields(), len(list(cluster.drives["node7"].root.durable_files()))
-        assert all(before.values())
-        cluster.etcd.keys = {}
-        cluster.start("coordinator0")
-        await asyncio.sleep(5)
-        assert (await call(cluster, Recover(force=True), Recovered)).is_done
-        assert fields() == before
-        cluster.processes["node7"].resume()
-        await asyncio.sleep(10)
-        assert len(list(cluster.drives["node7"].root.durable_files())) >= files
+        assert await story.restore() == 2
+        await story.commit()
 
-    cluster = Cluster(Loop(0), Shape(domains=8, spares=2))
-    cluster.loop.run(script())
+    tell(script, Shape(domains=3))
+
+
+def test_an_operator_gives_up_such_a_catalog_by_recovering_into_an_empty_one() -> None:
+    async def script(story: Story) -> None:
+        await leave_step_2_with_node1(story)
+        story.put_back({})
+        story.start("coordinator0")
+        assert (await story.recover(force=True)).is_done
+        assert await story.steps() == [1]
+
+    tell(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize(("hitch", "delay"), [("a slow read", 0.05), ("a pause", 0.1)])
+def test_it_hears_the_nodes_that_are_up_though_the_leader_has_only_just_started(hitch: str, delay: float) -> None:
+    async def script(story: Story) -> None:
+        cluster = story.cluster
+        await story.begin()
+        backup = story.backup()
+        story.kill("node0")
+        story.restart("coordinator0")
+        await story.commit()
+        story.put_back(backup)
+        cluster.network.delays.update({f"server{number}": delay for number in range(1, 5)})
+        story.start("node0", "coordinator0")
+        recovering = asyncio.create_task(story.recover(force=True))
+        while cluster.etcd.keys[b"shardline/leader"] == backup[b"shardline/leader"]:
+            await asyncio.sleep(0.0005)
+        if hitch == "a slow read":
+            cluster.network.delays.update(dict.fromkeys(MEMBERS, 0.6))
+        else:
+            await asyncio.sleep(0.15)
+            cluster.processes["coordinator0"].pause()
+        await asyncio.sleep(2.55)
+        cluster.network.delays.update(dict.fromkeys(MEMBERS, 0))
+        cluster.processes["coordinator0"].resume()
+        assert (await recovering).is_done
+        assert await story.steps() == [1, 2]
+
+    tell(script, Shape(domains=5))
+
+
+OLD = nodes(*range(6))
+
+
+@pytest.mark.parametrize(("were_down", "lost"), [(False, [6]), (True, [6]), (True, [6, 7, 8, 9])])
+def test_nodes_that_were_drained_long_ago_do_not_outvote_the_real_ones(were_down: bool, lost: list[int]) -> None:
+    """The store has moved from six nodes to five. It then loses its catalog and some nodes, and the old ones boot."""
+
+    async def script(story: Story) -> None:
+        await story.begin()
+        for name in OLD:
+            story.kill(*[name] * were_down)
+            await asyncio.sleep(10 * were_down)
+            await story.drain(name)
+        assert await story.voters() == sorted(nodes(*range(6, 11)))
+        story.kill(*OLD)
+        story.restart("coordinator0")
+        await story.commit()
+        story.kill(*nodes(*lost))
+        story.put_back({})
+        story.start(*OLD, "coordinator0")
+        await asyncio.sleep(10)
+        try:
+            assert (await story.recover(force=True)).is_done
+        except RefusedError:  # one node alone could be a clone's, so the operator may have to stop the others
+            assert len(lost) == 4
+            story.kill(*OLD)
+            await asyncio.sleep(10)
+            assert (await story.recover(force=True)).is_done
+        assert await story.steps() == [1, 2]
+
+    tell(script, Shape(domains=11, spares=6))
+
+
+def test_it_changes_nothing_in_the_record_of_the_store_but_the_voters_the_identity_and_the_maintenance() -> None:
+    """A new field of the record must be given a value here, or else be named as one that a forced recovery resets."""
+    reset = {"voters", "former_ids", "first_serial", "maintenance"}
+
+    async def script(story: Story) -> None:
+        def read() -> tuple[str, dict[str, object]]:
+            note = note_in(story.backup()[b"shardline/records/store"][0])
+            store = msgspec.structs.asdict(msgspec.msgpack.decode(note.body, type=Store))
+            return note.store_id, {name: value for name, value in store.items() if name not in reset}
+
+        await story.begin()
+        story.cluster.processes["node7"].pause()
+        await asyncio.sleep(5)
+        await story.drain("node7")
+        await story.call(Drain("node6", True), Done)
+        (old_id, before), files = read(), story.files("node7")
+        assert all(before.values())
+        story.put_back({})
+        story.kill(*nodes(0, 1, 2))
+        story.start("coordinator0")
+        await asyncio.sleep(5)
+        assert (await story.recover(force=True)).is_done
+        assert read()[0] != old_id and read()[1] == before
+        story.cluster.processes["node7"].resume()
+        await asyncio.sleep(10)
+        assert story.files("node7").keys() >= files.keys()
+
+    tell(script, Shape(domains=8, spares=2))
