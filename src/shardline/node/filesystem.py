@@ -11,10 +11,15 @@ import os
 import shutil
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
+import msgspec
+
+from shardline.format.checksums import without_crc
 from shardline.node.direct_io import read_ranges, write_all
 from shardline.runtime.files import close_to_others, sync_directory
+
+T = TypeVar("T")
 
 SHORTAGES = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN
 """These errors say nothing about a file. After any other failed read, the fragment counts as damaged and is rebuilt.
@@ -116,6 +121,13 @@ class FileSystem:
             if sync:
                 file.sync()
 
+    def allocate(self, path: Path, size: int) -> None:
+        """Make the file take exactly so much room. It need not exist. Shrinking it works on a full disk too."""
+        with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0) as file:
+            if size > file.seek(0, os.SEEK_END):
+                os.posix_fallocate(file.fileno(), 0, size)
+            file.truncate(size)
+
     def sync_folder(self, folder: Path) -> None:
         sync_directory(folder)
 
@@ -132,3 +144,10 @@ class FileSystem:
     def remove_tree(self, folder: Path) -> None:
         """Remove as much as can be removed, and raise nothing."""
         shutil.rmtree(folder, ignore_errors=True)
+
+
+def read_checked(files: FileSystem, path: Path, kind: type[T]) -> T | None:
+    """Decode a small file that ends with a checksum. Return None if it is missing or damaged."""
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        return msgspec.msgpack.decode(without_crc(files.read(path)) or b"", type=kind)
+    return None

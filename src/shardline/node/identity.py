@@ -13,20 +13,22 @@ from pathlib import Path
 import msgspec
 
 from shardline.errors import InvalidInputError
-from shardline.format.checksums import with_crc, without_crc
-from shardline.node.filesystem import FileSystem
+from shardline.format.checksums import with_crc
+from shardline.node.filesystem import FileSystem, read_checked
 from shardline.runtime import clock
 
 log = logging.getLogger(__name__)
 
 IDENTITY_FILE = "shardline-disk"
 BOOKMARK_FILE = "shardline-scrub"
+TERM_FILE = "shardline-term"
+RESERVE_FILE = "shardline-reserve"
 TEMPORARY_NAME = re.compile("[0-9a-f]{16}")
 """How a node names what it puts in incoming/ and trash/. It deletes nothing else there."""
 
 _PARTIAL_FILE = IDENTITY_FILE + ".new"
-_HARMLESS = {IDENTITY_FILE, BOOKMARK_FILE, _PARTIAL_FILE, "lost+found"}
-_FOLDERS = {"notes", "saves", "incoming", "trash"}
+_HARMLESS = {IDENTITY_FILE, BOOKMARK_FILE, TERM_FILE, RESERVE_FILE, _PARTIAL_FILE, "lost+found"}
+_FOLDERS = {"notes", "aside", "saves", "incoming", "trash"}
 
 
 class Identity(msgspec.Struct, frozen=True):
@@ -37,18 +39,23 @@ class Identity(msgspec.Struct, frozen=True):
 
 class IdentityFile:
     def __init__(self, root: Path, files: FileSystem, has_valid_data: Callable[[], bool]) -> None:
-        """Raise unless the folder is unused or a node's. The caller has changed nothing in it yet."""
+        self.store_id: str | None = None
         self._root = root
         self._files = files
         self._has_valid_data = has_valid_data
         self._lock = clock.lock()
-        found = self._read()
-        if found is None and (stray := self._find_stray_entry()) and not has_valid_data():
+        self._disk_id = clock.new_name(8)
+
+    def adopt(self) -> None:
+        """Raise unless the folder is unused or a node's. The caller has changed nothing in it yet."""
+        if found := self._read():
+            self._disk_id, self.store_id = found.disk_id, found.store_id
+        elif (stray := self._find_stray_entry()) and not self._has_valid_data():
             raise InvalidInputError(
-                f"{root} is not a storage node's folder: it holds {stray!r}, and no identity, record copy or fragment "
-                "that is valid. Nothing in it was changed. Give --dir an empty folder, or one that a node has used."
+                f"{self._root} is not a storage node's folder: it holds {stray!r}, and no identity, record copy or "
+                "fragment that is valid. Nothing in it was changed. Give --dir an empty folder, or one that a node has "
+                "used."
             )
-        self._disk_id = found.disk_id if found else clock.new_name(8)
 
     def check(self) -> Identity | None:
         """Return what the file says, if it is there. Raise if the folder has been swapped under the running node."""
@@ -64,26 +71,22 @@ class IdentityFile:
             )
         return found
 
-    def renew(self, store_id: str | None) -> None:
+    def renew(self) -> None:
         """Write the file if it is missing or rotten, or does not name the store yet."""
         with self._lock:
             found = self.check()
-            if found and (found.store_id or not store_id):
+            if found and self.store_id in (None, found.store_id):
                 return
-            data = with_crc(msgspec.msgpack.encode(Identity(self._disk_id, store_id)))
+            data = with_crc(msgspec.msgpack.encode(Identity(self._disk_id, self.store_id)))
             # A node on a full or read-only disk must still serve what it has. Its next write tries again.
             with contextlib.suppress(OSError):
                 self._files.write(self._root / _PARTIAL_FILE, memoryview(data), sync=True)
                 self._files.rename(self._root / _PARTIAL_FILE, self._root / IDENTITY_FILE)
                 self._files.sync_folder(self._root)
-                log.info("%s is disk %s of store %s", self._root, self._disk_id, store_id or "(none yet)")
+                log.info("%s is disk %s of store %s", self._root, self._disk_id, self.store_id or "(none yet)")
 
     def _read(self) -> Identity | None:
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            return msgspec.msgpack.decode(
-                without_crc(self._files.read(self._root / IDENTITY_FILE)) or b"", type=Identity
-            )
-        return None
+        return read_checked(self._files, self._root / IDENTITY_FILE, Identity)
 
     def _find_stray_entry(self) -> str | None:
         """Name something that a node with no data would not have left.

@@ -5,7 +5,6 @@ import contextlib
 import logging
 import socket
 from collections.abc import Iterable, Iterator
-from itertools import count
 from pathlib import Path
 
 from shardline.errors import (
@@ -16,7 +15,6 @@ from shardline.errors import (
     ShardlineError,
     UnavailableError,
 )
-from shardline.format.records import STORE_KEY
 from shardline.format.segments import RECORDS_BYTES_MAX, Blocks
 from shardline.limits import NODE_HEARTBEAT_SECONDS_MAX, TRANSFER_SECONDS
 from shardline.node import rebuild
@@ -42,8 +40,10 @@ from shardline.runtime.tasks import in_thread, wait_for_event
 log = logging.getLogger(__name__)
 
 JobRequest = api.PutFragment | api.GetRecords | api.Inspect | api.Ping
-_RecordCopyRequest = api.PutRecordCopies | api.DropRecordCopies | api.GetRecordCopies | api.GetOrigin
-Request = JobRequest | _RecordCopyRequest | api.Rebuild | api.DropOrphans | api.DropDuplicates | api.PollNode
+_RecordRequest = (
+    api.GetOrigin | api.ListRecords | api.GetRecordCopies | api.TakeTerm | api.SetRecordAside | api.PutRecordCopies
+)
+Request = JobRequest | _RecordRequest | api.Rebuild | api.DeleteDead | api.DropOrphans | api.DropDuplicates | api.PollNode
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _STREAM_IDLE_SECONDS = 600.0
@@ -71,10 +71,6 @@ class Node:
         self._address = ""
         self._coordinators: list[str] = []
         self._process_id = clock.new_id()
-        self._last_leader, self._tenure = b"", api.Tenure(self._process_id)
-        self._marks = count(self._process_id // 2 + 1)
-        self._reported: tuple[int, dict[str, int]] = next(self._marks), {}
-        """The versions of the record copies at the last poll, and their mark. Polls run on several threads."""
         self._token = token
         self._client = Client(token)
         self._disk = Disk(folder, files, page_saves)
@@ -110,6 +106,8 @@ class Node:
         yield Metric("node_disk_wait_seconds", "Of the oldest call that is under way.", self._monitor.longest_wait())
 
     async def _handle(self, request: Request, connection: Connection) -> Message | None:
+        if isinstance(request, _RecordRequest):
+            return await self._handle_records(request)
         match request:
             case api.PutFragment(fragment, write_key):
                 if not connection.is_operator and api.segment_id_for(fragment.save, write_key) != fragment.segment.id:
@@ -127,19 +125,17 @@ class Node:
                     is_intact = await self._inspect(fragment, sections)
                     is_gone = not is_intact and await self._monitor.call("read", self._disk.lacks, fragment)
                     return api.Inspected(is_intact, is_gone)
-            case api.Rebuild(fragment, holders):
+            case api.Rebuild(fragment, holders, term):
+                self._disk.records.require_term(term)
                 self._monitor.require("write")
                 self._require_not_dropping(fragment)  # a deletion that waits for the disk would take the new file
                 async with sending_keepalives(connection, is_stuck=self._monitor.has_stuck_write):
                     await self._monitor.call("write", self._disk.require_sound_path, fragment)
                     with self._writing_partial(fragment, is_from_job=False) as partial:
                         await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders), request.is_urgent)
-            case api.PutRecordCopies(record_copies, run_keys):
-                for record_copy in record_copies:
-                    await self._monitor.call("write", self._disk.keep, record_copy, record_copies, run_keys)
+            case api.DeleteDead(term, runs):
+                await self._monitor.call("write", self._disk.delete_dead, term, runs)
                 self._has_trash.set()
-            case api.DropRecordCopies(terms):
-                await self._monitor.call("write", self._disk.drop_record_copies, terms)
             case api.DropOrphans():
                 await self._monitor.call("write", self._disk.drop_orphans, request)
             case api.DropDuplicates():
@@ -148,16 +144,27 @@ class Node:
             case api.Ping(padding) if padding:
                 await connection.send(Done(), memoryview(padding))
                 return None
-            case api.GetRecordCopies(batch):
-                return api.batch_of(list(self._disk.record_copies.values()), batch)
-            case api.GetOrigin():
-                return api.OriginReply(self._disk.origin(), self._tenure)
-            case api.PollNode(leader=leader):
-                if leader and leader != self._last_leader:
-                    self._last_leader = leader
-                    self._tenure = api.Tenure(self._process_id, self._tenure.changes_of_leader + 1)
+            case api.PollNode():
                 self._rebuilder.throttle.set_busy(request.is_store_busy)
                 return await self._poll(request)
+        return Done()
+
+    async def _handle_records(self, request: _RecordRequest) -> Message:
+        records = self._disk.records
+        match request:
+            case api.GetOrigin():
+                return api.OriginReply(records.origin())
+            case api.ListRecords():
+                return records.listing()
+            case api.GetRecordCopies(batch):
+                return api.batch_of(list(records.copies.values()), batch)
+            case api.TakeTerm(lead, former_ids):
+                return await self._monitor.call("write", records.take_term, lead, former_ids)
+            case api.SetRecordAside(lead, key, stamp, is_replaced):
+                await self._monitor.call("write", records.set_aside, lead, key, stamp, is_replaced)
+            case api.PutRecordCopies(lead, record_copies):
+                for record_copy in record_copies:
+                    await self._monitor.call("write", records.keep, lead, record_copy)
         return Done()
 
     async def _put(self, fragment: api.Fragment, connection: Connection) -> None:
@@ -263,15 +270,12 @@ class Node:
 
     def _node_report(self, poll: api.PollNode) -> api.NodeReport:
         disk = self._disk
-        versions, page = disk.record_versions(), disk.page(poll.cursor, poll.uploading, poll.wanted)
+        disk.records.check_files()
+        page = disk.page(poll.cursor, poll.uploading, poll.wanted)
         self._usage = usage = disk.usage()
-        last_mark, last = self._reported
-        mark = last_mark if versions == last else next(self._marks)
-        self._reported, lists_changes = (mark, versions), poll.versions_mark == last_mark
         return api.NodeReport(
             self._name,
-            disk.origin(),
-            _changes(last, versions) if lists_changes else versions,
+            disk.records.origin(),
             page,
             self._traffic,
             usage.free,
@@ -281,9 +285,7 @@ class Node:
             self._process_id,
             unissued_bytes=disk.unissued_bytes(),
             coordinators=self._coordinators,
-            tenure=self._tenure,
-            versions_mark=mark,
-            lists_changes=lists_changes,
+            set_aside=disk.records.all_set_aside(),
         )
 
     async def _send_heartbeats(self, coordinator: str, coordinators: list[str], address: str) -> None:
@@ -292,7 +294,7 @@ class Node:
         while True:
             pause = _HEARTBEAT_SECONDS
             try:
-                origin = self._disk.origin()
+                origin = self._disk.records.origin()
                 request = NodeHeartbeat(self._name, address, origin, coordinators, self._domain, self._process_id)
                 reply = await self._client.call(coordinator, request, NodeHeartbeatReply)
             except ShardlineError as error:  # a standby is unavailable too, and that is no trouble
@@ -320,8 +322,3 @@ class Node:
                 await in_thread(self._disk.sweep)
             self._client.close_unused(rebuild.IDLE_SECONDS)
             await wait_for_event(self._has_trash, _SWEEP_SECONDS)
-
-
-def _changes(last: dict[str, int], versions: dict[str, int]) -> dict[str, int]:
-    gone = {key: 0 for key in last if key not in versions and key != STORE_KEY}
-    return gone | {key: version for key, version in versions.items() if key == STORE_KEY or last.get(key) != version}

@@ -6,7 +6,8 @@ from typing import Annotated, ClassVar, Literal
 
 import msgspec
 
-from shardline.format.records import Natural, RecordCopy, SaveId, Term
+from shardline.format.records import Natural, SaveId, check_run_name
+from shardline.format.store import RecordCopy, Serials, Stamp, Term
 from shardline.format.segments import Segment
 from shardline.limits import EXTENT_BLOCKS, MESSAGE_BYTES_MAX
 from shardline.protocol.messages import Message
@@ -72,46 +73,78 @@ class Rebuild(Message):
 
     fragment: Fragment
     holders: list[tuple[int, str]]
+    term: Term
     is_urgent: bool = False
     """The segment could not survive the loss of another domain, so this rebuild yields less to a busy store."""
 
 
+class Lead(msgspec.Struct, frozen=True, array_like=True):
+    """Which leader asks a node to change its records, and which `Origin.life` of that node it means."""
+
+    term: Term
+    store_id: str
+    life: int
+
+
+class ListRecords(Message):
+    """Answered by `RecordList`, without a look at the disk."""
+
+
+class TakeTerm(Message):
+    """Durably refuse all earlier leaders, and any other with this term's number. Answered by `RecordList`."""
+
+    lead: Lead
+    former_ids: list[str] = []
+    """A node that has one of these takes the store's new id, whatever its term was."""
+
+
+class SetRecordAside(Message):
+    """The catalog does not know this copy of a run's record. Keep it apart, and never delete its checkpoints."""
+
+    lead: Lead
+    key: str
+    stamp: Stamp
+    is_replaced: bool
+    """Whether the leader will send a copy of its own."""
+
+
 class PutRecordCopies(Message):
-    """Store these record copies durably and in order, and delete the saves that they declare dead."""
+    """Store these durably and in order. The store's record comes last, since it says that the node has caught up."""
 
+    lead: Lead
     record_copies: list[RecordCopy]
-    run_keys: list[str] = []
-    """The node refuses the store's record unless it has these, since that record says that it has caught up."""
 
 
-class DropRecordCopies(Message):
-    """Delete the record copies that these terms wrote. The node counts as empty until the leader has sent its own."""
+class DeleteDead(Message):
+    """A majority of the voters has stored these serials. Delete the saves that they declare dead."""
 
-    terms: list[Term]
+    term: Term
+    runs: dict[str, Serials]
+
+    def __post_init__(self) -> None:
+        for run in self.runs:
+            check_run_name(run)
 
 
 class DropOrphans(Message):
     """Delete these segments of a committed save, which its manifest does not name.
 
-    The node refuses unless it has the same version of the run's record as the leader, and that lists the save as
-    committed.
+    The node refuses unless it has caught up in this term, and its copy of the run's record lists the save as committed.
     """
 
     save: SaveId
-    record_version: int
-    term_id: int
+    term: Term
     segment_ids: list[int]
 
 
 class DropDuplicates(Message):
     """Delete this fragment if the node at `other_copy` has an intact copy, and is not about to delete that.
 
-    The node checks `record_version` and `term_id` as it does for `DropOrphans`.
+    The node checks `term` as it does for `DropOrphans`.
     """
 
     fragment: Fragment
-    record_version: int
-    term_id: int
+    term: Term
     other_copy: str
     relies_on: tuple[str, ...] = ()
     """The names of the segment's other holders. The node refuses if its store record says that one is leaving."""
@@ -176,10 +209,6 @@ class PollNode(Message):
     """The page includes these saves as they are on the disk now, even if the node would not have listed them yet."""
     is_store_busy: bool = False
     """A training job saves or restores, so the node must throttle its rebuilds, including those that have begun."""
-    leader: bytes = b""
-    """The caller's claim to lead, which is new in each term."""
-    versions_mark: int = 0
-    """From the last report that the caller has taken in."""
 
 
 class SaveListing(msgspec.Struct, array_like=True, gc=False):
@@ -208,20 +237,29 @@ class Traffic(msgspec.Struct):
 
 
 class Origin(msgspec.Struct, frozen=True):
-    """Which store a node's disk belongs to, and which of that store's leaders have written to it."""
+    """Which store a node's disk belongs to, and which of that store's leaders it follows."""
 
     store_id: str | None = None
-    terms: tuple[Term, ...] = ()
-    commit_terms: tuple[Term, ...] = ()
+    term: Term = Term()
+    """The newest that the node has taken."""
+    caught_up_in: Term | None = None
+    """The term of its copy of the store's record. None if it is empty or has lost a file, and so has no vote."""
     catalog: tuple[str, ...] = ()
     """Where the store's catalog is, as far as the node knows."""
+    life: int = 0
+    """Random. It is new when the node starts, and when it finds that it has lost a file."""
 
 
-class Tenure(msgspec.Struct, frozen=True, array_like=True):
-    """Stays the same for as long as a node runs and only one leader polls it. Unlike a term, that needs no disk."""
+class RecordList(Message):
+    origin: Origin
+    stamps: dict[str, Stamp]
 
-    process_id: int = 0
-    changes_of_leader: int = 0
+
+class SetAside(msgspec.Struct, frozen=True):
+    file: str
+    """Its name in the node's folder aside/."""
+    run: str
+    serials: tuple[int, ...]
 
 
 class GetOrigin(Message):
@@ -230,7 +268,6 @@ class GetOrigin(Message):
 
 class OriginReply(Message):
     origin: Origin
-    tenure: Tenure = Tenure()
 
 
 DiskFaultKind = Literal["slow", "full", "failing", "hung", "unreadable"]
@@ -249,8 +286,6 @@ class DiskFault(msgspec.Struct, frozen=True):
 class NodeReport(Message):
     name: str
     origin: Origin
-    record_versions: dict[str, int]
-    """With `lists_changes`, only the store's and those that have changed. A run's copy that is gone then has 0."""
     page: Page
     traffic: Traffic
     free_bytes: int
@@ -266,8 +301,4 @@ class NodeReport(Message):
     """What lies in the folders of saves that none of the node's record copies has issued."""
     coordinators: list[str] = []
     """The addresses in the node's `--store`."""
-    versions_mark: int = 0
-    """Names the versions of all its record copies, as they are now."""
-    lists_changes: bool = False
-    """Whether `record_versions` builds on the poll's `versions_mark`."""
-    tenure: Tenure = Tenure()
+    set_aside: list[SetAside] = []
