@@ -13,8 +13,8 @@ import msgspec
 from shardline.errors import RefusedError
 from shardline.format import migration
 from shardline.format.checksums import with_crc
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, SaveId, Store
-from shardline.format.store import RecordCopy, Stamp, Term
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, SaveId
+from shardline.format.store import RecordCopy, Stamp, Store, Term
 from shardline.node.filesystem import FileSystem, read_checked, skipping_damage
 from shardline.node.folder import NodeFolder, disk_errors
 from shardline.node.identity import TERM_FILE

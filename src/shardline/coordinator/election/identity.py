@@ -25,11 +25,13 @@ import msgspec
 from shardline.catalog import Catalog
 from shardline.coordinator.election.leadership import KnownLeader, shares_catalog
 from shardline.coordinator.leader import Leader, LeaderSettings
-from shardline.coordinator.records.lineage import is_majority
+from shardline.coordinator.records.lineage import first_id
+from shardline.coordinator.voters.majority import majority_of
 from shardline.coordinator.records.pieces import RECORDS_PREFIX
 from shardline.errors import RefusedError, ShardlineError
 from shardline.format.checksums import without_crc
-from shardline.format.records import STORE_KEY, RecordCopy, Store
+from shardline.format.records import STORE_KEY
+from shardline.format.store import RecordCopy, Store
 from shardline.protocol.coordinator_api import NodeHeartbeat
 from shardline.protocol.operator_api import Diagnose, Diagnosis, GetStatus, Status
 from shardline.rpc.client import Client
@@ -61,7 +63,7 @@ def why_wrong_catalog(settings: LeaderSettings, calls: Collection[NodeHeartbeat]
         for call in voters
         if len(call.coordinators) > 1 and set(call.origin.catalog).isdisjoint(settings.catalog)
     )
-    if not is_majority(objections.total(), len(voters)):
+    if objections.total() < majority_of(len(voters)):
         return ""
     ours = ",".join(settings.catalog)
     if theirs := next((",".join(catalog) for catalog, _ in objections.most_common() if catalog), ""):
@@ -254,7 +256,7 @@ class IdentityCheck:
             return True
         store_id, store = self._store
         return any(
-            call.origin.store_id == store_id if call.origin.store_id else store.nodes.get(call.name) == call.address
+            first_id(call.origin.store_id) == store_id if call.origin.store_id else store.nodes.get(call.name) == call.address
             for _, call in self._calls.values()
         )
 
@@ -267,7 +269,7 @@ class IdentityCheck:
         entry = self._catalog.get(RECORDS_PREFIX + STORE_KEY)
         with contextlib.suppress(msgspec.DecodeError):
             record_copy = msgspec.msgpack.decode(without_crc(entry.value if entry else b"") or b"", type=RecordCopy)
-            store = record_copy.store_id, msgspec.msgpack.decode(record_copy.body, type=Store)
+            store = first_id(record_copy.store_id), msgspec.msgpack.decode(record_copy.body, type=Store)
             urls, settings = record_copy.catalog, self._settings
             is_other = urls and not settings.is_catalog_embedded and set(urls).isdisjoint(settings.catalog)
             return store, urls if is_other and not self._catalog.get(self._alias_key(urls)) else ()

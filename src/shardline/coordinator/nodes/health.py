@@ -13,11 +13,11 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import NamedTuple
 
-from shardline.format.records import STORE_KEY, TERM_SHIFT, RecordCopy, SaveId, Term
+from shardline.format.records import SaveId
 from shardline.format.segments import RECORDS_BYTES_MAX
-from shardline.limits import CONTROL_SECONDS, LATE_NODE_SECONDS, NODE_POLL_SECONDS, RESERVED_BYTES, SEGMENT_SECTIONS_MAX
+from shardline.limits import LATE_NODE_SECONDS, NODE_POLL_SECONDS, RESERVED_BYTES, SEGMENT_SECTIONS_MAX
 from shardline.protocol.coordinator_api import Use
-from shardline.protocol.node_api import Cursor, DiskFault, NodeReport, Tenure
+from shardline.protocol.node_api import Cursor, DiskFault, NodeReport, Origin
 from shardline.rpc.config import named
 from shardline.runtime import clock
 
@@ -146,8 +146,6 @@ class NodeState:
     up: bool = False
     why_down: str = ""
     is_draining: bool = False
-    is_leaving: bool = False
-    """Its fragments have been drained, and it only has yet to be replaced as a witness."""
     last_seen: float = field(default_factory=clock.now)
     answer_seconds: deque[float] = field(default_factory=lambda: deque(maxlen=_ANSWERS_REMEMBERED))
     """How long its last answers to polls took."""
@@ -160,18 +158,11 @@ class NodeState:
     cursor: Cursor | None = None
     listed_so_far: set[SaveId] | None = None
     """The saves that it has listed, or None once it has listed all. After a restart that takes several polls."""
-    record_versions: dict[str, int] = field(default_factory=dict)
-    """As it has last reported them, or has acknowledged them since."""
-    versions_mark: int = 0
-    reported_versions: dict[str, int] = field(default_factory=dict)
-    acknowledged_keys: set[str] = field(default_factory=set)
-    """Where `record_versions` may differ from `reported_versions`."""
-    keys_maybe_ahead: set[str] = field(default_factory=set)
-    keys_maybe_lacking: set[str] = field(default_factory=set)
-    """Only in these can its copies differ from the leader's. A store may have many thousands that never change."""
     takes_record_copies: bool = True
-    refused_versions: dict[str, int] = field(default_factory=dict)
-    """The versions of the record copies that its disk refused at the last try."""
+    """Whether the last try to bring its records up to date went well."""
+    has_all_records: bool = False
+    has_store_record_since: float = math.inf
+    """Since when it is known to hold the newest record of the store."""
     surveying: asyncio.Lock = field(default_factory=asyncio.Lock)
     has_news: asyncio.Event = field(default_factory=asyncio.Event)
     tasks: list[asyncio.Task[None]] = field(default_factory=list)
@@ -180,22 +171,8 @@ class NodeState:
     disk_fault: DiskFault | None = None
     troubled_at: float = -math.inf
     """When it was last found down, with a sick disk, or restarted."""
-    safe_tenure: Tenure | None = None
-    """What it had reported when this term began, or when a successor was last ruled out."""
-    tenure_since: float = math.inf
-    """When the first report came that had its present tenure."""
     asked_at: float = -math.inf
     """When its last report was asked for."""
-    is_undisturbed: bool = True
-    """Whether its last report had that tenure, and so no other leader had polled it since."""
-    has_stored_term: bool = False
-    """Whether its last report had this leader's term."""
-    held_since: float = math.inf
-    """Since when any other leader that has polled it has changed its tenure, or has found our term on its disk."""
-    may_serve_last_leader: bool = False
-    """This is set from the start of the term until no earlier leader can commit any more."""
-    calls_only_us: bool = False
-    """Whether its `--store` had no other coordinator. A leader uses no node that does not call it."""
 
     def __post_init__(self) -> None:
         self.domain = self.domain or self.name
@@ -210,9 +187,8 @@ class NodeState:
         return clock.now() - self.last_seen > _HESITANT_POLLS * self.poll_seconds
 
     @property
-    def has_fresh_report(self) -> bool:
-        """After a pause of the leader, a node still counts as up, and its answer may have waited in the socket."""
-        return self.up and not self.is_hesitant and self.last_seen - self.asked_at <= CONTROL_SECONDS
+    def origin(self) -> Origin:
+        return self.node_report.origin if self.node_report else Origin()
 
     @property
     def is_lagging(self) -> bool:
@@ -244,13 +220,19 @@ class NodeState:
         return self.disk_fault is not None and self.own_health.state == HealthState.HUNG
 
     @property
-    def can_witness(self) -> bool:
-        return self.up and self.takes_record_copies and not self.has_hung
+    def can_store_records(self) -> bool:
+        """A full disk can, since records have room set aside."""
+        is_sick = self.disk_fault is not None and self.disk_fault.kind in ("failing", "hung")
+        return self.up and self.takes_record_copies and not is_sick
+
+    @property
+    def is_prompt(self) -> bool:
+        return self.up and self.takes_record_copies and self.own_health.is_worth_waiting_for
 
     @property
     def has_failed(self) -> bool:
-        """Whether it has failed as a witness: it takes no record copies, or is down for longer than a quick restart."""
-        return not self.can_witness if self.up else self.is_hesitant
+        """Whether it has failed as a voter: it stores no records, or is down for longer than a quick restart."""
+        return not self.can_store_records if self.up else self.is_hesitant
 
     @property
     def keeps_its_name(self) -> bool:
@@ -279,30 +261,8 @@ class NodeState:
             and self.node_report.process_id == process_id
         )
 
-    def take_versions(self, node_report: NodeReport) -> None:
-        listed = node_report.record_versions
-        covered = {STORE_KEY, *listed, *(() if node_report.lists_changes else self.reported_versions)}
-        self.reported_versions |= {key: listed.get(key, 0) for key in covered}
-        for key in (keys := sorted(covered | self.acknowledged_keys)):
-            if version := self.reported_versions.get(key):
-                self.record_versions[key] = version
-            else:
-                self.record_versions.pop(key, None)
-        self.keys_maybe_ahead.update(keys)
-        self.keys_maybe_lacking.update(keys)
-        self.versions_mark, self.acknowledged_keys = node_report.versions_mark, set()
-
     def has_listed(self, save: SaveId) -> bool:
         return self.listed_so_far is None or save in self.listed_so_far
-
-    def knows(self, term: Term) -> bool:
-        return self.record_versions.get(STORE_KEY, 0) >> TERM_SHIFT >= term.number
-
-    def holds(self, record_copy: RecordCopy) -> bool:
-        return self.record_versions.get(record_copy.key, 0) >= record_copy.version
-
-    def has_refused(self, record_copy: RecordCopy) -> bool:
-        return self.refused_versions.get(record_copy.key, 0) >= record_copy.version
 
 
 def takes_smaller_fragments(node: NodeState, others: Iterable[NodeState]) -> bool:

@@ -10,10 +10,10 @@ leader must not take it for lost or for safe. Code that cannot wait for that cal
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import count
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from shardline.coordinator.nodes.admission import Admission
 from shardline.coordinator.nodes.fragment_map import FragmentMap
@@ -35,7 +35,8 @@ from shardline.errors import (
     UnavailableError,
     VersionError,
 )
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, RecordCopy, SaveId
+from shardline.format.records import SaveId
+from shardline.format.store import RecordCopy, Serials, Store, Term
 from shardline.format.segments import Segment
 from shardline.limits import CONTROL_SECONDS, NODE_POLL_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import NodeHeartbeat, NodeRow, NodeSet, Placement, Use
@@ -73,10 +74,10 @@ class NodeRegistry:
         self.nodes: dict[str, NodeState] = {}
         self.changed = Notifier()
         self.admission = Admission()
-        self.claim = b""
-        """Tells this leader's polls from another's."""
-        self.term = 0
-        """The number that this leader's term has, or will have."""
+        self.term = Term()
+        """The one that the nodes are asked to take. Its number is 0 until the leader has looked at their records."""
+        self.keep_informed: Callable[[NodeState], Coroutine[Any, Any, None]] = lambda _: asyncio.sleep(0)
+        """Runs for each node, and anew when the node restarts."""
         self.stalled_saves: set[SaveId] = set()
         """The open saves that have long been waiting for silent hosts. Upkeep does not wait for those."""
         self.is_store_busy = False
@@ -87,11 +88,11 @@ class NodeRegistry:
         self.suspects = Suspects(self.nodes)
         self._client = client
         self._background = background
-        self.record_copies: dict[str, RecordCopy] = {}
+        self.serials: dict[str, Serials] = {}
+        """By run, what its last durable record says of its saves."""
         self._removed: set[str] = set()
         self._is_uploading: dict[SaveId, bool] = {}
         """For each open save, True until the leader begins to `confirm` it."""
-        self._polls_due: set[NodeState] = set()
         self._paging = asyncio.Semaphore(_PAGES_AT_ONCE)
         self._learning: dict[SaveId, asyncio.Task[None]] = {}
         self._versions: dict[SaveId, int] = {}
@@ -107,8 +108,8 @@ class NodeRegistry:
         if name in self.nodes:
             self.nodes[name].address = address
         elif name not in self._removed:
-            self.nodes[name] = node = NodeState(name, address, keys_maybe_lacking=set(self.record_copies))
-            jobs = self._keep_surveying, self._keep_informed
+            self.nodes[name] = node = NodeState(name, address)
+            jobs = self._keep_surveying, self.keep_informed
             node.tasks = [self._background.keep_running(partial(job, node)) for job in jobs]
 
     async def hear(self, announce: NodeHeartbeat) -> None:
@@ -148,24 +149,52 @@ class NodeRegistry:
                     "one, or give it its own --advertise, --name and an empty folder."
                 )
                 name = f"{announce.name} in domain {announce.domain}"
-                raise self.admission.refuse(name, announce.address, reason, has_record_copies=False)
+                raise self.admission.refuse(name, announce.address, reason)
 
     def remove_node(self, name: str) -> None:
         self._removed.add(name)
+        self._forget(name)
+
+    def _forget(self, name: str) -> None:
         for task in self.nodes.pop(name).tasks if name in self.nodes else ():
             task.cancel()
 
-    def trust_tenures(self, nodes: Iterable[NodeState]) -> None:
-        """Whoever else has polled these nodes so far was not our successor."""
-        for node in nodes:
-            if node.node_report:
-                node.safe_tenure, node.is_undisturbed = node.node_report.tenure, True
-        self.changed.fire()
+    def follow(self, store: Store) -> None:
+        """Take in what the store's record says of the nodes."""
+        for name, address in store.nodes.items():
+            if name not in self.nodes:
+                self.add(name, address)
+        for name in store.drained:
+            self.remove_node(name)
+        for node in self.nodes.values():
+            node.is_draining = node.name in store.draining
+            if not node.node_report:
+                node.domain = store.domain_of(node.name)
 
-    def set_open_saves(self, run: str, serials: Iterable[int]) -> None:
-        others = {save: each for save, each in self._is_uploading.items() if save.run != run}
-        saves = (SaveId(run, serial) for serial in serials)
-        self._is_uploading = others | {save: self._is_uploading.get(save, True) for save in saves}
+    def note_nodes_in(self, store: Store) -> None:
+        """Put the addresses and domains of the nodes that are up in the store's record."""
+        nodes = [node for node in self.up() if node.name not in store.drained]
+        store.nodes = store.nodes | {node.name: node.address for node in nodes}
+        store.domains = store.domains | {node.name: node.domain for node in nodes}
+
+    def dismiss_strangers(self, store: Store) -> None:
+        """Forget the nodes that were admitted only because the leader did not know its store yet."""
+        for node in list(self.nodes.values()):
+            if self.admission.why_refused(node.origin) or not (node.up or node.name in store.nodes):
+                self._forget(node.name)
+        self.follow(store)
+
+    def note_saves(self, record_copy: RecordCopy) -> bool:
+        """Take in a run's durable record. Return whether a save may have been committed or have died."""
+        run, old = record_copy.run, self.serials.get(record_copy.run)
+        self.serials[run], live = record_copy.serials, set(record_copy.live_serials)
+        saves = [SaveId(run, serial) for serial in sorted(live.difference(record_copy.committed_serials))]
+        ended = [save for save in self._is_uploading if save.run == run and save not in saves]
+        for save in ended:
+            del self._is_uploading[save]
+        for save in saves:
+            self._is_uploading.setdefault(save, True)
+        return old is None or bool(ended) or not live.issuperset(old.live)
 
     def up(self) -> list[NodeState]:
         return [node for _, node in sorted(self.nodes.items()) if node.up]
@@ -224,19 +253,6 @@ class NodeRegistry:
             return ""
         return str(problems.one_domain(nodes[0].domain))
 
-    def replicate(self, record_copy: RecordCopy) -> None:
-        self.record_copies[record_copy.key] = record_copy
-        for node in self.nodes.values():
-            node.keys_maybe_lacking.add(record_copy.key)
-            node.has_news.set()
-
-    async def until_all_hold(self, record_copy: RecordCopy, seconds: float) -> None:
-        def is_nobody_worth_waiting_for() -> bool:
-            prompt = (node for node in self.up() if node.takes_record_copies and node.own_health.is_worth_waiting_for)
-            return all(node.holds(record_copy) for node in prompt)
-
-        await self.changed.until(is_nobody_worth_waiting_for, seconds)
-
     def version_of(self, save: SaveId) -> int:
         """While this and `nodes_version` stay equal, so does all that can be concluded about the save."""
         return self._versions.get(save, 0)
@@ -265,8 +281,7 @@ class NodeRegistry:
 
     def is_dead(self, save: SaveId) -> bool:
         """Whether a record tells the nodes to delete this save. That can be so just before `Records` shows it."""
-        record_copy = self.record_copies.get(RUN_KEY_PREFIX + save.run)
-        return record_copy is not None and record_copy.declares_dead(save.serial)
+        return save.run in self.serials and self.serials[save.run].declares_dead(save.serial)
 
     async def learn(self, save: SaveId) -> None:
         """Have the nodes list this save out of turn, without waiting long for any. Many may call this at once."""
@@ -320,13 +335,6 @@ class NodeRegistry:
         if polls := [self._background.spawn(self.poll(node)) for node in idle]:
             await asyncio.wait(polls, timeout=NODE_POLL_SECONDS)
 
-    def poll_soon(self) -> None:
-        """Have a poll of each node begin after this call. Callers share one that has yet to begin."""
-        for node in self.up():
-            if not (node.is_hesitant or node in self._polls_due):
-                self._polls_due.add(node)
-                self._background.spawn(self.poll(node))
-
     async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> bool:
         """Ask the nodes anew whether every segment would survive the loss of one of their domains.
 
@@ -345,19 +353,18 @@ class NodeRegistry:
 
     async def poll(self, node: NodeState, wanted: Sequence[SaveId] = ()) -> None:
         async with node.surveying:
-            self._polls_due.discard(node)
             process_id = node.process_id
             uploading = [save for save, is_so in self._is_uploading.items() if is_so and save not in wanted]
             confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
             saves = [*wanted, *confirming]
-            request = PollNode(node.cursor, uploading, saves, self.is_store_busy, self.claim, node.versions_mark)
+            request = PollNode(node.cursor, uploading, saves, self.is_store_busy)
             try:
                 asked = clock.now()
                 node_report = await self._call_for_report(node, request)
                 node.answer_seconds.append(clock.now() - asked)
                 if await self.admission.await_first_call(node_report):
                     node_report = await self._call_for_report(node, request)
-                await self._vet(node, node_report)
+                self._vet(node, node_report)
             except (AuthenticationError, VersionError) as error:
                 reason = f"{error} Start the node as the others are started."
                 node.disk_fault = None
@@ -391,21 +398,10 @@ class NodeRegistry:
         log.info("%s missed a poll, but has sent heartbeats meanwhile", node.name)
         return await self._client.call(node.named_address, request, NodeReport)
 
-    async def _vet(self, node: NodeState, node_report: NodeReport) -> None:
-        admission, origin = self.admission, node_report.origin
-        admission.require_own_node(node_report)
-        admission.count_vote(node.name, origin, STORE_KEY in node_report.record_versions)
-        try:
-            admission.check(node.name, node.address, origin)
-        except RefusedError:
-            if admission.may_start_over(node.name, node.address, origin):
-                with contextlib.suppress(DiskError):  # it stays refused, and the next poll tries again
-                    if admission.can_spare(await fetch_record_copies(self._client, node.named_address)):
-                        await self._client.call(
-                            node.named_address, DropRecordCopies(admission.unknown_terms(origin)), Done
-                        )
-            raise
-        admission.accept(node.name, node.address)
+    def _vet(self, node: NodeState, node_report: NodeReport) -> None:
+        self.admission.require_own_node(node_report)
+        self.admission.check(node.name, node.address, node_report.origin)
+        self.admission.accept(node.name, node.address)
 
     def _take_in(self, node: NodeState, node_report: NodeReport) -> None:
         if not node.up:
@@ -415,21 +411,11 @@ class NodeRegistry:
         if node.node_report and node.node_report.process_id != node_report.process_id and node.name in self.nodes:
             # The node has restarted. A call still waiting on its old process would delay new record copies for 30 s.
             node.tasks.pop().cancel()
-            node.tasks.append(self._background.keep_running(partial(self._keep_informed, node)))
+            node.tasks.append(self._background.keep_running(partial(self.keep_informed, node)))
         if (fault := node_report.disk_fault) != node.disk_fault:
             log.warning("%s", fault.describe(node.name) if fault else f"The disk of {node.name} is well again")
-        has_stored_term = node_report.record_versions.get(STORE_KEY, 0) >> TERM_SHIFT == self.term
-        if not node.node_report or node.node_report.tenure != node_report.tenure:
-            node.tenure_since = clock.now()
-            if not (node.has_stored_term and has_stored_term):
-                node.held_since = node.tenure_since
-        node.has_stored_term = has_stored_term
         node.up, node.last_seen, node.node_report, node.disk_fault = True, clock.now(), node_report, fault
-        node.takes_record_copies &= not node.has_hung  # don't wait for a call to the hung disk to time out
         node.domain = node_report.domain
-        node.take_versions(node_report)
-        node.is_undisturbed = node_report.tenure == node.safe_tenure
-        node.calls_only_us = len(node_report.coordinators) == 1
         node.has_news.set()
 
     def _take_page(self, node: NodeState, page: Page, wanted: Sequence[SaveId]) -> None:
@@ -454,77 +440,11 @@ class NodeRegistry:
             while _has_more(node) and not self._paging.locked():
                 async with self._paging:
                     await self.poll(node)
-            slept_at = clock.now()
             if self._is_large:  # vary the pause, or all answers would come together and delay other requests
                 node.poll_seconds = _POLL_SECONDS_LARGE
                 await asyncio.sleep(_POLL_SECONDS_LARGE * clock.random().uniform(0.75, 1.25))
             else:
                 await asyncio.sleep(NODE_POLL_SECONDS)
-            if clock.now() - slept_at > CONTROL_SECONDS:  # we were paused, and must not disturb a successor's nodes
-                await asyncio.sleep(2 * NODE_POLL_SECONDS)  # meanwhile the catalog shows whether there is one
-
-    async def _keep_informed(self, node: NodeState) -> None:
-        while True:
-            await wait_for_event(node.has_news, None)
-            node.has_news.clear()
-            # The store's record goes last, because the leader takes a node that has it to have caught up.
-            candidates = filter(None, map(self.record_copies.get, sorted(node.keys_maybe_lacking)))
-            lacking = sorted((each for each in candidates if not node.holds(each)), key=_is_store_copy)
-            node.keys_maybe_lacking = {record_copy.key for record_copy in lacking}
-            if not lacking:
-                node.takes_record_copies, node.refused_versions = True, {}
-            # A node with a term that we do not know shows that the catalog was lost, or that its disk is from a copy of
-            # the store. We must not overwrite its record copies, which a recovery may need.
-            if (
-                not lacking
-                or not (node.up and node.node_report)
-                or self.admission.unknown_terms(node.node_report.origin)
-            ):
-                continue
-            versions = {record_copy.key: record_copy.version for record_copy in lacking}
-            run_keys = [key for key in self.record_copies if key != STORE_KEY] if STORE_KEY in versions else []
-            try:
-                await self._put_record_copies(node, lacking, run_keys)
-            except ShardlineError as error:
-                if node.takes_record_copies:
-                    log.warning("%s did not take a record copy: %s", node.name, error)
-                node.takes_record_copies, node.refused_versions = (
-                    False,
-                    versions if isinstance(error, DiskError) else {},
-                )
-            else:
-                node.takes_record_copies, node.refused_versions = True, {}
-                node.record_versions.update(versions)
-                node.acknowledged_keys.update(versions)
-            self.changed.fire()
-
-    async def _put_record_copies(self, node: NodeState, record_copies: list[RecordCopy], run_keys: list[str]) -> None:
-        async def put(batch: list[RecordCopy]) -> None:
-            request = PutRecordCopies(batch, run_keys)
-            await self._client.call(node.named_address, request, Done, silence_seconds=TRANSFER_SECONDS)
-
-        batches = iter(in_batches(record_copies))
-        try:
-            for batch in batches:
-                await put(batch)
-        except DiskError:
-            # A later record may declare saves dead, and so make room. The store's must still wait for all the others.
-            for batch in batches:
-                if untried := [each for each in batch if not (_is_store_copy(each) or node.has_refused(each))]:
-                    with contextlib.suppress(DiskError):
-                        await put(untried)
-            raise
-
-
-async def fetch_record_copies(client: Client, address: str) -> list[RecordCopy]:
-    """Return all that the node held at one moment."""
-    first = await client.call(address, GetRecordCopies(), RecordCopies)
-    for batch in range(1, first.batches):
-        reply = await client.call(address, GetRecordCopies(batch), RecordCopies)
-        if reply.digest != first.digest:
-            raise UnavailableError(f"the record copies of {address} changed while they were read")
-        first.record_copies += reply.record_copies
-    return first.record_copies
 
 
 async def consult(
@@ -545,7 +465,3 @@ async def _work_on(segments: Sequence[Segment], work: Callable[[], T]) -> T:
 
 def _has_more(node: NodeState) -> bool:
     return node.up and node.node_report is not None and not node.node_report.page.is_last
-
-
-def _is_store_copy(record_copy: RecordCopy) -> bool:
-    return record_copy.key == STORE_KEY

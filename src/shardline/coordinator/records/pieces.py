@@ -17,9 +17,9 @@ import numpy as np
 
 from shardline.catalog import ABSENT, TooLargeError
 from shardline.coordinator.election.leadership import Leadership
-from shardline.format import RECORD_FORMAT
 from shardline.format.checksums import with_crc, without_crc
-from shardline.format.records import STORE_KEY, RecordCopy
+from shardline.format.records import STORE_KEY
+from shardline.format.store import RECORD_FORMAT, RecordCopy
 from shardline.limits import KIB, MIB
 from shardline.runtime.tasks import in_thread
 
@@ -114,15 +114,6 @@ class StoredRecords:
                 if (less := min(write_bytes, len(value)) // 2) < _WRITE_BYTES_MIN:
                     raise
                 self._write_bytes = less
-
-    async def write_both(self, record_copy: RecordCopy, other: RecordCopy) -> None:
-        """Write two records that have no pieces in one transaction."""
-        name, other_name = RECORDS_PREFIX + record_copy.key, RECORDS_PREFIX + other.key
-        value, other_value = (with_crc(msgspec.msgpack.encode(each)) for each in (record_copy, other))
-        revision = await self._leadership.write(
-            name, self._revisions.get(name, ABSENT), value, {other_name: other_value}
-        )
-        self._revisions[name] = self._revisions[other_name] = revision
 
     async def _write_within(self, record_copy: RecordCopy, value: bytes, write_bytes: int) -> None:
         key = record_copy.key

@@ -17,14 +17,16 @@ from shardline.coordinator.nodes.health import NodeState, count_domains
 from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records import rules
-from shardline.coordinator.records.quorum import WITNESSES_MIN
 from shardline.coordinator.records.store import Records
 from shardline.coordinator.upkeep.repair_plan import Barred, duplicates_to_move
 from shardline.errors import NotFoundError, RefusedError
-from shardline.format.records import STORE_KEY, SaveId, Store
+from shardline.format.records import SaveId
+from shardline.format.store import Store
 from shardline.storage.placement import choose_code
 
 log = logging.getLogger(__name__)
+
+_DOMAINS_MIN = 2
 
 
 def set_draining(store: Store, name: str, is_draining: bool, nodes: Collection[NodeState]) -> None:
@@ -39,7 +41,7 @@ def set_draining(store: Store, name: str, is_draining: bool, nodes: Collection[N
         return
     in_service = store.nodes.keys() - store.draining
     now, then = (len(set(map(store.domain_of, names))) for names in (in_service, in_service - {name}))
-    if then < WITNESSES_MIN or choose_code(then, then)[1] < choose_code(now, now)[1]:
+    if then < _DOMAINS_MIN or choose_code(then, then)[1] < choose_code(now, now)[1]:
         raise RefusedError(
             f"With {then} failure domains, new saves would have less redundancy. Add a node in a new domain first."
         )
@@ -50,7 +52,7 @@ def set_draining(store: Store, name: str, is_draining: bool, nodes: Collection[N
 def _require_live_domains(in_service: Collection[NodeState], name: str) -> None:
     """Refuse a drain that would stop saves, since the other domains that it counts on are down."""
     live = [node for node in in_service if node.is_writable]
-    if count_domains(node for node in live if node.name != name) < WITNESSES_MIN <= count_domains(live):
+    if count_domains(node for node in live if node.name != name) < _DOMAINS_MIN <= count_domains(live):
         down = ", ".join(sorted(node.name for node in in_service if not node.is_writable))
         raise RefusedError(
             f"Without {name}, saves would stop, since they cannot use {down}. Mend that, or add a node in a new "
@@ -109,7 +111,7 @@ class Drainer:
         saves = [save for save, _ in self._manifest_store.checkpoints()]
         if self._still_whole(saves) == saves:
             idle = [node for name in store.draining if not self._holds_open_save(node := self._registry.nodes[name])]
-            for name in [node.name for node in idle if self._records.release_witness(node)]:
+            for name in [node.name for node in idle if node.name not in store.voters]:
                 if not self._registry.nodes[name].up:
                     store.drained_while_down.append(name)
                 self._registry.remove_node(name)
@@ -124,9 +126,8 @@ class Drainer:
 
         It then refuses to delete a duplicate that relies on a draining node, even for a deposed leader.
         """
-        if (report := node.node_report) is None or not report.page.is_last:
-            return False
-        return report.record_versions.get(STORE_KEY, 0) >= self._registry.record_copies[STORE_KEY].version
+        report = node.node_report
+        return report is not None and report.page.is_last and node.asked_at >= node.has_store_record_since
 
     def _still_whole(self, saves: list[SaveId]) -> list[SaveId]:
         nodes_version = self._registry.nodes_version()

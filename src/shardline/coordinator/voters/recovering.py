@@ -1,0 +1,123 @@
+"""`shardline recover`: fences the nodes, rebuilds the catalog from them, and lets the term begin."""
+
+import logging
+from collections.abc import Collection, Sequence
+
+from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.records import lineage, recovery
+from shardline.coordinator.status import problems
+from shardline.coordinator.voters import majority
+from shardline.coordinator.voters.opening import Opening
+from shardline.coordinator.voters.replicas import Replica
+from shardline.coordinator.voters.verdict import store_of
+from shardline.errors import UnavailableError
+from shardline.format import migration
+from shardline.format.records import STORE_KEY, SaveId
+from shardline.format.store import TERM_SHIFT, RecordCopy
+from shardline.limits import CONTROL_SECONDS
+from shardline.protocol.operator_api import Recover, Recovered
+
+log = logging.getLogger(__name__)
+
+
+class Recovering:
+    """One try, during the opening's turn. A command that gets `UnavailableError` asks again."""
+
+    def __init__(self, context: LeaderContext, opening: Opening, request: Recover) -> None:
+        self._context, self._opening, self._request = context, opening, request
+        self._records, self._registry, self._replicas = context.records, context.registry, context.voters.replicas
+
+    async def run(self) -> Recovered:
+        replicas = self._own_replicas()
+        holders = await self._fetch(replicas)
+        if not (self._records.copies or any(holders.values())):
+            raise UnavailableError("no storage node that answers has a record, so there is nothing to recover from")
+        plan = recovery.plan(self._records.copies, holders, self._request.force)
+        self._require_enough(plan, replicas)
+        deletions = set(plan.deletions)
+        for run, latest, retired in plan.retirements:
+            if not await self._context.manifest_store.is_readable(SaveId(run, latest.serial), latest):
+                deletions.update(retired)
+        left_out = [f"{each.node.name} at {each.node.address}" for each in replicas if each.node.name in plan.left_out]
+        if self._request.is_dry_run or not deletions <= set(self._request.consent):
+            return Recovered(plan.runs, False, sorted(deletions), left_out)
+
+        fenced = await self._fence(replicas)
+        self._require_enough(plan, fenced)
+        for each in fenced:
+            if each.stamps != {key: record_copy.stamp for key, record_copy in holders[each.node.name].items()}:
+                raise UnavailableError(f"another leader has just changed the records of {each.node.name}")
+        if not self._request.force:
+            await self._require_roll(plan, fenced)
+        await self._records.adopt(plan.changes)
+        self._conclude(plan.newest[STORE_KEY], replicas, [each.node.name for each in fenced])
+        log.warning("Recovered the catalog, with news of %d runs", len(plan.runs))
+        for deletion in sorted(deletions):
+            log.warning("An operator agreed to give up step %d of run %r", deletion.step, deletion.run)
+        return Recovered(plan.runs, True, sorted(deletions), left_out, self._request.force)
+
+    def _own_replicas(self) -> list[Replica]:
+        """A blank catalog does not say which store this is, and another store's disk must be left alone."""
+        replicas = [each for each in self._replicas.all() if each.node.up]
+        if not replicas or not self._replicas.have_all_listed():
+            raise UnavailableError("the leader has yet to hear the storage nodes. Start them")
+        ids = [each.origin.store_id for each in replicas]
+        if self._registry.admission.store_id or not any(ids):
+            return replicas
+        if not (ours := store_of(ids, 0 if self._request.force else self._opening.nodes_expected)):
+            strangers = [each.node for each in replicas if each.origin.store_id]
+            raise UnavailableError(f"nothing was changed. {problems.strangers_at_first_start(strangers)}")
+        return [each for each in replicas if lineage.first_id(each.origin.store_id or ours) == ours]
+
+    async def _fetch(self, replicas: Sequence[Replica]) -> recovery.Holders:
+        seen: dict[RecordCopy, RecordCopy] = {}  # most nodes have the same, which must not take memory for each
+        return {
+            replica.node.name: {each.key: seen.setdefault(each, each) for each in await self._replicas.fetch(replica.node)}
+            for replica in replicas
+        }
+
+    async def _fence(self, replicas: Sequence[Replica]) -> list[Replica]:
+        """Return those that have taken the term. One whose disk hangs is not waited for."""
+        registry = self._registry
+
+        def have_all_answered() -> bool:
+            return all(each.has_taken(registry.term) or not each.node.can_store_records for each in replicas)
+
+        self._replicas.first_ids = {lineage.first_id(each.origin.store_id) for each in replicas if each.origin.store_id}
+        await self._opening.bid()
+        await registry.changed.until(have_all_answered, CONTROL_SECONDS)
+        return [each for each in replicas if each.has_taken(registry.term)]
+
+    def _require_enough(self, plan: recovery.RecoveryPlan, replicas: Sequence[Replica]) -> None:
+        store = migration.store_in(store_copy := plan.newest[STORE_KEY])
+        if self._request.force:
+            if all(each.node.name in store.drained for each in replicas):
+                raise UnavailableError("no storage node can store a record, so there is none to go on with")
+            return
+        origins = {each.node.name: each.origin for each in replicas}
+        heard = {name for name, each in origins.items() if each.caught_up_in and each.store_id == store_copy.store_id}
+        lacking = set(migration.awaited_witnesses(store_copy, heard))
+        if lacking or not majority.has_recovery_quorum(store.voters, heard):
+            names = ", ".join(sorted(lacking | set(store.voters) - heard)) or "all"
+            raise UnavailableError(
+                f"no word from {names}, so the last commits may be unknown. Recovery needs "
+                f"{majority.recovery_quorum_of(len(store.voters))} of the {len(store.voters)} voters, with disks that "
+                "have their records and take writes. Start them, or give them up with --force"
+            )
+
+    async def _require_roll(self, plan: recovery.RecoveryPlan, fenced: Sequence[Replica]) -> None:
+        voters = migration.store_in(plan.newest[STORE_KEY]).voters
+        caught_up = [each for each in fenced if each.origin.caught_up_in and each.node.name in voters]
+        if not await self._context.voters.call_roll(caught_up, lambda names: majority.has_recovery_quorum(voters, names)):
+            raise UnavailableError("some voters have left this leader's term meanwhile. Stop any other coordinator")
+
+    def _conclude(self, store_copy: RecordCopy, replicas: Sequence[Replica], fenced: Collection[str]) -> None:
+        store, store_id = migration.store_in(store_copy), store_copy.store_id
+        if self._request.force:
+            store.domains |= {each.node.name: each.node.domain for each in replicas}
+            store.voters = majority.first_voters(store, set(fenced) - set(store.drained))
+            store.first_serial, store.maintenance = self._registry.term.number << TERM_SHIFT, None
+            store_id = lineage.new_store_id(store_id)
+        ids = (*store.former_ids, store_copy.store_id, *(each.origin.store_id for each in replicas))
+        store.former_ids = [each for each in dict.fromkeys(ids) if each and each != store_id]
+        self._opening.conclude(store_id, store, replicas)

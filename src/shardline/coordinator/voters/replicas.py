@@ -1,0 +1,194 @@
+"""Brings every node's copies of the records up to date, voter or not, so that any node can take a seat.
+
+One task for each node does whatever the leader is ready for, in this order:
+
+    always                  list the node's copies
+    once it has a term      have the node take that term
+    once it is confirmed    set unknown copies aside, say which saves are dead, and send the copies that it lacks
+"""
+
+import logging
+import math
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.nodes.registry import NodeRegistry
+from shardline.coordinator.records import lineage
+from shardline.errors import ShardlineError, UnavailableError
+from shardline.format.records import STORE_KEY
+from shardline.format.store import RecordCopy, Stamp, Term
+from shardline.limits import TRANSFER_SECONDS
+from shardline.protocol import node_api as api
+from shardline.protocol.messages import Done, Message
+from shardline.rpc.client import Client, R
+from shardline.runtime import clock
+from shardline.runtime.tasks import wait_for_event
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class Replica:
+    """What the leader knows of a node's records in one `Origin.life`."""
+
+    node: NodeState
+    origin: api.Origin
+    stamps: dict[str, Stamp] = field(default_factory=dict)
+    unknown: dict[str, Stamp] = field(default_factory=dict)
+    lead: api.Lead | None = None
+    """What it has taken. From then on only this leader changes its records, so `stamps` is exact."""
+    may_catch_up: bool = False
+    """An empty node may have forgotten a later term. So it gets nothing until the leader is confirmed without it."""
+    maybe_lacking: set[str] = field(default_factory=set)
+    untold: set[str] = field(default_factory=set)
+    """The runs of whose dead saves it has yet to hear."""
+
+    def holds(self, record_copy: RecordCopy) -> bool:
+        return self.stamps.get(record_copy.key) == record_copy.stamp
+
+    def has_taken(self, term: Term) -> bool:
+        return self.lead is not None and self.lead.term == term
+
+    def has_caught_up_in(self, term: Term) -> bool:
+        return self.has_taken(term) and STORE_KEY in self.stamps and self.stamps[STORE_KEY].term == term
+
+
+class Replicas:
+    def __init__(self, client: Client, registry: NodeRegistry, confirm: Callable[[], Awaitable[None]]) -> None:
+        self.copies: dict[str, RecordCopy] = {}
+        """The newest that the catalog has. Some may not be durable yet."""
+        self.is_sending = False
+        self.first_ids: set[str] = set()
+        """With a blank catalog, the store that is being recovered. No other store's disk is asked to take the term."""
+        self._client = client
+        self._registry, self._admission = registry, registry.admission
+        self._confirm = confirm
+        self._by_name: dict[str, Replica] = {}
+        registry.keep_informed = self._keep_informed
+
+    def of(self, names: Iterable[str]) -> list[Replica]:
+        nodes, found = self._registry.nodes, filter(None, map(self._by_name.get, names))
+        return [each for each in found if nodes.get(each.node.name) is each.node]
+
+    def all(self) -> list[Replica]:
+        return self.of(sorted(self._registry.nodes))
+
+    def have_all_listed(self) -> bool:
+        listed = {each.node for each in self.all() if each.origin.life == each.node.origin.life}
+        return all(node in listed or not node.takes_record_copies for node in self._registry.up())
+
+    def inherit(self, copies: lineage.Copies) -> None:
+        is_same, self.copies = copies == self.copies, dict(copies)
+        for replica in () if is_same else self.all():
+            replica.unknown = lineage.unknown(self.copies, replica.stamps)
+            replica.maybe_lacking = set(self.copies)
+
+    def send(self, record_copy: RecordCopy) -> None:
+        """The first must be the store's record of a confirmed term. All inherited records go before it."""
+        self.is_sending, self.copies[record_copy.key] = True, record_copy
+        for replica in self._by_name.values():
+            replica.maybe_lacking.add(record_copy.key)
+            replica.node.has_all_records = False
+            if record_copy.key == STORE_KEY:
+                replica.node.has_store_record_since = math.inf
+            replica.node.has_news.set()
+
+    def tell_dead(self, runs: Sequence[str]) -> None:
+        for replica in self._by_name.values():
+            replica.untold.update(runs)
+            replica.node.has_news.set()
+
+    async def fetch(self, node: NodeState) -> list[RecordCopy]:
+        """Return all copies that the node held at one moment."""
+        first = await self._client.call(node.named_address, api.GetRecordCopies(), api.RecordCopies)
+        for batch in range(1, first.batches):
+            reply = await self._client.call(node.named_address, api.GetRecordCopies(batch), api.RecordCopies)
+            if reply.digest != first.digest:
+                raise UnavailableError(f"the record copies of {node.name} changed while they were read")
+            first.record_copies += reply.record_copies
+        return first.record_copies
+
+    async def _keep_informed(self, node: NodeState) -> None:
+        while True:
+            await wait_for_event(node.has_news, None)
+            node.has_news.clear()
+            try:
+                if node.up:
+                    await self._inform(node)
+                    node.takes_record_copies = True
+            except ShardlineError as error:  # the next poll brings another try
+                if node.takes_record_copies:
+                    log.warning("%s does not store records: %s", node.name, error)
+                node.takes_record_copies = False
+            self._registry.changed.fire()
+
+    async def _inform(self, node: NodeState) -> None:
+        replica, term = self._by_name.get(node.name), self._registry.term
+        if replica and (replica.node is not node or replica.origin.life != node.origin.life):
+            del self._by_name[node.name]
+            replica, node.has_all_records, node.has_store_record_since = None, False, math.inf
+        if replica is None or (replica.origin != node.origin and not self.is_sending):
+            listing = await self._client.call(node.named_address, api.ListRecords(), api.RecordList)
+            if listing.origin.life != node.origin.life:  # no poll has admitted that disk yet
+                return
+            self._by_name[node.name] = replica = replica or Replica(node, listing.origin)
+            self._take_listing(replica, listing)
+            self._registry.changed.fire()
+        if not term.number or self._is_stranger(replica.origin.store_id):
+            return
+        store_id = self._admission.store_id if self.is_sending else replica.origin.store_id
+        if replica.lead != (lead := api.Lead(term, store_id or self._admission.store_id or "", replica.origin.life)):
+            request = api.TakeTerm(lead, self._admission.former_ids if self.is_sending else [])
+            self._take_listing(replica, await self._call(node, request, api.RecordList))
+            replica.lead, replica.maybe_lacking, replica.untold = lead, set(self.copies), set(self._registry.serials)
+            node.has_news.set()
+        elif self.is_sending and await self._may_catch_up(replica):
+            await self._set_aside(replica, lead)
+            await self._tell_dead(replica, term)  # first, since that may make the room for a copy
+            await self._put(replica, lead)
+
+    def _is_stranger(self, store_id: str | None) -> bool:
+        return bool(store_id and not self._admission.store_id and lineage.first_id(store_id) not in self.first_ids)
+
+    def _take_listing(self, replica: Replica, listing: api.RecordList) -> None:
+        if listing.stamps != replica.stamps:
+            replica.unknown = lineage.unknown(self.copies, listing.stamps)
+        replica.origin, replica.stamps = listing.origin, listing.stamps
+
+    async def _may_catch_up(self, replica: Replica) -> bool:
+        if not (replica.may_catch_up or replica.origin.caught_up_in):
+            try:
+                await self._confirm()
+            except UnavailableError:
+                return False
+        replica.may_catch_up = True
+        return True
+
+    async def _set_aside(self, replica: Replica, lead: api.Lead) -> None:
+        for key, stamp in sorted(replica.unknown.items()):
+            if key != STORE_KEY:
+                await self._call(replica.node, api.SetRecordAside(lead, key, stamp, key in self.copies), Done)
+                log.warning("%s has set aside a copy of %r that the catalog does not know", replica.node.name, key)
+            del replica.unknown[key], replica.stamps[key]
+
+    async def _tell_dead(self, replica: Replica, term: Term) -> None:
+        serials = self._registry.serials
+        if told := {run: serials[run] for run in sorted(replica.untold)}:
+            await self._call(replica.node, api.DeleteDead(term, told), Done)
+            replica.untold -= {run for run, each in told.items() if serials[run] is each}
+
+    async def _put(self, replica: Replica, lead: api.Lead) -> None:
+        # The store's record goes last, since a node that has it counts as having every record from before it.
+        keys, node = sorted(replica.maybe_lacking, key=lambda key: (key == STORE_KEY, key)), replica.node
+        lacking = [self.copies[key] for key in keys if not replica.holds(self.copies[key])]
+        for batch in api.in_batches(lacking) if lacking else ():
+            await self._call(node, api.PutRecordCopies(lead, batch), Done)
+            replica.stamps.update((each.key, each.stamp) for each in batch)
+        replica.maybe_lacking = {key for key in replica.maybe_lacking if not replica.holds(self.copies[key])}
+        node.has_all_records = not replica.maybe_lacking
+        if STORE_KEY not in replica.maybe_lacking:
+            node.has_store_record_since = min(node.has_store_record_since, clock.now())
+
+    async def _call(self, node: NodeState, request: Message, reply_type: type[R]) -> R:
+        return await self._client.call(node.named_address, request, reply_type, silence_seconds=TRANSFER_SECONDS)

@@ -1,0 +1,61 @@
+"""Judges a new leader's catalog by the records that the nodes have listed. Pure."""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+
+from shardline.coordinator.records import lineage
+from shardline.coordinator.voters import majority
+from shardline.coordinator.voters.replicas import Replica
+from shardline.format import migration
+from shardline.format.records import STORE_KEY
+from shardline.format.store import Store
+
+
+class Verdict:
+    """On a catalog that has the store's record."""
+
+    def __init__(self, catalog: lineage.Copies, store: Store) -> None:
+        self._store, self._store_copy = store, catalog[STORE_KEY]
+        self._served = max((each.term.number for each in catalog.values() if each.is_term_known), default=0)
+        """The last term that a majority has held, if the catalog is this store's."""
+
+    def is_lost(self, replicas: Sequence[Replica]) -> bool:
+        """Whether the nodes know more than the catalog, or it is a clone's.
+
+        An unknown copy from before the catalog's last term was never durable, since that term began without it.
+        """
+        replicas = [each for each in replicas if each.origin.store_id not in self._store.former_ids]
+        voters, last = self._store.voters, self._store_copy.term.number
+        return (
+            any(each.origin.store_id not in (None, self._store_copy.store_id) for each in replicas)
+            or any(stamp.term.number >= last for each in replicas for stamp in each.unknown.values())
+            or not majority.has_majority(voters, set(voters) - {each.node.name for each in replicas if each.unknown})
+            or majority.has_recovery_quorum(voters, self._caught_up(replicas) - self._caught_up(replicas, self._served))
+        )
+
+    def agreeing(self, replicas: Sequence[Replica]) -> list[Replica]:
+        return [each for each in replicas if not each.unknown and each.origin.store_id not in self._store.former_ids]
+
+    def awaited(self, replicas: Sequence[Replica]) -> list[str]:
+        """Name the nodes that a leader must wait for although these may be a majority.
+
+        If none of these holds the last term that served, one has an old disk, or the catalog is a clone's.
+        """
+        heard, voters = self._caught_up(replicas), set(self._store.voters)
+        if self._served and voters.isdisjoint(self._caught_up(replicas, self._served)):
+            return sorted(voters - heard)
+        return migration.awaited_witnesses(self._store_copy, heard)
+
+    def _caught_up(self, replicas: Sequence[Replica], since: int = 0) -> set[str]:
+        terms = ((each.node.name, each.origin.caught_up_in) for each in replicas)
+        return {name for name, term in terms if term and term.number >= since}
+
+
+def store_of(store_ids: Collection[str | None], count: int = 0) -> str | None:
+    """Which store a blank catalog has lost: the only one that has half of these disks, and half of `count`.
+
+    A few disks among empty ones may be another store's, and nothing may be done to those.
+    """
+    disks = Counter(lineage.first_id(each) for each in store_ids if each)
+    found = [store_id for store_id, own in disks.items() if 2 * own >= max(len(store_ids), count)]
+    return found[0] if len(found) == 1 else None
