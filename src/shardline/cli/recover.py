@@ -16,12 +16,12 @@ from shardline.protocol.operator_api import Recovered
 def recover(
     store: Store,
     # This ends a recovery that waits for nodes. It is off because those may be the only ones that know of a commit.
-    # Turn it on once they are gone for good. Its gain was not measured. See journal/whom-a-recovery-believes.md.
+    # Turn it on once they are gone for good. Its gain was not measured. See journal/voters.md.
     force: Annotated[
         bool, typer.Option("--force", help="Go on without the nodes that do not answer. Their commits may be missed.")
     ] = False,
     # This lets a recovery that would delete checkpoints go ahead. It is off so that nothing goes unasked. Turn it on
-    # once you have read the list. Its gain was not measured. See journal/whom-a-recovery-believes.md.
+    # once you have read the list. Its gain was not measured. See journal/voters.md.
     yes: Annotated[bool, typer.Option("--yes", help="Agree to delete the checkpoints that recovery lists.")] = False,
     # This shows the plan and changes nothing. It is off because the verb is there to act. Turn it on when in doubt. Its
     # gain was not measured, and it has no journal entry.
@@ -44,7 +44,7 @@ def recover(
             raise RefusedError("Nothing was changed, since recovery would now delete other checkpoints. Run it again.")
     if not dry_run:
         admin.status()
-    details = {"deleted": plan.deletions, "left_out": plan.left_out, "dry_run": dry_run}
+    details = {"deleted": plan.deletions, "left_out": plan.left_out, "dry_run": dry_run, "forced": plan.was_forced}
     say(json, {"recovered": plan.runs} | {key: value for key, value in details.items() if value}, *_describe(plan))
 
 
@@ -66,6 +66,11 @@ def _describe(plan: Recovered) -> Iterator[str]:
     else:
         yield "Serving." if plan.is_done else "Would change the record of no run."
     for node in plan.left_out:
-        yield f"Ignoring {node}: its record copies come from another store, or from a clone of this one."
+        yield f"Ignoring {node}: its record copies come from a clone of this store, or from a term that never served."
     for each in plan.deletions:
         yield f"{'Deleted' if plan.is_done else 'Would delete'} step {each.step} of {each.run}."
+    if plan.was_forced:
+        yield (
+            "Stop every coordinator that has another catalog, before the silent nodes return. It can no longer act on "
+            "the nodes that answered, but the others could not be fenced."
+        )

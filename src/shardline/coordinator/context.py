@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from shardline.coordinator.election.confirmation import RollCall, SharedCheck
+from shardline.coordinator.election.confirmation import SharedCheck
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.launch.warm import WarmLookup
 from shardline.coordinator.nodes.manifests import ManifestStore
@@ -12,6 +12,7 @@ from shardline.coordinator.records.store import Records
 from shardline.coordinator.status.traces import RecentTraces
 from shardline.coordinator.upkeep.maintenance import MaintenanceTimer
 from shardline.coordinator.upkeep.tolerance import Tolerances
+from shardline.coordinator.voters.fence import Voters
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
@@ -36,10 +37,10 @@ class LeaderContext:
         """By run, the tokens of the launches that had not ended as the term began, while their hosts may find it."""
         self.background = background
         self.registry = NodeRegistry(client, background)
-        self.registry.claim = leadership.claim.value
         self.confirm_with_catalog = SharedCheck(leadership.confirm, background)
-        self.records = Records(leadership, self.registry)
-        self.confirm_with_nodes = SharedCheck(RollCall(client, self.registry, self.records, background), background)
+        self.voters = Voters(client, self.registry, background)
+        self.records = Records(leadership, self.voters)
+        self.confirm_with_nodes = self.voters.confirm
         self.manifest_store = ManifestStore(client, self.records, self.registry, nodes_planned)
         self.tolerances = Tolerances(self.records, self.registry, self.manifest_store)
         self.maintenance = MaintenanceTimer(self.records, self.registry, self.manifest_store)

@@ -43,7 +43,9 @@ JobRequest = api.PutFragment | api.GetRecords | api.Inspect | api.Ping
 _RecordRequest = (
     api.GetOrigin | api.ListRecords | api.GetRecordCopies | api.TakeTerm | api.SetRecordAside | api.PutRecordCopies
 )
-Request = JobRequest | _RecordRequest | api.Rebuild | api.DeleteDead | api.DropOrphans | api.DropDuplicates | api.PollNode
+Request = (
+    JobRequest | _RecordRequest | api.Rebuild | api.DeleteDead | api.DropOrphans | api.DropDuplicates | api.PollNode
+)
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _STREAM_IDLE_SECONDS = 600.0

@@ -7,8 +7,8 @@ from typing import Annotated, ClassVar, Literal
 import msgspec
 
 from shardline.format.records import Natural, SaveId, check_run_name
-from shardline.format.store import RecordCopy, Serials, Stamp, Term
 from shardline.format.segments import Segment
+from shardline.format.store import RecordCopy, Serials, Stamp, Term
 from shardline.limits import EXTENT_BLOCKS, MESSAGE_BYTES_MAX
 from shardline.protocol.messages import Message
 

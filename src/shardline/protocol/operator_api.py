@@ -25,13 +25,14 @@ ProblemCode = Literal[
     "wrong_version",
     "catalog_slow",
     "leader_silent",
-    "no_failover",
     "starting",
     "coordinator_silent",
     "coordinator_refused",
+    "no_spare_voter",
     "sick_disk",
     "slow_node",
     "unissued_folders",
+    "records_set_aside",
     "large_record",
     "drain_waits",
 ]
@@ -79,7 +80,7 @@ class NodeInfo(msgspec.Struct):
     domain: str
     disk_fault: DiskFault | None = None
     is_witness: bool = False
-    """Whether commits and a new leader rely on its copies of the records."""
+    """Whether it is its failure domain's voter."""
     health: str = "healthy"
     """Or suspect, slow_disk, read_only, late, hung or down."""
     health_reason: str = ""
@@ -178,6 +179,8 @@ class Recovered(Message):
     deletions: list[Deletion] = []
     left_out: list[str] = []
     """The nodes whose record copies recovery did not use."""
+    was_forced: bool = False
+    """The store has a new id, but an old leader may go on with the nodes that did not answer."""
 
 
 class GetTicket(Message):

@@ -26,8 +26,8 @@ from shardline.catalog import Catalog
 from shardline.coordinator.election.leadership import KnownLeader, shares_catalog
 from shardline.coordinator.leader import Leader, LeaderSettings
 from shardline.coordinator.records.lineage import first_id
-from shardline.coordinator.voters.majority import majority_of
 from shardline.coordinator.records.pieces import RECORDS_PREFIX
+from shardline.coordinator.voters.majority import majority_of
 from shardline.errors import RefusedError, ShardlineError
 from shardline.format.checksums import without_crc
 from shardline.format.records import STORE_KEY
@@ -256,7 +256,9 @@ class IdentityCheck:
             return True
         store_id, store = self._store
         return any(
-            first_id(call.origin.store_id) == store_id if call.origin.store_id else store.nodes.get(call.name) == call.address
+            first_id(call.origin.store_id) == store_id
+            if call.origin.store_id
+            else store.nodes.get(call.name) == call.address
             for _, call in self._calls.values()
         )
 

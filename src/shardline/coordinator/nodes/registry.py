@@ -8,7 +8,6 @@ leader must not take it for lost or for safe. Code that cannot wait for that cal
 """
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from functools import partial
@@ -36,25 +35,19 @@ from shardline.errors import (
     VersionError,
 )
 from shardline.format.records import SaveId
-from shardline.format.store import RecordCopy, Serials, Store, Term
 from shardline.format.segments import Segment
-from shardline.limits import CONTROL_SECONDS, NODE_POLL_SECONDS, TRANSFER_SECONDS
+from shardline.format.store import RecordCopy, Serials, Store, Term
+from shardline.limits import NODE_POLL_SECONDS
 from shardline.protocol.coordinator_api import NodeHeartbeat, NodeRow, NodeSet, Placement, Use
-from shardline.protocol.messages import Done
 from shardline.protocol.node_api import (
     DiskFault,
-    DropRecordCopies,
-    GetRecordCopies,
     NodeReport,
     Page,
     PollNode,
-    PutRecordCopies,
-    RecordCopies,
-    in_batches,
 )
 from shardline.rpc.client import Client
 from shardline.runtime import clock
-from shardline.runtime.tasks import Notifier, TaskScope, in_thread, wait_for_event
+from shardline.runtime.tasks import Notifier, TaskScope, in_thread
 
 T = TypeVar("T")
 

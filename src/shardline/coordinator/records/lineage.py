@@ -47,7 +47,9 @@ def knows(ours: Copies, key: str, stamp: Stamp) -> bool:
     if own.version == stamp.version:
         return own.term_id == stamp.term_id
     first, *later = *own.follows, own.version
-    is_earlier = stamp.version <= first or any(each >> TERM_SHIFT << TERM_SHIFT <= stamp.version <= each for each in later)
+    is_earlier = stamp.version <= first or any(
+        each >> TERM_SHIFT << TERM_SHIFT <= stamp.version <= each for each in later
+    )
     return is_earlier and includes(ours[STORE_KEY].lineage, stamp.term)
 
 

@@ -8,7 +8,7 @@ from shardline.coordinator.launch.save import LeaderSave
 from shardline.coordinator.launch.snapshots import has_lost_a_mirror
 from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.nodes.health import NodeHealth, NodeState, count_domains
-from shardline.coordinator.records import quorum, rules
+from shardline.coordinator.records import rules
 from shardline.coordinator.status import problems
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.limits import MIB, RESERVED_BYTES
@@ -18,7 +18,7 @@ from shardline.protocol.operator_api import NodeInfo, PinInfo, Problem, RepairIn
 from shardline.rpc.metrics import Metric
 from shardline.runtime import clock
 
-_UNHEARD = NodeReport("", Origin(), {}, Page(), Traffic(), 0, 0)
+_UNHEARD = NodeReport("", Origin(), Page(), Traffic(), 0, 0)
 _LARGE_RECORD_SHARE = 0.6
 """A run that keeps a commit every 20 minutes then has over a month left."""
 _OF_SAVES = ("committed", "skipped", "failed")
@@ -46,7 +46,9 @@ class Overview:
     def status(self) -> Status:
         now = clock.now()
         health = sorted(self._registry.health().items(), key=lambda each: each[0].name)
-        nodes = [self._describe(node, each) for node, each in health]
+        voters = self._context.voters
+        joining = voters.about_to_vote(self._records.store)
+        nodes = [self._describe(node, each, node.name in joining) for node, each in health]
         saves = [
             SaveInfo(launch.run, each.attempt.step, now - each.barrier.began, each.slowest_hosts(now))
             for launch, session in self._launch_states.items()
@@ -55,7 +57,8 @@ class Overview:
         writes, drained = self._context.leadership.writes, self._records.store.drained
         refused = self._registry.admission.refused()
         found = [*self._why_saves_fail(is_saving=bool(saves)), *self._why_restores_fail()]
-        sick = [
+        sick = list(filter(None, [voters.why_no_spare()]))
+        sick += [
             problems.sick_disk(node.name, node.disk_fault.kind, each.disk_trouble)
             for node, each in health
             if node.disk_fault
@@ -66,8 +69,9 @@ class Overview:
             sick.append(self._describe_unissued(holders))
         sick += self._large_records()
         sick += map(problems.drain_waits, self._repair.drain_blocked_by())
-        if quorum.holds_up_a_drain(store := self._records.store, members := self._registry.nodes.values()):
-            sick.append(problems.drain_waits_for_witnesses(quorum.unable(store, members)))
+        sick += voters.why_drains_wait(self._records.store)
+        reports = (node.node_report for node, _ in health if node.node_report)
+        sick += [problems.records_set_aside(each.name, each.set_aside) for each in reports if each.set_aside]
         pins, repairs, runs = self._pins(), self._repairs(), self._runs()
         maintenance = self._context.maintenance.current()
         return Status(
@@ -97,6 +101,7 @@ class Overview:
         yield Metric("node_up", "Whether the node answers the leader.", up, "node")
         yield Metric("node_disk_fault", "Whether the node's disk has that fault.", faults, "node fault")
         yield Metric("domains_up", "Failure domains that take saves.", count_domains(writable))
+        yield Metric("spare_voters", "Voters that a majority can do without.", self._context.voters.spare_votes())
         yield Metric("refused", "Processes that the leader keeps out.", len(self._registry.admission.refused()))
         yield Metric("saves_total", "Saves decided by this leader.", saves, "run status")
         yield Metric("snapshots_total", "Snapshots decided by this leader.", snapshots, "run status")
@@ -148,6 +153,8 @@ class Overview:
         free = {node: node.node_report.free_bytes - RESERVED_BYTES for node in staying if node.node_report}
         full = [node for node, size in free.items() if size < MIB]
         latest = [(run.checkpoints[-1], run.name) for run in self._records.runs.values() if run.checkpoints]
+        if problem := self._context.voters.why_no_majority():
+            yield problem
         if count_domains(in_service) == 1:
             yield problems.one_domain(in_service[0].domain)
         elif count_domains(staying) < 2:
@@ -156,8 +163,6 @@ class Overview:
             yield problems.disks_full(full)
         elif count_domains(node for node in staying if node.is_writable) < 2:
             yield problems.too_few_disks_take_writes([node for node in staying if not node.is_writable])
-        elif problem := self._records.why_no_commit(soon=True):
-            yield problem
         elif latest and not is_saving:  # a save in flight has taken some of its room already
             checkpoint, run = max(latest, key=lambda each: each[0].committed_at)
             code = checkpoint.manifest[0]
@@ -165,23 +170,22 @@ class Overview:
                 yield problems.no_room_for_another(run, checkpoint.size, took, room)
 
     def _large_records(self) -> Iterator[Problem]:
-        if most := self._records.stored.bytes_max:
-            for name, run in self._records.runs.items():
-                if (share := self._records.commit_bytes(name) / most) > _LARGE_RECORD_SHARE:
-                    yield problems.large_record(name, len(run.checkpoints), share)
+        for name, run in self._records.runs.items():
+            if (share := self._records.share_of_bound(name)) > _LARGE_RECORD_SHARE:
+                yield problems.large_record(name, len(run.checkpoints), share)
 
     def _why_restores_fail(self) -> Iterator[Problem]:
         if runs := sorted({save.run for save, health in self._repair.health.items() if health.tolerates < 0}):
             yield problems.unreadable(runs, list(self._registry.nodes.values()))
 
-    def _describe(self, node: NodeState, health: NodeHealth) -> NodeInfo:
+    def _describe(self, node: NodeState, health: NodeHealth, is_joining: bool) -> NodeInfo:
         node_report = node.node_report or _UNHEARD
         space, traffic = (node_report.free_bytes, node_report.total_bytes), node_report.traffic
         store = self._records.store
         # An operator who restarts nodes one by one goes on when a node shows as up. So it shows as up only once the
-        # catalog has its address, and lists it as a witness if it is about to become one.
+        # catalog has its address, and it has caught up and taken its domain's seat if that is empty.
         is_recorded = store.nodes.get(node.name) == node.address
-        is_up = node.up and is_recorded and not quorum.is_about_to_join(store, node, self._registry.nodes.values())
+        is_up = node.up and is_recorded and not is_joining
         return NodeInfo(
             node.name,
             node.address,
@@ -193,7 +197,7 @@ class Overview:
             traffic.bytes_out,
             node.domain,
             node.disk_fault,
-            store.is_witness(node.name),
+            node.name in store.voters,
             health.state.name.lower(),
             health.sentence,
             self._unissued_bytes(node),
@@ -202,11 +206,12 @@ class Overview:
     def _unissued_bytes(self, node: NodeState) -> int:
         """A node that lacks some record takes the saves that this has issued for unissued, so we do not believe it."""
         size = node.node_report.unissued_bytes if node.node_report else 0
-        return size if size and all(map(node.holds, self._registry.record_copies.values())) else 0
+        return size if node.has_all_records else 0
 
     def _describe_unissued(self, nodes: list[NodeState]) -> Problem:
         held = {save for node in nodes for save in node.holdings}
-        saves = [save for save in held if save.serial >= self._records.run(save.run).next_serial]
+        serials = self._registry.serials
+        saves = [save for save in held if not (save.run in serials and serials[save.run].has_issued(save.serial))]
         saves.sort(key=lambda save: (save.run, save.serial))
         return problems.unissued_folders(sum(map(self._unissued_bytes, nodes)), [node.name for node in nodes], saves)
 

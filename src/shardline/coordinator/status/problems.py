@@ -3,16 +3,18 @@
 from collections.abc import Sequence
 
 from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.voters.majority import majority_of, recovery_quorum_of
 from shardline.format.records import SaveId
 from shardline.limits import MIB
-from shardline.protocol.node_api import DiskFaultKind
+from shardline.protocol.node_api import DiskFaultKind, SetAside
 from shardline.protocol.operator_api import Problem, RefusedInfo
 
 _NAMES_SHOWN = 8
 _SEE_THE_LOG = "If it lasts, see that coordinator's log."
 _START_THE_NODES = "Start the nodes that are down, or mend the network between them and the leader."
-_MEND_THE_WITNESSES = (
-    "Start these nodes, or mend or free their disks. If they are gone for good, run `shardline recover --force`."
+_MEND_THE_VOTERS = (
+    "Start those nodes, or mend their disks or the network. If they or their disks are gone for good, "
+    "`shardline recover --force` goes on without them. That loses no commit, unless the catalog has lost it too."
 )
 _MAKE_ROOM = "Remove old steps with `shardline rm`, release kept ones with `shardline keep --undo`, or add nodes."
 _SHRINK_THE_RECORD = (
@@ -80,52 +82,54 @@ def waiting_for_first_nodes(heard: int, expected: int, refused: Sequence[Refused
     )
 
 
-def waiting_for_nodes(
-    nodes: Sequence[NodeState], refused: Sequence[RefusedInfo], unheard: Sequence[str] = ()
-) -> Problem:
-    why = f" These are silent or emptied, and may be all that know of a commit: {_some(unheard, ', ')}." * bool(unheard)
+def strangers_at_first_start(nodes: Sequence[NodeState]) -> Problem:
     return Problem(
         "waiting_for_nodes",
-        f"The leader reaches too few storage nodes to serve.{why}{_list_down(nodes)}{_list_refused(refused)}",
-        f"{_START_THE_NODES} If they are gone for good, `shardline recover --force` goes on without them. "
-        "That loses no commit, unless the catalog has lost it too.",
+        f"The catalog is empty, but {_some([f'{node.name} at {node.address}' for node in nodes], ', ')} has a store's "
+        "records. Those disks are too few to show that it is this store.",
+        "If they are another store's, stop those nodes or empty their folders. If this store's catalog was lost, start "
+        "its other nodes and run `shardline recover`. If the others are gone, stop the empty ones and add --force.",
     )
 
 
-def commit_not_witnessed(unable: Sequence[NodeState]) -> Problem:
-    cause = f"The leader cannot begin, because the last commit has yet to be witnessed.{_list_unable(unable)}"
-    return Problem("too_few_witnesses", cause, _MEND_THE_WITNESSES)
+def cut_off(nodes: Sequence[NodeState], refused: Sequence[RefusedInfo]) -> Problem:
+    cause = f"The leader reaches no storage node.{_list_down(nodes)}{_list_refused(refused)}"
+    return Problem("waiting_for_nodes", cause, _START_THE_NODES)
 
 
-def too_few_witnesses(needed: int, unable: Sequence[NodeState]) -> Problem:
-    cause = (
-        f"A commit needs a record copy on witnesses in {needed} failure domains, so saves fail.{_list_unable(unable)}"
+def waiting_for_voters(voters: int, lacking: Sequence[NodeState], refused: Sequence[RefusedInfo]) -> Problem:
+    cause = f"The leader cannot begin without {_majority(voters)}.{_list_lacking(lacking)}{_list_refused(refused)}"
+    return Problem("waiting_for_nodes", cause, _MEND_THE_VOTERS)
+
+
+def no_majority(voters: int, lacking: Sequence[NodeState]) -> Problem:
+    cause = f"Commits and restores wait for {_majority(voters)}.{_list_lacking(lacking)}"
+    return Problem("too_few_witnesses", cause, _MEND_THE_VOTERS)
+
+
+def no_spare_voter(voters: int, lacking: Sequence[NodeState]) -> Problem:
+    return Problem(
+        "no_spare_voter",
+        f"Commits and restores need {_majority(voters)}, so one more loss would stop them.{_list_lacking(lacking)}",
+        "Start, mend or drain those nodes." if lacking else "Add a node in another failure domain.",
     )
-    return Problem("too_few_witnesses", cause, _MEND_THE_WITNESSES)
 
 
-def term_unknown(unaware: Sequence[str]) -> Problem:
-    cause = (
-        "A new leader commits nothing until half of the witnesses have its record copy, and these have none: "
-        f"{_some(unaware, ', ')}."
+def recovery_waits(voters: int, lacking: Sequence[str]) -> str:
+    return (
+        f"no word from {_some(lacking, ', ') or 'any voter'}, so the last commits may be unknown. Recovery needs "
+        f"{recovery_quorum_of(voters)} of the {voters} voters, with disks that have their records and take writes. "
+        "Start them, or give them up with --force"
     )
-    return Problem("too_few_witnesses", cause, _MEND_THE_WITNESSES)
 
 
-def may_have_a_rival(unable: Sequence[NodeState]) -> Problem:
-    cause = (
-        "So many witnesses are out of reach that another leader, on a copy of the catalog, may have them."
-        f"{_list_unable(unable)}"
+def records_set_aside(node: str, records: Sequence[SetAside]) -> Problem:
+    return Problem(
+        "records_set_aside",
+        f"{node} had records that the catalog does not know, from before a recovery or from a clone of the store. It "
+        f"has set them aside: {_some([f'aside/{each.file}' for each in records], ', ')}.",
+        "That node keeps its fragments of their checkpoints. If nobody needs those, remove these files from its folder.",
     )
-    return Problem("too_few_witnesses", cause, f"Stop any coordinator that is on a copy. {_MEND_THE_WITNESSES}")
-
-
-def no_failover(unable: Sequence[NodeState]) -> Problem:
-    cause = (
-        "So many witnesses were lost at once that no other leader could take over, and this one may refuse restores."
-        f"{_list_unable(unable)}"
-    )
-    return Problem("no_failover", cause, _MEND_THE_WITNESSES)
 
 
 def one_domain(domain: str) -> Problem:
@@ -213,9 +217,9 @@ def drain_waits(name: str) -> Problem:
     return Problem("drain_waits", cause, f"Mend the disk of {name}, or drain that node too.")
 
 
-def drain_waits_for_witnesses(unable: Sequence[NodeState]) -> Problem:
-    cause = f"A drain waits, since too few witnesses can store records to let one of them go.{_list_unable(unable)}"
-    return Problem("drain_waits", cause, _MEND_THE_WITNESSES)
+def drain_waits_for_voters(name: str, lacking: Sequence[NodeState]) -> Problem:
+    cause = f"The drain of {name} waits, since the other voters would have no majority.{_list_lacking(lacking)}"
+    return Problem("drain_waits", cause, "Start, mend or drain those nodes.")
 
 
 def large_record(run: str, checkpoints: int, share: float) -> Problem:
@@ -240,9 +244,17 @@ def _list_down(nodes: Sequence[NodeState]) -> str:
     return f" {len(down)} of {len(nodes)} nodes are down: {_some(sorted(down), ', ')}." if down else ""
 
 
-def _list_unable(nodes: Sequence[NodeState]) -> str:
-    said = sorted(f"{node.name} ({'cannot write' if node.up else 'down'})" for node in nodes)
-    return f" These can take no record copy: {_some(said, ', ')}." if said else ""
+def _majority(voters: int) -> str:
+    return f"{majority_of(voters)} of the {voters} voters"
+
+
+def _list_lacking(nodes: Sequence[NodeState]) -> str:
+    def why(node: NodeState) -> str:
+        if not node.up:
+            return f"down: {node.why_down or 'not asked yet'}"
+        return "has not caught up" if node.can_store_records else "cannot write"
+
+    return f" Lacking: {_some([f'{node.name} ({why(node)})' for node in nodes], ', ')}." if nodes else ""
 
 
 def _list_refused(refused: Sequence[RefusedInfo]) -> str:

@@ -80,7 +80,7 @@ class Drainer:
         if not self._records.store.draining:
             return []
         return sorted(
-            node.name for node in self._awaited if node.up and not (node.is_draining or node.takes_record_copies)
+            node.name for node in self._awaited if node.up and not (node.is_draining or node.can_store_records)
         )
 
     async def release(self, barred: Mapping[SaveId, Barred] | None = None) -> None:

@@ -30,7 +30,7 @@ from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.upkeep.headroom import is_short_of_room
 from shardline.coordinator.upkeep.level import Batch
 from shardline.errors import ShardlineError
-from shardline.format.records import RUN_KEY_PREFIX, Checkpoint, SaveId
+from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import TRANSFER_SECONDS
 from shardline.protocol.listing import unpack_holdings
@@ -187,9 +187,7 @@ class GarbageCollector:
             for node, ids in orphans.items():
                 if node.own_health.can_free_space:
                     with contextlib.suppress(ShardlineError):  # the next round tries again
-                        await self._client.call(
-                            node.named_address, DropOrphans(save, *self._record_copy_of(save), ids), Done
-                        )
+                        await self._client.call(node.named_address, DropOrphans(save, self._registry.term, ids), Done)
                         log.info("%s has deleted %d orphaned segments of run %r", node.name, len(ids), save.run)
         return True
 
@@ -202,8 +200,7 @@ class GarbageCollector:
         nodes = [node for node in self._registry.staying() if node.own_health.can_free_space]
         urgent = {node.address for node in self._no_room}
         # A node deletes nothing unless it has the run's newest record, and its refusal would hold up the others.
-        record_copy = self._registry.record_copies[RUN_KEY_PREFIX + save.run]
-        informed = [node.address for node in sorted(nodes, key=_free_fraction) if node.holds(record_copy)]
+        informed = [node.address for node in sorted(nodes, key=_free_fraction) if node.has_all_records]
         donors = [address for address in informed if address in urgent or (is_calm and not is_postponed)]
         duplicates = await ask(
             fragment_map.among(self._registry.staying()), partial(find_duplicates, save, donors, nodes)
@@ -211,16 +208,10 @@ class GarbageCollector:
         for fragment, address, other_copy, relies_on in duplicates:
             is_calm = is_calm and not self._registry.is_store_busy and self._is_calm()
             if is_calm or address in urgent:
-                request = DropDuplicates(
-                    fragment, *self._record_copy_of(save), self._registry.named(other_copy), relies_on
-                )
+                request = DropDuplicates(fragment, self._registry.term, self._registry.named(other_copy), relies_on)
                 self._given_up.setdefault(save, set()).add((address, fragment.segment.id))
                 await self._client.call(self._registry.named(address), request, Done, silence_seconds=TRANSFER_SECONDS)
         return is_postponed or bool(duplicates) or len(informed) < len(nodes)
-
-    def _record_copy_of(self, save: SaveId) -> tuple[int, int]:
-        record_copy = self._registry.record_copies[RUN_KEY_PREFIX + save.run]
-        return record_copy.version, record_copy.term_id
 
 
 def _free_fraction(node: NodeState) -> float:

@@ -77,7 +77,9 @@ class Batch:
                 has_room = len(neighbours) < whole.limits[segment.width]
                 donor = fullest if has_room else max(neighbours, key=used.__getitem__)
                 if self._try_move(donor, receiver, segment.fragment_size):
-                    copies.append((receiver, Rebuild(Fragment(save, segment, indexes[donor]), holders)))
+                    copies.append(
+                        (receiver, Rebuild(Fragment(save, segment, indexes[donor]), holders, self._registry.term))
+                    )
                     receivers = self._emptiest_first()
                     break
             if len(copies) >= _PART_OF_A_CHECKPOINT * len(fragment_map.segments):

@@ -14,7 +14,8 @@ from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records.store import Records
 from shardline.errors import InvalidInputError, NotFoundError, RefusedError, ShardlineError, UnavailableError
-from shardline.format.records import Maintenance, Store
+from shardline.format.records import Maintenance
+from shardline.format.store import Store
 from shardline.runtime import clock
 
 log = logging.getLogger(__name__)
@@ -68,7 +69,7 @@ class MaintenanceTimer:
                     f"{seconds / 3600:g} hours. If the work takes longer, announce it again before the time is up."
                 )
             await self._require_readable_without(domain)
-        await self._records.update_store(guarded(change))
+        await self._records.update_store(guarded(change), caller_repeats=True)
 
     def _record(self, store: Store, maintenance: Maintenance | None) -> None:
         if store.maintenance and not maintenance:

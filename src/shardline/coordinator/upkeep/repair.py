@@ -358,7 +358,7 @@ class Repair:
             if self._registry.is_dead(save):
                 continue
             (holders,) = self._registry.name_holders([self._least_read_first(job)])
-            request = Rebuild(job.fragment, holders, is_urgent=job.margin <= 0)
+            request = Rebuild(job.fragment, holders, self._registry.term, is_urgent=job.margin <= 0)
             self._held_until[key], began = math.inf, clock.now()
             try:
                 await self._client.call(self._registry.named(node), request, Done, silence_seconds=TRANSFER_SECONDS)

@@ -86,16 +86,33 @@ class Voters:
     def has_majority(self) -> bool:
         return self._is_majority(self._able())
 
+    def spare_votes(self) -> int:
+        return majority.spare_votes(self.names, self._able())
+
     def has_recovery_quorum(self) -> bool:
         """Whether so many hold this term's record that no earlier leader can act, even with one old disk."""
         return majority.has_recovery_quorum(self.names, {each.node.name for each in self._caught_up()})
+
+    def lacking_for_recovery(self) -> list[str]:
+        """Name the voters that cannot catch up, if the others will not make a majority and a recovery quorum."""
+        replicas = self.replicas.of(self.names)
+        able = (each for each in replicas if each.node.can_store_records)
+        coming = {each.node.name for each in able if each.may_catch_up or each.origin.caught_up_in}
+        holders = coming | {each.node.name for each in self._caught_up()}
+        will_do = self._is_majority(coming | self._able()) and majority.has_recovery_quorum(self.names, holders)
+        return [] if will_do else sorted({*self.names, *self._next_names} - coming)
 
     def why_no_majority(self) -> Problem | None:
         return None if self.has_majority() else problems.no_majority(len(self._next_names), self._lacking())
 
     def why_no_spare(self) -> Problem | None:
-        is_bare = self.has_majority() and not majority.spare_votes(self.names, self._able())
+        is_bare = self.has_majority() and not self.spare_votes()
         return problems.no_spare_voter(len(self.names), self._lacking()) if is_bare else None
+
+    def why_drains_wait(self, store: Store) -> list[Problem]:
+        able, seated = self._able(), (name for name in store.draining if name in self.names)
+        needed = (name for name in seated if not majority.has_majority(set(self.names) - {name}, able))
+        return [problems.drain_waits_for_voters(name, self._lacking()) for name in needed]
 
     def next_names(self, store: Store) -> list[str]:
         nodes, term = self._registry.nodes, self._registry.term
@@ -142,7 +159,9 @@ class Voters:
     def _are_enough(self, answers: Answers) -> bool:
         ours = {name: each for name, each in answers.items() if each.term == self._registry.term}
         store_id = self._registry.admission.store_id
-        return self.suffice(ours, {name for name, each in ours.items() if each.caught_up_in and each.store_id == store_id})
+        return self.suffice(
+            ours, {name for name, each in ours.items() if each.caught_up_in and each.store_id == store_id}
+        )
 
     def _is_majority(self, names: Collection[str]) -> bool:
         return majority.has_majority(self.names, names) and majority.has_majority(self._next_names, names)

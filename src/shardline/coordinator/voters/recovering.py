@@ -72,7 +72,9 @@ class Recovering:
     async def _fetch(self, replicas: Sequence[Replica]) -> recovery.Holders:
         seen: dict[RecordCopy, RecordCopy] = {}  # most nodes have the same, which must not take memory for each
         return {
-            replica.node.name: {each.key: seen.setdefault(each, each) for each in await self._replicas.fetch(replica.node)}
+            replica.node.name: {
+                each.key: seen.setdefault(each, each) for each in await self._replicas.fetch(replica.node)
+            }
             for replica in replicas
         }
 
@@ -98,17 +100,16 @@ class Recovering:
         heard = {name for name, each in origins.items() if each.caught_up_in and each.store_id == store_copy.store_id}
         lacking = set(migration.awaited_witnesses(store_copy, heard))
         if lacking or not majority.has_recovery_quorum(store.voters, heard):
-            names = ", ".join(sorted(lacking | set(store.voters) - heard)) or "all"
             raise UnavailableError(
-                f"no word from {names}, so the last commits may be unknown. Recovery needs "
-                f"{majority.recovery_quorum_of(len(store.voters))} of the {len(store.voters)} voters, with disks that "
-                "have their records and take writes. Start them, or give them up with --force"
+                problems.recovery_waits(len(store.voters), sorted(lacking | set(store.voters) - heard))
             )
 
     async def _require_roll(self, plan: recovery.RecoveryPlan, fenced: Sequence[Replica]) -> None:
         voters = migration.store_in(plan.newest[STORE_KEY]).voters
         caught_up = [each for each in fenced if each.origin.caught_up_in and each.node.name in voters]
-        if not await self._context.voters.call_roll(caught_up, lambda names: majority.has_recovery_quorum(voters, names)):
+        if not await self._context.voters.call_roll(
+            caught_up, lambda names: majority.has_recovery_quorum(voters, names)
+        ):
             raise UnavailableError("some voters have left this leader's term meanwhile. Stop any other coordinator")
 
     def _conclude(self, store_copy: RecordCopy, replicas: Sequence[Replica], fenced: Collection[str]) -> None:
