@@ -21,7 +21,6 @@ _WARNINGS: set[ProblemCode] = {
     "catalog_refuses_writes",
     "catalog_slow",
     "leader_silent",
-    "no_failover",
     "coordinator_refused",
 }
 """The problems that a coordinator can have while the store serves. Any other that it reports is outdated by then."""

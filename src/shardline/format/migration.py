@@ -9,8 +9,9 @@ from typing import TypeVar
 import msgspec
 
 from shardline.errors import VersionError
+from shardline.format import READABLE_RECORD_FORMATS, RECORD_FORMAT
 from shardline.format.records import RUN_KEY_PREFIX, Run, Turn
-from shardline.format.store import RECORD_FORMAT, RecordCopy, Store
+from shardline.format.store import RecordCopy, Store
 
 T = TypeVar("T")
 
@@ -68,7 +69,7 @@ def _quorum_in(store_copy: RecordCopy) -> _Quorum:
 
 
 def _decode(record_copy: RecordCopy, kind: type[T]) -> T:
-    if record_copy.format > RECORD_FORMAT:
+    if record_copy.format not in READABLE_RECORD_FORMATS:
         raise VersionError(
             f"The catalog has format {record_copy.format}, and this release reads up to {RECORD_FORMAT}."
         )

@@ -2,10 +2,9 @@
 
 import msgspec
 
+from shardline.format import RECORD_FORMAT
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Maintenance, check_run_name
 
-RECORD_FORMAT = 6
-"""A leader rewrites records whole, and drops the fields that it does not know. So each new field raises this."""
 TERM_SHIFT = 32
 """A version is a count with the leader's term in its high bits, so that no two leaders can issue the same one."""
 

@@ -17,9 +17,10 @@ import numpy as np
 
 from shardline.catalog import ABSENT, TooLargeError
 from shardline.coordinator.election.leadership import Leadership
+from shardline.format import RECORD_FORMAT
 from shardline.format.checksums import with_crc, without_crc
 from shardline.format.records import STORE_KEY
-from shardline.format.store import RECORD_FORMAT, RecordCopy
+from shardline.format.store import RecordCopy
 from shardline.limits import KIB, MIB
 from shardline.runtime.tasks import in_thread
 

@@ -27,6 +27,7 @@ T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
+STUCK = ""  # SHIM
 _CALLER_SECONDS = 2.0
 """How long a change waits for its turn if its caller will ask again."""
 

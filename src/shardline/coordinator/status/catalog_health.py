@@ -9,7 +9,7 @@ from shardline.coordinator.status import problems
 from shardline.protocol.operator_api import Problem
 from shardline.runtime import clock
 
-_SLOW_SECONDS = 1.0
+_SLOW_SECONDS, _HUNG_SECONDS = 1.0, 10.0
 _RECENT_SECONDS = 60.0
 """Older calls are not reported. A standby may never write again, and its last failure must not show for ever."""
 
@@ -43,6 +43,9 @@ class MonitoredCatalog:
     def close(self) -> None:
         self._catalog.close()
 
+    def hangs(self) -> bool:
+        return self._longest_wait() > _HUNG_SECONDS
+
     def problems(self, coordinator: str) -> list[Problem]:
         now = clock.now()
         last = {kind: call for kind, call in self._last.copy().items() if now - call.ended_at < _RECENT_SECONDS}
@@ -50,9 +53,11 @@ class MonitoredCatalog:
             return [problems.catalog_unavailable(coordinator, last["read"].error)]
         if "write" in last and last["write"].error:
             return [problems.catalog_refuses_writes(coordinator, last["write"].error)]
-        unfinished = [now - started_at for started_at in self._started_at.copy().values()]
-        slowest = max([0, *unfinished, *(call.seconds for call in last.values())])
+        slowest = max([self._longest_wait(), *(call.seconds for call in last.values())])
         return [problems.catalog_slow(coordinator, slowest)] if slowest > _SLOW_SECONDS else []
+
+    def _longest_wait(self) -> float:
+        return max((clock.now() - started_at for started_at in self._started_at.copy().values()), default=0)
 
     @contextlib.contextmanager
     def _noting(self, kind: str) -> Iterator[None]:

@@ -128,7 +128,7 @@ def records_set_aside(node: str, records: Sequence[SetAside]) -> Problem:
         "records_set_aside",
         f"{node} had records that the catalog does not know, from before a recovery or from a clone of the store. It "
         f"has set them aside: {_some([f'aside/{each.file}' for each in records], ', ')}.",
-        "That node keeps its fragments of their checkpoints. If nobody needs those, remove these files from its folder.",
+        "That node keeps its fragments of their checkpoints. If nobody needs those, remove these files there.",
     )
 
 

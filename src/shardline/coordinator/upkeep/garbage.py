@@ -144,7 +144,7 @@ class GarbageCollector:
         """Have one batch of fragments copied to emptier disks, one at a time, while nothing else needs the links."""
         registry, stop, in_vain = self._registry, clock.now() + _BATCH_SECONDS, 0
         nodes = [node for node in registry.staying() if node.own_health.can_free_space]
-        batch = Batch(nodes, {*registry.repair_avoids(), *(node.address for node in self._no_room)})
+        batch = Batch(nodes, {*registry.repair_avoids(), *(node.address for node in self._no_room)}, registry.term)
 
         def may_go_on() -> bool:
             is_idle = not (registry.is_store_busy or registry.is_repairing)

@@ -15,6 +15,7 @@ import numpy as np
 from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState
 from shardline.format.records import SaveId
+from shardline.format.store import Term
 from shardline.protocol.node_api import Fragment, Rebuild
 
 _UNDERFILLED = 0.75
@@ -40,8 +41,9 @@ class Batch:
     never undoes a copy. And every move makes the disks more level, so the moves come to an end.
     """
 
-    def __init__(self, nodes: Collection[NodeState], excluded: Container[str]) -> None:
+    def __init__(self, nodes: Collection[NodeState], excluded: Container[str], term: Term) -> None:
         """The nodes at the `excluded` addresses receive nothing."""
+        self._term = term
         reports = {node.address: node.node_report for node in nodes if node.node_report}
         self._sizes = {address: max(each.total_bytes, 1) for address, each in reports.items()}
         self._used = {address: 1 - each.free_bytes / self._sizes[address] for address, each in reports.items()}
@@ -77,9 +79,7 @@ class Batch:
                 has_room = len(neighbours) < whole.limits[segment.width]
                 donor = fullest if has_room else max(neighbours, key=used.__getitem__)
                 if self._try_move(donor, receiver, segment.fragment_size):
-                    copies.append(
-                        (receiver, Rebuild(Fragment(save, segment, indexes[donor]), holders, self._registry.term))
-                    )
+                    copies.append((receiver, Rebuild(Fragment(save, segment, indexes[donor]), holders, self._term)))
                     receivers = self._emptiest_first()
                     break
             if len(copies) >= _PART_OF_A_CHECKPOINT * len(fragment_map.segments):

@@ -34,10 +34,12 @@ class Opening:
         """A recovery holds this, so that the term does not begin meanwhile."""
         self.have_nodes_had_time = asyncio.Event()
         self._context = context
-        self._records, self._registry, self._voters = records, _, _ = context.records, context.registry, context.voters
+        self._records = records = context.records
+        self._registry, self._voters = context.registry, context.voters
         self._verdict = Verdict(records.copies, records.store) if STORE_KEY in records.copies else None
         self._first_store: Store | None = None
-        self._voters.inherit(records.copies, records.store, self._verdict and records.copies[STORE_KEY].store_id)
+        store_id = records.copies[STORE_KEY].store_id if self._verdict else None
+        self._voters.inherit(records.copies, records.store, store_id)
 
     @property
     def is_confirmed(self) -> bool:
