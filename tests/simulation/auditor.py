@@ -4,7 +4,6 @@ It also tells the fault injector how much damage the store has promised to survi
 """
 
 import contextlib
-import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
@@ -18,19 +17,22 @@ import msgspec
 from shardline.coordinator.records import pieces
 from shardline.errors import VersionError
 from shardline.format.manifest import unpack_manifest
-from shardline.format.records import STORE_KEY, Checkpoint, Run, SaveId, Store
+from shardline.format.records import STORE_KEY, Checkpoint, Run, SaveId
 from shardline.format.segments import M_MAX, Segment, check, decode
+from shardline.format.store import Store
 from shardline.protocol.coordinator_api import NodeHeartbeat
 from shardline.protocol.messages import Failure, Message
 from shardline.protocol.node_api import GetRecords, Inspect, Inspected, NodeReport, PollNode, PutFragment
 from simulation.cluster import ROOT, Cluster
+from simulation.copies import COPY
 from simulation.disk import File, Mount
-from simulation.doubts import Doubts
+from simulation.doubts import CLONE, LOST, Doubts
+from simulation.durability import Durability, pinned_serials
 from simulation.history import History, Launch
 from simulation.loop import Process
+from simulation.majorities import Majorities, note_in
 from simulation.snapshot_checks import SnapshotChecks
 from simulation.succession import Succession, why_retention_is_wrong, wrongly_abandoned
-from simulation.witnesses import Witnesses, note_in
 
 _RECORDS = b"shardline/records/"
 _SAVE_PATH = re.compile(rf"{ROOT}/saves(?:/([^/]+)/(\d+)(?:/.*)?)?")
@@ -58,22 +60,17 @@ class Auditor:
         self.releases = Counter[tuple[str, int]]()
         """These two count the operator's commands that may yet take effect."""
         self.asked_to_drain: set[str] = set()
-        self.doubts = Doubts(cluster, lambda: self.store, self.asked_to_drain)
-        self.witnesses = Witnesses(cluster)
+        self.durability = Durability(cluster, history)
+        self.majorities = Majorities(cluster, self.durability.note_stored)
+        self.doubts = Doubts(cluster, self.majorities, lambda: self.store.voters)
         self.snapshots = SnapshotChecks(cluster, history)
         self.blocks_read = 0.0
         """How many blocks the agents have asked the nodes for. One fragment's record is 1/k of a block."""
         self._cluster, self._history = cluster, history
         self._succession = Succession(cluster, history)
         self._term = 0
-        self._without_commit: dict[str, Run] = {}
-        """For each run whose last record is unsettled, what it is without that commit."""
-        self._retired: dict[bytes, set[int]] = {}
-        """For every record that the catalog has had, the saves that it retires and must not delete yet."""
+        self._written: set[bytes] = set()
         self._released: set[tuple[str, int]] = set()
-        self._dead: set[SaveId] = set()
-        self._settled: dict[tuple[Launch | None, int], float] = {}
-        """When a commit of each launch and step was first settled."""
         self._last_put: dict[SaveId, float] = {}
         """When a leader last sent a fragment of each save's manifest."""
         self._asked: dict[str, float] = {}
@@ -108,7 +105,7 @@ class Auditor:
                 now[copy.segment].add(copy.index)
                 if copy.file not in files and copy.node not in self.asked_to_drain:
                     after[copy.segment].add(copy.index)
-        hit = (each.segment for each in lost if each.save not in self._dead)
+        hit = (each.segment for each in lost if each.save not in self.durability.dead)
         return all(len(after[segment]) >= segment.k or len(now[segment]) < segment.k for segment in hit)
 
     def can_rot(self, file: File) -> bool:
@@ -121,22 +118,18 @@ class Auditor:
 
     def note_loss(self, node: str, only: File | None = None) -> None:
         """Call this just before a disk loses its contents, or one file."""
-        self.witnesses.note_loss(node)
+        self.majorities.note_loss(node)
         asked = self._asked.get(self._cluster.nodes[node], 0)
         self._destroyed += [(asked, copy) for copy in self.copies([node]) if only in (None, copy.file)]
 
     def forget_commands(self) -> None:
         """Call this when no request of the operator's can be on its way any more."""
-        for pending in (self.removals, self.releases, self.witnesses.recoveries):
+        for pending in (self.removals, self.releases):
             pending.clear()
 
     def check_outcomes(self) -> None:
-        """Call this at the end. Nobody may hear of a commit that the loss of the catalog could still undo."""
-        for version in self._history.committed():
-            if version.confirmed < self._settled.get(
-                (version.launch, version.step), self._settled.get((None, version.step), math.inf)
-            ):
-                self._cluster.violate("safety", "unwitnessed commit", f"{version} was confirmed before it was settled")
+        """Call this at the end."""
+        self.durability.check_what_was_heard()
         self.snapshots.check_record()
 
     def margins(self, nodes: Collection[str], in_nodes: bool = False) -> Iterator[tuple[SaveId, Segment, int]]:
@@ -151,7 +144,7 @@ class Auditor:
         """The folders of dead saves that these nodes still have."""
         for node in nodes:
             files = Mount(self._cluster.drives[node])
-            for save in sorted(self._dead, key=str):
+            for save in sorted(self.durability.dead - self.durability.in_doubt, key=str):
                 if files.exists(path := Path(ROOT, "saves", save.run, str(save.serial))):
                     yield f"{path} on {node}"
 
@@ -166,9 +159,9 @@ class Auditor:
             for key, (value, _) in self._cluster.etcd.keys.items()
             if key.startswith(_RECORDS)
         ]
-        self.doubts.note_catalog_loss(record_copies)
+        self.doubts.causes[LOST] = None
         self.snapshots.catalog_lost_at = self._cluster.loop.now
-        self.witnesses.reread(record_copies)
+        self.majorities.catalog = {note.key: note for note in record_copies}
         runs = (msgspec.msgpack.decode(note.body, type=Run) for note in record_copies if note.key != STORE_KEY)
         before, self.runs = self.runs, {run.name: run for run in runs}
         for name in before:
@@ -184,17 +177,18 @@ class Auditor:
 
     def _check_message(self, sender: Process, target: str, message: Message) -> None:
         cluster = self._cluster
+        self.majorities.note_message(sender.name, message)
         match message:
             case PollNode():
                 self._asked[target] = cluster.loop.now
             case NodeReport():
                 self._answered[sender.name] = cluster.loop.now
-                self.witnesses.note_answer(target, message)
-                self.doubts.note_message(sender.name, target, message)
-            case NodeHeartbeat():
-                self.doubts.note_message(sender.name, target, message)
+            case NodeHeartbeat() if sender.name == COPY:
+                self.doubts.causes[CLONE] = None
             case PutFragment() if sender.name == cluster.leader():
                 self._last_put[message.fragment.save] = cluster.loop.now
+            case PutFragment() if sender.machine in cluster.hosts:
+                self.durability.check_serial(message.fragment.save)
             case Inspect(fragment, is_for_a_drop=True) if sender.name in cluster.nodes:
                 own = (path for path, _ in cluster.drives[sender.name].root.durable_files())
                 wanted = fragment.save, fragment.segment, fragment.index
@@ -209,12 +203,12 @@ class Auditor:
             case GetRecords() if sender.machine in cluster.hosts:
                 self.blocks_read += len(message.blocks) / message.fragment.segment.k
             case Failure(kind="CatalogLostError"):
-                self.doubts.judge(sender.name, self.witnesses.recoveries[True] > 0)
+                self.doubts.judge(sender.name)
 
     def _check_deletion(self, node: str, verb: str, path: str) -> None:
         """Invariant 7: bytes are deleted only if the catalog has their save as dead, or as committed without them.
 
-        What a commit retires is dead only once the commit is settled.
+        What a commit retires is dead only once a majority of the voters has stored the commit.
         A surplus copy may go too, if another node has the same file, synced and intact.
         """
         if verb == "remove" and (file := _FRAGMENT_PATH.fullmatch(path)):
@@ -230,22 +224,21 @@ class Auditor:
             if named and self._cluster.excuses("duplicate lost after its node had vouched for it", was_vouched_for):
                 return
         match = _SAVE_PATH.fullmatch(path) if verb == "remove" and node not in self.store.drained else None
-        if match and not (match[1] and SaveId(match[1], int(match[2])) in self._dead):
+        if match and not (match[1] and SaveId(match[1], int(match[2])) in self.durability.dead):
             self._cluster.violate("safety", "wrong deletion", f"{node} removes {path}, which is not dead")
 
     def _whole(self, value: bytes) -> bytes:
         return pieces.join(value, lambda name: self._cluster.etcd.keys[f"shardline/{name}".encode()][0])
 
     def _check_record(self, key: bytes, value: bytes) -> None:
-        if key == b"shardline/leader":
-            self.witnesses.note_election(self._cluster.leader())
         if not key.startswith(_RECORDS):
             return
         value = self._whole(value)
-        note, is_recovered = note_in(value), value in self._retired
-        retired = self._retired.setdefault(value, set())
-        self.witnesses.check(note, is_recovered)
-        self.doubts.note_write(note, is_recovered)
+        note, is_recovered = note_in(value), value in self._written
+        self._written.add(value)
+        self.majorities.note_write(note, is_recovered)
+        if not is_recovered:
+            self.doubts.note_write()
         if note.term.number != self._term:
             self._term, self._history.last_election = note.term.number, self._cluster.loop.now
         if note.key == STORE_KEY:
@@ -253,25 +246,6 @@ class Auditor:
             return
         run = msgspec.msgpack.decode(note.body, type=Run)
         before, self.runs[run.name] = self.runs.get(run.name, Run(run.name)), run
-        if (earlier := self._without_commit.pop(run.name, None)) and note.settled_body and not is_recovered:
-            # After an `rm`, a stuck commit may spare what it was to retire. That checkpoint has never left the run.
-            left = msgspec.msgpack.decode(note.settled_body, type=Run).checkpoints
-            candidates = earlier.checkpoints if any(each not in left for each in earlier.checkpoints) else []
-            spared = [each for each in candidates if each in run.checkpoints and each not in before.checkpoints]
-            abandoned = [each.serial for each in spared if each.serial in earlier.abandoned]
-            before = msgspec.structs.replace(
-                before, checkpoints=spared + before.checkpoints, abandoned=abandoned + before.abandoned
-            )
-        if not (note.is_settled or is_recovered):
-            # While a commit is stuck, `rm` takes a checkpoint out of both bodies. The commit has not retired that one.
-            without_commit = msgspec.msgpack.decode(note.settled_body, type=Run) if note.settled_body else before
-            retired |= _live(without_commit) - _live(run)
-            self._without_commit[run.name] = without_commit
-        self._dead |= {SaveId(run.name, serial) for serial in range(run.next_serial)}
-        self._dead -= {SaveId(run.name, serial) for serial in _live(run) | retired}
-        if note.is_settled and run.checkpoints:
-            latest = run.checkpoints[-1]
-            self._settled.setdefault((self._launch_of(run, latest), latest.step), self._cluster.loop.now)
         for detail in self._succession.follow(before, run):
             self._cluster.violate("safety", "first save", detail)
         if is_recovered:
@@ -340,7 +314,9 @@ class Auditor:
             if self.removals[SaveId(run.name, gone.serial)] <= 0:
                 return "and nobody asked for that"
             is_needed = (
-                gone == before.checkpoints[-1] or gone.step in before.kept_steps or gone.serial in _pinned(before)
+                gone == before.checkpoints[-1]
+                or gone.step in before.kept_steps
+                or gone.serial in pinned_serials(before)
             )
             return "though it was the latest, kept or being read" if is_needed else ""
         if reason := why_retention_is_wrong(gone, before, run, self._launch_of(run, commit)):
@@ -376,15 +352,6 @@ def _is_intact(copy: Copy) -> bool:
 def _records(copy: Copy, blocks: range) -> memoryview:
     ((offset, size),) = copy.segment.record_ranges(blocks)
     return memoryview(bytearray(copy.file.data[offset : offset + size]))
-
-
-def _live(run: Run) -> set[int]:
-    opened = {each.open.serial for each in run.launches if each.open}
-    return {each.serial for each in run.checkpoints} | opened | _pinned(run)
-
-
-def _pinned(run: Run) -> set[int]:
-    return {pin.checkpoint.serial for launch in run.launches for pin in launch.pins if pin.checkpoint}
 
 
 def _by_segment(copies: Iterable[Copy]) -> defaultdict[Segment, list[Copy]]:

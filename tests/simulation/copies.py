@@ -7,7 +7,10 @@ from msgspec.msgpack import decode, encode
 
 from shardline.coordinator.records import lineage
 from shardline.format.checksums import with_crc, without_crc
-from shardline.format.records import STORE_KEY, TERM_SHIFT, RecordCopy, Run, Term
+from shardline.format.records import STORE_KEY, Run
+from shardline.format.store import TERM_SHIFT, RecordCopy, Term
+from shardline.node.identity import TERM_FILE
+from shardline.node.records import Promise
 from simulation.cluster import ROOT
 from simulation.disk import Folder
 
@@ -20,7 +23,8 @@ def rehearsed(disk: Folder, random: Random) -> Folder | None:
     copy = disk.after_power_cut()
     files = [file for path, file in copy.durable_files() if path.startswith(f"{ROOT}/notes/") and not file.is_rotten]
     record_copies = [decode(without_crc(file.data) or b"", type=RecordCopy) for file in files]
-    if len(record_copies) < 2 or all(note.key != STORE_KEY for note in record_copies):
+    term_file = copy.durable_file(f"{ROOT}/{TERM_FILE}")
+    if not term_file or len(record_copies) < 2 or all(note.key != STORE_KEY for note in record_copies):
         return None
     term = Term(max(note.term.number for note in record_copies) + random.randint(1, 3), random.getrandbits(63) | 1)
     for file, note in zip(files, record_copies, strict=True):
@@ -31,6 +35,7 @@ def rehearsed(disk: Folder, random: Random) -> Folder | None:
             run = decode(note.body, type=Run)
             run = Run(run.name, next_epoch=run.next_epoch + 100, next_serial=run.next_serial + 100)
             new = RecordCopy(note.store_id, note.key, new.version, encode(run), run.next_serial, term_id=term.id)
-            new = msgspec.structs.replace(new, commit_term=term, is_term_known=True)
-        file.data = with_crc(encode(new))
+            new = msgspec.structs.replace(new, is_term_known=True)
+        file.data = with_crc(encode(msgspec.structs.replace(new, follows=lineage.following(note, term))))
+    term_file.data = with_crc(encode(Promise(term, record_copies[0].store_id)))
     return copy

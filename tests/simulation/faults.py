@@ -32,9 +32,9 @@ _MOMENTS = (
         "GetUploadAssignment",
         "Watched",
     ),
-    *("GetRecords", "GetBlocks", "Locate", "Rebuild"),
+    *("GetRecords", "GetBlocks", "Locate", "Rebuild", "TakeTerm"),
 )
-"""Messages that are sent in the middle of a save, a restore or a repair."""
+"""Messages that are sent in the middle of a save, a restore, a repair or a leader's start."""
 SECTOR_ERRORS = errno.EIO, errno.ENODATA, errno.EILSEQ
 """With direct I/O, Linux reports a medium error as ENODATA, and a failed integrity check as EILSEQ."""
 
@@ -235,8 +235,6 @@ class Storm:
         for name in names:
             self._auditor.note_loss(name)
             self._cluster.drives[name].root = contents or Folder()
-            if contents:
-                self._auditor.doubts.note_rollback()
             if stops:
                 self._cluster.kill(name)
         await self._suffer(kind, " ".join(names) + (" while it runs" * (not stops)))
@@ -308,7 +306,7 @@ class Storm:
         path, file = self._random.choice(files)
         if file.is_rotten or not self._auditor.can_rot(file):
             return
-        self._auditor.witnesses.note_loss(name)
+        self._auditor.majorities.note_loss(name)
         at, file.is_rotten = self._random.randrange(len(file.data)), True
         if self._random.random() < 0.6:
             self._begin("rot", f"{path.removeprefix(ROOT)} on {name}")
@@ -361,9 +359,11 @@ class Storm:
         cluster, is_written = self._cluster, asyncio.Event()
 
         def look(_: Process, __: str, message: Message) -> None:
-            if isinstance(message, PutRecordCopies) and any(
-                each.next_serial and not each.is_settled for each in message.record_copies
-            ):
+            stored, copies = self._auditor.majorities.stored, getattr(message, "record_copies", ())
+            gained = (
+                set(each.committed_serials) - set(stored.get(each.key, each).committed_serials) for each in copies
+            )
+            if isinstance(message, PutRecordCopies) and any(gained):
                 is_written.set()
 
         with among(cluster.taps, look):

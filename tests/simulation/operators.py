@@ -37,7 +37,7 @@ from shardline.worker.state import FlatState
 from simulation.auditor import Auditor
 from simulation.cluster import TOKEN, Cluster
 from simulation.copies import COPY
-from simulation.doubts import COPY_BELIEVED, LOST
+from simulation.doubts import CLONE
 from simulation.history import History, Launch, Listing, Rewind, SaveCall
 from simulation.loop import Process
 from simulation.programs import Model
@@ -51,7 +51,7 @@ STATUS_SECONDS = 30.0
 
 class Operator:
     def __init__(self, cluster: Cluster, history: History, auditor: Auditor, models: list[Model]) -> None:
-        self.flushes = False
+        self.flushes = self.has_started_all_nodes = False
         self._cluster, self._history, self._auditor, self._models = cluster, history, auditor, models
         self._random = cluster.random
         self._commands: list[asyncio.Task[object]] = []
@@ -104,12 +104,13 @@ class Operator:
         await self._process.spawn(self._command(undo))
 
     async def _command(self, verb: Callable[[], Awaitable[T]]) -> T | None:
-        """Return None if it fails. If its message says to run `shardline recover`, the operator does."""
+        """Return None if it fails. If the store needs `shardline recover`, the operator runs that."""
         try:
             return await verb()
         except ShardlineError as error:
             self._cluster.note(f"{verb.__name__.strip('_')} fails with {error!r}")
-            if isinstance(error, CatalogLostError) and verb != self._recover:
+            is_advised = isinstance(error, CatalogLostError) or self._must_force()
+            if is_advised and verb != self._recover:
                 await self._command(self._recover)
             return None
 
@@ -123,7 +124,9 @@ class Operator:
         self._cluster.note(f"is granted {request}")
 
     async def _ls(self) -> list[CheckpointInfo]:
+        asked_at = self._cluster.loop.now
         listed = (await self._leader.call(ListCheckpoints(), Checkpoints)).checkpoints
+        self._auditor.majorities.check_answer("`ls`", asked_at)
         self._history.listings += [Listing(each.run, each.step, self._cluster.loop.now) for each in listed]
         return listed
 
@@ -154,6 +157,8 @@ class Operator:
         is_dry_run = self._random.random() < 0.2
         with self._in_effect(self._auditor.removals if not is_dry_run else Counter(), SaveId(run, serial), api.Remove):
             await self._ask(api.Remove(run, [serial], is_dry_run))
+        if not is_dry_run:
+            self._auditor.durability.check_removal(SaveId(run, serial))
 
     @contextlib.contextmanager
     def _in_effect(self, pending: Counter[T], key: T, kind: type[Message]) -> Iterator[None]:
@@ -224,18 +229,23 @@ class Operator:
         domain = self._random.choice(list(self._cluster.nodes.values()))
         await self._ask(api.AnnounceMaintenance(domain, self._random.choice([None, 2, 10])))
 
+    def _must_force(self) -> bool:
+        """With `--force` the operator may give up commits. So it is used only if the catalog or some node has all."""
+        is_harmless = self.has_started_all_nodes or not self._auditor.may_lose_catalog
+        is_in_doubt = bool(self._auditor.doubts.causes.keys() - {CLONE})
+        return is_harmless and self._auditor.majorities.needs_force(is_in_doubt)
+
     async def _recover(self) -> None:
-        """With `--force` the operator gives up commits, so it is used only where the catalog has lost none."""
-        force = not self._auditor.may_lose_catalog and self._random.random() < 0.3
+        force = self._cluster.excuses("too many voters have lost their records", self._must_force())
+        force |= not self._auditor.may_lose_catalog and self._random.random() < 0.3
         self._cluster.note(f"asks to recover{' with --force' * force}")
-        is_copy_about, doubts = self._cluster.is_alive(COPY), set(self._auditor.doubts.causes)
+        asked_at, is_clone_about = self._cluster.loop.now, self._cluster.is_alive(COPY)
         plan = await self._leader.call(api.Recover(force, is_dry_run=True), api.Recovered)
-        is_copy_about |= self._cluster.is_alive(COPY)
-        doubts.update(self._auditor.doubts.causes)
-        # With a lost catalog, even one node of a copy can make the plan. So the operator does as `recover` advises.
-        if COPY_BELIEVED in doubts or (is_copy_about and LOST in doubts):
+        # Even one node of a clone can make the plan. So the operator does as `recover` advises.
+        if plan.deletions and (is_clone_about or CLONE in self._auditor.doubts.causes):
             self._cluster.kill(COPY)
-            force, plan.deletions = False, []
-        with self._in_effect(self._auditor.witnesses.recoveries, force, api.Recover):
-            result = await self._leader.call(api.Recover(force, consent=plan.deletions), api.Recovered)
+            plan.deletions = []
+        result = await self._leader.call(api.Recover(force, consent=plan.deletions), api.Recovered)
         self._cluster.note(f"is told {result}")
+        if not force:
+            self._auditor.majorities.check_recovery(result, asked_at)

@@ -65,6 +65,7 @@ class Progress:
     async def _settle(self, jobs: list[Job]) -> None:
         for job in jobs:
             job.stop()
+        self._operator.has_started_all_nodes = True
 
         async def why_not_serving() -> str:
             await self._operator.undo_drains()
@@ -77,7 +78,7 @@ class Progress:
             waiting = [str(job.launch) for job in jobs if not job.is_over] + ["the operator"] * self._operator.is_busy
             return " ".join(f"{who} still waits." for who in waiting)
 
-        async def why_unwitnessed() -> str:
+        async def why_not_caught_up() -> str:
             drives = self._cluster.drives
             blank = [name for name in self._nodes() if not Mount(drives[name]).exists(Path(ROOT, "notes", STORE_KEY))]
             return " ".join(f"{name} has no note of the store." for name in blank)
@@ -87,7 +88,7 @@ class Progress:
 
         await self._within("serving", CALL_SECONDS, why_not_serving)
         await self._within("calls in flight", CALL_SECONDS, why_running)
-        await self._within("notes", CALL_SECONDS, why_unwitnessed)
+        await self._within("notes", CALL_SECONDS, why_not_caught_up)
         await self._until_redundant()
         await self._within("deletion", CALL_SECONDS, why_not_deleted)
         self._auditor.forget_commands()

@@ -15,7 +15,7 @@ from shardline.limits import BLOCK_BYTES
 
 CALM_SECONDS = 3.0
 """In place of the ten minutes for which the collector leaves surplus copies alone."""
-RESERVED_BYTES = BLOCK_BYTES
+RESERVED_BYTES = RECORD_ROOM_BYTES = BLOCK_BYTES
 
 
 def _units(section_blocks: int) -> dict[str, float]:
@@ -39,6 +39,8 @@ def _units(section_blocks: int) -> dict[str, float]:
         "WIDE_PARTITION_BYTES_MIN": section,
         "HELD_BYTES_MAX": int(3.2 * partition),
         "RESERVED_BYTES": RESERVED_BYTES,
+        "node.reserve._BYTES_MIN": RECORD_ROOM_BYTES,
+        "node.reserve._STEP_BYTES": 4096,
         "CALM_SECONDS": CALM_SECONDS,
         "coordinator.upkeep.garbage._PAUSE_SECONDS": 1.0,
         "REPAIR_GRACE_SECONDS": 2.0,

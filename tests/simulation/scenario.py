@@ -1,20 +1,17 @@
 """One seed from start to end: build a store, run programs and an operator through a storm, then check progress."""
 
 import asyncio
-import contextlib
-import gc
-import logging
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, replace
-from functools import cache, partial
+from functools import cache
 from random import Random
 from typing import TypeVar
 
 from shardline.node.index import PAGE_SAVES
 from shardline.runtime.tasks import cancel_all
 from simulation.auditor import Auditor
-from simulation.cluster import Cluster, Shape, TraceHandler, Violation, format_trace
+from simulation.cluster import Cluster, Shape, Violation, format_trace
 from simulation.disk import Folder
 from simulation.drills import DRILLS, DRILLS_AFTER_A_STORM, DRILLS_ALONE
 from simulation.faults import Storm
@@ -25,7 +22,8 @@ from simulation.mistakes import check_mistake
 from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program, Scheduler
 from simulation.progress import AFTERMATHS, Aftermath
-from simulation.scale import RESERVED_BYTES, scaled_down
+from simulation.scale import RECORD_ROOM_BYTES, RESERVED_BYTES
+from simulation.tracing import traced
 
 T = TypeVar("T")
 
@@ -73,7 +71,7 @@ def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> R
     cluster = Cluster(loop, shape)
     if traces_messages:
         cluster.taps.append(lambda _, target, message: cluster.note(f"  to {target}: {str(message)[:1000]}"))
-    with _traced(cluster):
+    with traced(cluster):
         return loop.run(_storm_and_check(cluster, history, seed, aftermath, foreign_disk, has_snapshots))
 
 
@@ -91,7 +89,7 @@ async def _storm_and_check(
     if is_nearly_full := is_scaled and random.random() < _NEARLY_FULL_SHARE:
         share = 1.5 * sum(model.size for model in models) / len(cluster.nodes)
         for drive in cluster.drives.values():
-            drive.capacity = RESERVED_BYTES + int(share * random.uniform(3, 6))
+            drive.capacity = RESERVED_BYTES + RECORD_ROOM_BYTES + int(share * random.uniform(3, 6))
     operator = Operator(cluster, history, auditor, models)
     operator.flushes = has_snapshots
     schedulers = [Scheduler(cluster, history, model, has_snapshots) for model in models]
@@ -167,7 +165,7 @@ def _foreign_disk() -> Folder:
         cluster.drives["node0"].root.sync_all()
         return cluster.drives["node0"].root.after_power_cut()
 
-    with _traced(cluster):
+    with traced(cluster):
         return cluster.loop.run(train())
 
 
@@ -187,23 +185,5 @@ def play(script: Callable[[Cluster, History], Awaitable[T]], shape: Shape, seed:
             raise
         return result
 
-    with _traced(cluster):
+    with traced(cluster):
         return cluster.loop.run(main())
-
-
-@contextlib.contextmanager
-def _traced(cluster: Cluster) -> Iterator[None]:
-    """The garbage collector is off meanwhile: what it finalises can run code, at a time that no seed decides."""
-    logger = logging.getLogger("shardline")
-    with contextlib.ExitStack() as undo:
-        undo.callback(partial(setattr, logger, "propagate", logger.propagate))
-        undo.callback(logger.setLevel, logger.level)
-        undo.callback(logger.removeHandler, handler := TraceHandler(cluster))
-        undo.callback(gc.enable)
-        undo.enter_context(scaled_down(cluster.shape.section_blocks))
-        logger.propagate = False
-        logger.setLevel(logging.INFO)
-        logger.addHandler(handler)
-        gc.collect()
-        gc.disable()
-        yield

@@ -1,0 +1,28 @@
+"""What must surround every simulated run."""
+
+import contextlib
+import gc
+import logging
+from collections.abc import Iterator
+from functools import partial
+
+from simulation.cluster import Cluster, TraceHandler
+from simulation.scale import scaled_down
+
+
+@contextlib.contextmanager
+def traced(cluster: Cluster) -> Iterator[None]:
+    """The garbage collector is off meanwhile: what it finalises can run code, at a time that no seed decides."""
+    logger = logging.getLogger("shardline")
+    with contextlib.ExitStack() as undo:
+        undo.callback(partial(setattr, logger, "propagate", logger.propagate))
+        undo.callback(logger.setLevel, logger.level)
+        undo.callback(logger.removeHandler, handler := TraceHandler(cluster))
+        undo.callback(gc.enable)
+        undo.enter_context(scaled_down(cluster.shape.section_blocks))
+        logger.propagate = False
+        logger.setLevel(logging.INFO)
+        logger.addHandler(handler)
+        gc.collect()
+        gc.disable()
+        yield
