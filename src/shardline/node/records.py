@@ -5,6 +5,9 @@ notes/<key>                    the newest copy of each record
 aside/<stamp>-<key>            copies that the catalog does not know; their checkpoints are never deleted
 """
 
+import contextlib
+import logging
+import mmap
 from collections.abc import Collection
 from pathlib import Path
 
@@ -15,12 +18,15 @@ from shardline.format import migration
 from shardline.format.checksums import with_crc
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, SaveId
 from shardline.format.store import RecordCopy, Stamp, Store, Term
+from shardline.node.direct_io import round_up
 from shardline.node.filesystem import FileSystem, read_checked, skipping_damage
 from shardline.node.folder import NodeFolder, disk_errors
 from shardline.node.identity import TERM_FILE
 from shardline.node.reserve import Reserve
 from shardline.protocol.node_api import Lead, Origin, RecordList, SetAside
 from shardline.runtime import clock
+
+log = logging.getLogger(__name__)
 
 
 class Promise(msgspec.Struct, frozen=True):
@@ -147,9 +153,30 @@ class RecordFolder:
         if term != self._promise.term:
             raise RefusedError("The node acts only for the leader whose term it has taken last.")
 
+    def files(self) -> list[Path]:
+        return [self._term_file, *(self._notes / key for key in list(self.copies))]
+
+    def mend(self, path: Path) -> None:
+        """Write one of the `files` anew if it has rotted. At its next start, the node would lose its vote for that."""
+        if (value := self._value_at(path)) is None:
+            return
+        data = with_crc(msgspec.msgpack.encode(value))
+        with contextlib.suppress(OSError):
+            buffer = memoryview(mmap.mmap(-1, round_up(len(data) + 1)))
+            if bytes(self._files.read_ranges(path, [(0, len(data) + 1)], buffer)[0]) == data:
+                return
+        with self.lock, disk_errors():
+            self.check_files()
+            if self._value_at(path) is value:
+                log.warning("%s is damaged, and is written again", path)
+                self._reserve.write(path, data)
+
     def refill_reserve(self) -> None:
         with self.lock:
             self._reserve.refill(max((len(each.body) for each in list(self.copies.values())), default=0))
+
+    def _value_at(self, path: Path) -> Promise | RecordCopy | None:
+        return self._promise if path == self._term_file and self._has_term_file else self.copies.get(path.name)
 
     def _must_yield(self, held: RecordCopy, lead: Lead) -> bool:
         return held.term != lead.term if held.key == STORE_KEY else _aside_name(held) in self._set_aside

@@ -54,6 +54,7 @@ _HEARTBEAT_SECONDS = 0.5
 _ANNOUNCEMENTS_PER_SECOND = 256
 """The rate of heartbeats that all nodes together aim for, once the leader knows them."""
 _SWEEP_SECONDS = 2.0
+_RECORD_SCRUB_SECONDS = 3.0
 _PROBE_SECONDS_WELL, _PROBE_SECONDS_SICK = 10, 1
 
 
@@ -95,7 +96,8 @@ class Node:
         self._coordinators = coordinators = parse_store(store)
         announcements = (self._send_heartbeats(coordinator, coordinators, address) for coordinator in coordinators)
         serving = serve(listener, self._token, Request, self._handle, JobRequest, role="node", name=self._name)
-        await asyncio.gather(serving, self._sweep(), self._scrub(), self._monitor.run(), self._probe(), *announcements)
+        chores = self._sweep(), self._scrub(), self._scrub_records(), self._monitor.run(), self._probe()
+        await asyncio.gather(serving, *chores, *announcements)
 
     def metrics(self) -> Iterator[Metric]:
         traffic, usage = self._traffic, self._usage
@@ -248,6 +250,13 @@ class Node:
 
     async def _scrub(self) -> None:
         await Scrub(self._disk, self._traffic, self._inspect).run()
+
+    async def _scrub_records(self) -> None:
+        while True:
+            for path in self._disk.records.files():
+                await asyncio.sleep(_RECORD_SCRUB_SECONDS)
+                with contextlib.suppress(ShardlineError):
+                    await in_thread(self._disk.records.mend, path)
 
     async def _probe(self) -> None:
         """Find a sick disk before the next save does, and find out when it is well again."""

@@ -43,7 +43,9 @@ def test_a_new_store_begins_by_itself_once_a_node_of_another_store_has_gone() ->
 
 @pytest.mark.parametrize("force", [False, True])
 @pytest.mark.parametrize("empty", [[1, 2], [1, 2, 3]])
-def test_recover_does_not_turn_a_new_store_into_the_one_of_which_a_node_has_a_disk(force: bool, empty: list[int]) -> None:
+def test_recover_does_not_turn_a_new_store_into_the_one_of_which_a_node_has_a_disk(
+    force: bool, empty: list[int]
+) -> None:
     disk = _foreign_disk()
 
     async def script(story: Story) -> None:

@@ -135,7 +135,9 @@ def test_a_seat_moves_to_another_node_of_its_domain(fault: str) -> None:
         await story.commit()
         await asyncio.sleep(40)
         voters = await story.voters()
-        assert first not in voters and [story.cluster.nodes[each] for each in voters] == [f"server{n}" for n in range(3)]
+        assert first not in voters and [story.cluster.nodes[each] for each in voters] == [
+            f"server{n}" for n in range(3)
+        ]
         story.kill(*story.cluster.nodes_on(story.cluster.nodes[second]))
         story.restart("coordinator0")
         await story.commit()

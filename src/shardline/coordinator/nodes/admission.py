@@ -20,9 +20,9 @@ log = logging.getLogger(__name__)
 
 _FORGET_SECONDS = 8.0
 """A refused process is heard of every few seconds at least. One that has not been for this long has been stopped."""
-_LATER_LEADER = (
-    "its disk has records of a later leader, which this catalog does not know. Either that leader has another catalog, "
-    "or the disk comes from a clone of this store. Check its --store, and the coordinators' --etcd."
+_OTHER_LEADER = (
+    "its disk has the records of a leader that this catalog does not know. Either it comes from a clone of this store, "
+    "or a coordinator is on another catalog. Check its --store and --dir, and the coordinators' --etcd."
 )
 
 
@@ -41,14 +41,17 @@ class Admission:
         self.former_ids: list[str] = []
         self.term: Term | None = None
         """The leader's, once it is confirmed. Until then, a node that knows more shows that the catalog is behind."""
+        self.lineage: tuple[Term, ...] = ()
+        self.addresses: dict[str, str] = {}
+        """Of the store's nodes, by name."""
         self._refusals: dict[tuple[str, str], _Refusal] = {}
 
     def refused(self) -> list[RefusedInfo]:
         self._forget_stopped()
         return [RefusedInfo(*who, refusal.reason) for who, refusal in sorted(self._refusals.items())]
 
-    def with_later_leader(self) -> list[str]:
-        return [each.name for each in self.refused() if each.reason == _LATER_LEADER]
+    def with_another_leader(self) -> list[str]:
+        return [each.name for each in self.refused() if each.reason == _OTHER_LEADER]
 
     async def await_first_call(self, node_report: NodeReport) -> bool:
         """Give a node's process one chance to call, if it or this one has only just started. Return whether it has."""
@@ -70,19 +73,22 @@ class Admission:
                 f"it has not called this coordinator, and its --store is {','.join(node_report.coordinators)}"
             )
 
-    def why_refused(self, origin: Origin) -> str:
+    def why_refused(self, name: str, address: str, origin: Origin) -> str:
         if not (self.store_id and origin.store_id) or origin.store_id in self.former_ids:
             return ""
         if lineage.first_id(origin.store_id) != lineage.first_id(self.store_id):
             return "its disk belongs to another store. Check its --dir and its --store."
         if self.term is None:
             return ""
-        theirs = origin.caught_up_in or Term()
-        is_later = origin.store_id != self.store_id or (theirs != self.term and theirs.number >= self.term.number)
-        return _LATER_LEADER if is_later else ""
+        if origin.store_id != self.store_id:
+            return _OTHER_LEADER
+        if (theirs := origin.caught_up_in) is None or theirs == self.term or lineage.includes(self.lineage, theirs):
+            return ""
+        # This leader began without an older term, so one of its own nodes may set that term's records aside.
+        return "" if theirs.number < self.term.number and self.addresses.get(name) == address else _OTHER_LEADER
 
     def check(self, name: str, address: str, origin: Origin) -> None:
-        if reason := self.why_refused(origin):
+        if reason := self.why_refused(name, address, origin):
             raise self.refuse(name, address, reason)
 
     def refuse(self, name: str, address: str, reason: str) -> RefusedError:

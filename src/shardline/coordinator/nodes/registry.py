@@ -154,6 +154,7 @@ class NodeRegistry:
 
     def follow(self, store: Store) -> None:
         """Take in what the store's record says of the nodes."""
+        self.admission.addresses = store.nodes
         for name, address in store.nodes.items():
             if name not in self.nodes:
                 self.add(name, address)
@@ -173,7 +174,8 @@ class NodeRegistry:
     def dismiss_strangers(self, store: Store) -> None:
         """Forget the nodes that were admitted only because the leader did not know its store yet."""
         for node in list(self.nodes.values()):
-            if self.admission.why_refused(node.origin) or not (node.up or node.name in store.nodes):
+            is_refused = self.admission.why_refused(node.name, node.address, node.origin)
+            if is_refused or not (node.up or node.name in store.nodes):
                 self._forget(node.name)
         self.follow(store)
 

@@ -74,6 +74,14 @@ def plan(catalog: Copies, holders: Holders, force: bool) -> RecoveryPlan:
     return RecoveryPlan(newest, changes, sorted(deletions), retirements, left_out)
 
 
+def from_elsewhere(catalog: Copies, holders: Holders, addresses: dict[str, str]) -> list[str]:
+    """Name the holders of a term that ran on other machines altogether, as a clone's does. They count as silent."""
+    found = {each[STORE_KEY] for each in (catalog, *holders.values()) if STORE_KEY in each}
+    local = [each for each in found if store_in(each).nodes.items() & addresses.items()]
+    foreign = [each for each in found if local and not any(_has(ours.lineage, each) for ours in local)]
+    return [name for name, each in holders.items() if each.get(STORE_KEY) in foreign]
+
+
 def _newest_first(sources: Sequence[Copies]) -> list[RecordCopy]:
     """Return a copy of the store's record for each term. A forced recovery's counts as later than any without it."""
     found = [each[STORE_KEY] for each in sources if STORE_KEY in each]

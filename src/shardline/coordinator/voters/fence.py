@@ -65,7 +65,9 @@ class Voters:
     def inherit(self, copies: Copies, store: Store, store_id: str | None) -> None:
         """Take the records with which the term is to begin."""
         self.names = self._next_names = store.voters
-        self._registry.admission.store_id, self._registry.admission.former_ids = store_id, store.former_ids
+        admission = self._registry.admission
+        admission.store_id, admission.former_ids = store_id, store.former_ids
+        admission.lineage = copies[STORE_KEY].lineage if STORE_KEY in copies else ()
         self._registry.follow(store)
         self.replicas.inherit(copies)
 
@@ -135,7 +137,9 @@ class Voters:
         return any(each != term and each.number >= term.number for each in theirs)
 
     def is_superseded(self) -> bool:
-        return not set(self.names).isdisjoint(self._registry.admission.with_later_leader()) and not self.has_majority()
+        return (
+            not set(self.names).isdisjoint(self._registry.admission.with_another_leader()) and not self.has_majority()
+        )
 
     def _note_durable(self, record_copies: Iterable[RecordCopy]) -> bool:
         """Return whether the nodes must do more than store them."""

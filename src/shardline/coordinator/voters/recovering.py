@@ -28,8 +28,11 @@ class Recovering:
         self._records, self._registry, self._replicas = context.records, context.registry, context.voters.replicas
 
     async def run(self) -> Recovered:
-        replicas = self._own_replicas()
-        holders = await self._fetch(replicas)
+        answering = self._own_replicas()
+        holders, addresses = await self._fetch(answering), {each.node.name: each.node.address for each in answering}
+        clones = recovery.from_elsewhere(self._records.copies, holders, addresses)
+        replicas = [each for each in answering if each.node.name not in clones]
+        holders = {name: each for name, each in holders.items() if name not in clones}
         if not (self._records.copies or any(holders.values())):
             raise UnavailableError("no storage node that answers has a record, so there is nothing to recover from")
         plan = recovery.plan(self._records.copies, holders, self._request.force)
@@ -38,7 +41,7 @@ class Recovering:
         for run, latest, retired in plan.retirements:
             if not await self._context.manifest_store.is_readable(SaveId(run, latest.serial), latest):
                 deletions.update(retired)
-        left_out = [f"{each.node.name} at {each.node.address}" for each in replicas if each.node.name in plan.left_out]
+        left_out = [f"{name} at {addresses[name]}" for name in sorted([*clones, *plan.left_out])]
         if self._request.is_dry_run or not deletions <= set(self._request.consent):
             return Recovered(plan.runs, False, sorted(deletions), left_out)
 
