@@ -40,7 +40,6 @@ class LeaderContext:
         self.confirm_with_catalog = SharedCheck(leadership.confirm, background)
         self.voters = Voters(client, self.registry, background)
         self.records = Records(leadership, self.voters)
-        self.confirm_with_nodes = self.voters.confirm
         self.manifest_store = ManifestStore(client, self.records, self.registry, nodes_planned)
         self.tolerances = Tolerances(self.records, self.registry, self.manifest_store)
         self.maintenance = MaintenanceTimer(self.records, self.registry, self.manifest_store)

@@ -15,7 +15,7 @@ from shardline.coordinator.launch.rescue import Readers, flush
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.state import IDLE_SECONDS, LaunchState
 from shardline.coordinator.records import rules
-from shardline.coordinator.records.store import STUCK, copy_of
+from shardline.coordinator.records.store import copy_of
 from shardline.coordinator.status.overview import Overview
 from shardline.coordinator.status.traces import TraceBuilder
 from shardline.coordinator.tickets import Tickets
@@ -23,8 +23,8 @@ from shardline.coordinator.upkeep.drain import set_draining
 from shardline.coordinator.upkeep.losses import require_lost
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.errors import InvalidInputError, NotFoundError, PinExpiredError, RefusedError, UnavailableError
+from shardline.format.migration import OBSOLETE_KEYS
 from shardline.format.records import (
-    CHANGE_MARK_KEY,
     RUN_KEY_PREFIX,
     STORE_KEY,
     Attempt,
@@ -82,18 +82,12 @@ class Handlers:
             unended = (each.token for each in run.launches if not each.has_ended)
             self._context.inherited_launches[run.name] = frozenset(unended)
             for launch in run.launches:
-                if self._records.stuck.get(run.name) == launch.token:
-                    self._context.background.keep_running(partial(self._settle, run.name))
                 if _needs_watching(run, launch):
                     self._launch_state(api.LaunchId(run.name, launch.token))
 
     async def _forget_inherited_launches(self) -> None:
         await asyncio.sleep(IDLE_SECONDS)
         self._context.inherited_launches.clear()
-
-    async def _settle(self, run: str) -> None:
-        with contextlib.suppress(UnavailableError):  # this coordinator no longer leads, and will soon stop
-            await self._records.settle_if_stuck(run)
 
     async def serve(self, request: Request) -> Message:
         if isinstance(request, _OfLaunch):
@@ -115,7 +109,7 @@ class Handlers:
     async def _confirm(self) -> None:
         """Without this, a deposed leader would answer from outdated records."""
         await self._context.confirm_with_catalog()
-        await self._context.confirm_with_nodes()
+        await self._records.fence.confirm()
 
     async def _serve_launch(self, request: _OfLaunch) -> Message:
         match request:
@@ -123,7 +117,7 @@ class Handlers:
                 if epoch and not rules.find_launch(self._records.run(launch.run), launch.token):
                     # The host was admitted, but we have no record of its launch. Either it was pruned, or a newer
                     # leader admitted it. So check that we still lead before we tell the host that it is fenced.
-                    await self._context.confirm_with_catalog()
+                    await self._confirm()
                 return await self._launch_state(launch).report_status(request)
             case api.Watch():
                 return await self._launch_state(request.launch).watch(request)
@@ -185,15 +179,13 @@ class Handlers:
                 await self._remove(request)
             case operator_api.Keep(run, step, is_kept):
                 keep = self._guarded(request, run, partial(rules.set_kept, step=step, is_kept=is_kept))
-                await self._records.update(run, keep, is_for_operator=True)
-                await self._records.require_witnessed(run)
+                await self._records.update(run, keep, caller_repeats=True)
             case operator_api.Rewind(run, step, overwrite):
                 rewind = self._guarded(request, run, partial(rules.rewind, step=step, overwrite=overwrite))
-                await self._records.update(run, rewind, is_for_operator=True)
-                await self._records.require_witnessed(run)
+                await self._records.update(run, rewind, caller_repeats=True)
                 log.warning("An operator rewound run %r to step %d", run, step)
-            case operator_api.Flush(run) if run in self._records.stuck:
-                raise UnavailableError(STUCK)
+            case operator_api.Flush() if hindrance := self._records.fence.hindrance():
+                raise UnavailableError(hindrance)
             case operator_api.Flush(run):
                 launches, now = self._launches(run), clock.now()
                 hears_a_host = any(each.saves.membership.hears_a_host(now) for each in self._launch_states.values())
@@ -202,9 +194,8 @@ class Handlers:
                 if is_draining and (reason := self._registry.why_saves_are_refused()):
                     raise RefusedError(f"No node can be drained yet. {reason}")
                 nodes = self._registry.nodes.values()
-                await self._records.update_store(
-                    self._guarded(request, None, lambda store: set_draining(store, node, is_draining, nodes))
-                )
+                drain = self._guarded(request, None, lambda store: set_draining(store, node, is_draining, nodes))
+                await self._records.update_store(drain, caller_repeats=True)
             case operator_api.AnnounceMaintenance(domain, seconds):
                 await self._context.maintenance.announce(domain, seconds, partial(self._guarded, request, None))
         return Done()
@@ -251,8 +242,7 @@ class Handlers:
         if request.is_dry_run:
             remove(copy_of(self._records.run(name)))
         else:
-            await self._records.update(name, self._guarded(request, name, remove), is_for_operator=True)
-            await self._records.require_witnessed(name, frees_space=True)
+            await self._records.update(name, self._guarded(request, name, remove), caller_repeats=True)
             log.warning("An operator removed saves %s of run %r", serials, name)
 
     def _save_in_flight(self, operation: api.OperationId) -> TraceBuilder | None:
@@ -274,7 +264,7 @@ class Handlers:
         if crash := self._crashes.get(launch):
             raise crash.error()
         if launch not in self._launch_states:
-            if RUN_KEY_PREFIX + check_run_name(launch.run) == CHANGE_MARK_KEY:
+            if RUN_KEY_PREFIX + check_run_name(launch.run) in OBSOLETE_KEYS:
                 raise InvalidInputError(f"The run name {launch.run!r} is reserved. Choose another.")
             self._launch_states[launch] = launch_state = LaunchState(
                 launch, self._launch_states, partial(self._launches, launch.run), self._context, self._pin_seconds
@@ -290,10 +280,9 @@ class Handlers:
             self._crashes[launch] = Failure.of(as_shardline_error(error, "coordinator"))
         finally:
             del self._launch_states[launch]
-        if has_crashed := launch in self._crashes:
+        if launch in self._crashes:
             await asyncio.sleep(_CRASHED_SECONDS)
             del self._crashes[launch]
-        if has_crashed or launch_state.only_listens:
             run = self._records.run(launch.run)
             if (record := rules.find_launch(run, launch.token)) and _needs_watching(run, record):
                 self._launch_state(launch)

@@ -142,10 +142,6 @@ class _Wait:
         # A read-only launch is usually an evaluator beside a live job, so it waits only for one that fails or hangs.
         if self.is_read_only and len(saves.membership.heard_ranks(self._began)) == saves.record.world_size:
             return False
-        if saves.is_stuck:
-            if not save.is_snapshot:
-                log.warning("A restore did not wait for step %d: the store cannot commit it.", save.attempt.step)
-            return False
         if save.state in (StateOnLeader.COMMITTING, StateOnLeader.RECORDING) or now - self._began < _LAST_WORD_SECONDS:
             return True
         if now > deadline:
@@ -179,8 +175,7 @@ class _Wait:
             self._has_requested = True
             saves.schedule.request(newest.sequence, True, now)
             saves.pass_time(now)
-        needs_no_host = saves.is_stuck and saves.opened() in wanted
-        if is_gone := self._streak.is_long(now) and not needs_no_host and all(is_lost(each, now) for each in wanted):
+        if is_gone := self._streak.is_long(now) and all(is_lost(each, now) for each in wanted):
             why = _SILENT
         elif not is_heard or not (why := saves.why_hopeless("reader" if self.is_read_only else "writer")):
             return True

@@ -1,10 +1,11 @@
 """Takes the saves and snapshots of one launch through their states, from the first staged rank to the end."""
 
+import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import Callable, Iterable
-from typing import TypeVar
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -18,7 +19,7 @@ from shardline.coordinator.launch.patience import Flushing, Patience, Streak
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.tries import RestoredApartError, Tries
-from shardline.coordinator.records import quorum, rules
+from shardline.coordinator.records import rules
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveId, SaveOutcome, Unsaved
 from shardline.limits import (
@@ -96,6 +97,10 @@ class Saves:
         self._is_accepted = False
         self._forgotten_until, self._refusals_due = (-1, 0), -math.inf
         self._endings: dict[Attempt, SaveOutcome] = {}
+        self._advancing: LeaderSave | None = None
+        """The save that `advance` is at. `hold_snapshots` leaves it alone."""
+        self.meanwhile: Callable[[], Coroutine[Any, Any, None]] = lambda: asyncio.sleep(0)
+        """Stands in for the launch's loop during an `update`."""
         self._news: deque[SaveOutcome] = deque(maxlen=_NEWS_KEPT)
 
     @property
@@ -186,7 +191,7 @@ class Saves:
 
     def may_hide_a_save(self, before: float) -> bool:
         """Whether all ranks may have staged a save by then that no host has reported. Any one host would know of it."""
-        if self.is_stuck or not rules.may_have_staged_work(self._records.run(self._launch.run), self.record):
+        if not rules.may_have_staged_work(self._records.run(self._launch.run), self.record):
             return False
         return not (self._are_hosts_given_up or self.membership.has_some_host_told(before))
 
@@ -207,7 +212,7 @@ class Saves:
         """
         if is_due := bool(is_restart or self.membership.departed) and any(map(self._is_due_back, self.snapshots())):
             self._hastened = self.record.restores
-        return is_due and not (self.is_stuck or rules.why_fenced(self._records.run(self._launch.run), self.record))
+        return is_due and not rules.why_fenced(self._records.run(self._launch.run), self.record)
 
     @property
     def are_holders_unheard(self) -> bool:
@@ -247,24 +252,22 @@ class Saves:
     def is_readable(self, step: int | None = None) -> bool:
         """Whether a restore that gave up waiting would get an answer from the nodes, be it that its step is lost."""
         run, registry = self._records.run(self._launch.run), self._context.registry
-        up, nodes = sum(node.up for node in registry.nodes.values()), len(registry.nodes)
-        if up < nodes and (checkpoint := rules.find_step(run, step) or rules.find_step(run, None)):
+        if self._records.fence.hindrance():
+            return False
+        checkpoint = rules.find_step(run, step) or rules.find_step(run, None)
+        if checkpoint and not all(node.up for node in registry.nodes.values()):
             return self._context.tolerances.is_readable(SaveId(run.name, checkpoint.serial))
-        return 2 * up > nodes or quorum.is_enough(self._records.store, registry.up(), registry.nodes.values())
-
-    @property
-    def is_stuck(self) -> bool:
-        return self._records.stuck.get(self._launch.run) == self._launch.token
+        return True
 
     @property
     def is_uploading(self) -> bool:
-        return (opened := self.opened()) is not None and opened.mark > 0 and not self.is_stuck
+        return (opened := self.opened()) is not None and opened.mark > 0 and not self._records.fence.hindrance()
 
     @property
     def trouble(self) -> str:
         """Why the commit of the newest snapshot gets no further, if that is known."""
-        if self.is_stuck:
-            return "The run's last commit waits for enough storage nodes to take a copy of its record."
+        if hindrance := self._records.fence.hindrance():
+            return hindrance
         return self.commit_failure.outcome.reason if self.commit_failure and self._patience.is_failing else ""
 
     def why_last_failed(self) -> str:
@@ -381,12 +384,22 @@ class Saves:
     async def advance(self, fenced: str) -> None:
         if not fenced and any(map(self._is_due_back, self.snapshots())) and self._is_restore_over():
             token, rolled_back, has_ended = self._launch.token, self.membership.rolled_back, self._has_restore_ended()
-            await self._update(lambda run: rules.give_back(run, token, rolled_back, has_ended))
+            await self.update(lambda run: rules.give_back(run, token, rolled_back, has_ended))
         for save in list(self.live.values()):
+            self._advancing = save
             await self._step(save, fenced)
+        self._advancing = None
         if not fenced:
             await self._advance_snapshots()
         self._note_stalled()
+
+    async def hold_snapshots(self) -> None:
+        """Do the part of `advance` that needs no change to the record. It may be called while `advance` awaits one."""
+        if self.record.takes_snapshots:
+            for save in list(self.live.values()):
+                if save.is_snapshot and not (save.committing or save is self._advancing or self._is_open(save)):
+                    await self._step(save)
+            self._mirror_snapshots()
 
     def _note_stalled(self) -> None:
         stalled, opened, save = set[SaveId](), self.record.open, self.opened()
@@ -473,11 +486,11 @@ class Saves:
             found = [barrier.parts[digest].fingerprints or (b"", {}) for digest in plan.assignments]
             await compare_copies(plan, found, barrier.has_latecomers)
         # This fences older launches, and tells later leaders to wait for the hosts. It is needed only once.
-        if save.is_snapshot and not (self._is_accepted and self.record.takes_snapshots):
+        if save.is_snapshot and not self.record.takes_snapshots:
             token, intent = self._launch.token, self.membership.intent(barrier.resumed)
-            if not await self._update(lambda run: rules.accept(run, token, save.attempt, intent)):
+            if not await self.update(lambda run: rules.accept(run, token, save.attempt, intent)):
                 return None
-            self._is_accepted = True
+        self._is_accepted |= save.is_snapshot
         if save.state is StateOnLeader.COLLECTING:  # a host's status may have moved it to STAGED during an await
             if save.is_snapshot:  # or it would take the place of one that can commit
                 run, intent = self._records.run(self._launch.run), self.membership.intent(barrier.resumed)
@@ -502,7 +515,7 @@ class Saves:
             save.upload_deadline = clock.now() + self.membership.save_deadline + extra
         token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
         attempt, seconds = save.attempt, save.deadline - clock.now()
-        if serial := await self._update(
+        if serial := await self.update(
             lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
         ):
             self._is_accepted, save.upload = True, UploadGrant(save.attempt, serial, plan.digest)
@@ -571,7 +584,7 @@ class Saves:
         if not save.is_snapshot:
             del self.live[save.attempt]
 
-    async def _advance_snapshots(self) -> None:
+    def _mirror_snapshots(self) -> None:
         now, whole, opened = clock.now(), self.snapshots(), self.opened()
         for snapshot in self.mirroring.advance(whole, now):
             self._figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
@@ -581,15 +594,21 @@ class Saves:
         self._keeps_all_snapshots = self.awaits_hosts(now)
         committed = self.record.committed_sequence
         for snapshot in [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, now):
-            if snapshot is not opened and not snapshot.committing:
+            if snapshot is not opened and snapshot is not self._advancing and not snapshot.committing:
                 self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))
+
+    async def _advance_snapshots(self) -> None:
+        self._mirror_snapshots()
+        now, opened = clock.now(), self.opened()
         is_saving = any(
             not each.is_snapshot and each.state is not StateOnLeader.COLLECTING for each in self.live.values()
         )
         chosen = self.schedule.choose(self.uncommitted_snapshots(), None if is_saving else opened, now)
         # A snapshot whose commit was superseded in this round cannot be opened again before the next one.
         if chosen and chosen.state is StateOnLeader.STAGED and not is_saving:
+            self._advancing = chosen
             await self._step(chosen, opens=True)
+            self._advancing = None
 
     async def _fail(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         """A failure that the leader decides is final only once the catalog has it, since we may have been deposed.
@@ -602,7 +621,7 @@ class Saves:
             save.move(StateOnLeader.STAGED)
         if self._is_open(save) or not (save.is_snapshot or save.refusal):
             # If the commit's write may have succeeded, we no longer lead and this raises. So no host hears "failed".
-            await self._update(lambda run: rules.abort_save(run, self._launch.token, outcome))
+            await self.update(lambda run: rules.abort_save(run, self._launch.token, outcome))
         if not save.is_snapshot or save.state is StateOnLeader.COLLECTING:
             self._end(save, outcome)
             return
@@ -717,8 +736,13 @@ class Saves:
         if outcome not in self._news:
             self._news.append(outcome)
 
-    async def _update(self, rule: Callable[[Run], T]) -> T:
-        return await self._records.update(self._launch.run, rule)
+    async def update(self, rule: Callable[[Run], T], caller_repeats: bool = False) -> T:
+        """Change the run's record from the launch's loop. That may wait long for the voters, and snapshots must not."""
+        meanwhile = self._context.background.spawn(self.meanwhile())
+        try:
+            return await self._records.update(self._launch.run, rule, caller_repeats)
+        finally:
+            meanwhile.cancel()
 
 
 def _outcome_of(attempt: Attempt, error: Exception) -> SaveOutcome:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 from collections.abc import Mapping
 from functools import partial
 from typing import NamedTuple
@@ -18,7 +17,6 @@ from shardline.coordinator.launch.snapshots import parts_for_partners
 from shardline.coordinator.records import rules
 from shardline.errors import LaunchError, RefusedError, UnavailableError
 from shardline.format.records import Launch, Run
-from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
     Demand,
@@ -44,20 +42,12 @@ IDLE_SECONDS = 60.0
 """A launch whose hosts have all been silent for this long has vanished."""
 _HOLD_SECONDS_MAX = 30.0
 _RANKS_LISTED_PER_SECOND = 10_000
-_CLOSING_SECONDS = 1.0
-"""Ranks that close within this time of each other cost one write, and none if they are the last."""
 
 
 class _AskedRestore(NamedTuple):
     step: int | None
     """None asks for the latest."""
     rewinds: bool
-    at: float
-    """When this leader first heard of it, by `LaunchState._time_awake`."""
-
-
-class _TooSoonError(Exception):
-    """A commit has put a restore in doubt while its pin waited to be written, so its other ranks get more time."""
 
 
 class LaunchState:
@@ -74,27 +64,23 @@ class LaunchState:
         self._launches = launches
         self._inherited_launches = context.inherited_launches
         self._records = context.records
-        self._registry = context.registry
         self._manifest_store = context.manifest_store
-        self._confirm_with_nodes = context.confirm_with_nodes
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
         self._membership = Membership()
         self.saves = Saves(launch, self._membership, context, self._has_news.set)
+        self.saves.meanwhile = self._keep_holding_snapshots
         self._owner_assignments: dict[int, OwnerAssignment] = {}
         self._background = TaskScope()
         self._asked_restores: dict[int, _AskedRestore] = {}
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._rescue: Rescue | None = None
-        self._awaits_rescue = False
-        self._closed_count, self._note_closed_at = 0, math.inf
+        self._awaits_rescue = self._awaits_voters = False
         self._began = self._agents_heard = self._workers_heard = clock.now()
         self._is_known_to_hosts = self._has_had_workers = self._is_watched = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
         self._partners: dict[int, str] = {}
-        self.only_listens = self.saves.is_stuck
-        """Whether the launch's commit was stuck before we came. We would take its committed save for an open one."""
         if self._launch:
             self.saves.resume()
         self._view = self._look(clock.new_id(), 0)
@@ -125,6 +111,7 @@ class LaunchState:
             await self._records.update(
                 self._id.run,
                 lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active),
+                caller_repeats=True,
             )
         self._is_known_to_hosts = True
         self._has_news.set()
@@ -150,16 +137,13 @@ class LaunchState:
                 status_reply.admitted.append(member.nonce)
             elif launch and host_status.asks_who_is_absent:
                 status_reply.absent = self._absent(launch)
-        if launch and self._must_record_closed_ranks(launch):
-            closed = {member.rank for member in members if member.has_closed and member.epoch}
-            status_reply.must_repeat = bool(closed) and not closed <= rules.closed_ranks(launch)
         if launch and not fenced:
             if is_first and any(member.epoch for member in members):
                 self.saves.note_newly_heard(host_status, now)
             status_reply.unknown_layouts = self.saves.hear(host_status)
         if host_status.restores:
             for number, step in host_status.restores.items():
-                asked = _AskedRestore(step, number in host_status.rewinds, self._time_awake())
+                asked = _AskedRestore(step, number in host_status.rewinds)
                 self._asked_restores.setdefault(number, asked)
             self._workers_heard = clock.now()
         return status_reply
@@ -204,9 +188,6 @@ class LaunchState:
 
     async def run(self) -> None:
         """Return when nobody needs this launch any more."""
-        if self.only_listens:
-            await self._registry.changed.until(lambda: not self.saves.is_stuck, None)
-            return
         is_end_recorded = False
         while not (self._is_idle() and is_end_recorded):
             await wait_for_event(self._has_news, _TICK_SECONDS)
@@ -214,19 +195,34 @@ class LaunchState:
             self._membership.stalled_seconds(clock.now())
             await self._finish_joining()
             await self._settle_pins()
-            await self._note_closed_ranks()
             await self._let_restores_return()
             if self._has_workers():
                 await self._set_ended(False)
             await self.saves.advance(self._why_fenced())
-            view, self._partners = self._look(self._view.session, self._view.version), self.saves.mirroring.partners
-            if view != self._view:
-                self._view = msgspec.structs.replace(view, version=view.version + 1)
-                self._changed.fire()
-            if (pause := len(self._membership.members) / _RANKS_LOOKED_OVER_PER_SECOND) > 0.002:
-                await asyncio.sleep(pause)
+            await self._publish()
             if is_end_recorded := self._is_idle():
                 await self._set_ended(True)
+
+    async def _keep_holding_snapshots(self) -> None:
+        await asyncio.sleep(_TICK_SECONDS)
+        try:
+            while True:
+                self._has_news.clear()
+                self._membership.stalled_seconds(clock.now())
+                if not self._why_fenced():
+                    await self.saves.hold_snapshots()
+                await self._publish()
+                await wait_for_event(self._has_news, _TICK_SECONDS)
+        finally:
+            self._has_news.set()
+
+    async def _publish(self) -> None:
+        view, self._partners = self._look(self._view.session, self._view.version), self.saves.mirroring.partners
+        if view != self._view:
+            self._view = msgspec.structs.replace(view, version=view.version + 1)
+            self._changed.fire()
+        if (pause := len(self._membership.members) / _RANKS_LOOKED_OVER_PER_SECOND) > 0.002:
+            await asyncio.sleep(pause)
 
     def count_writers(self) -> int:
         launch = self._launch
@@ -254,47 +250,44 @@ class LaunchState:
             and (launch.has_ended, launch.unsaved) != (has_ended, unsaved)
             and launch.roster is not None
         ):
-            await self._records.update(self._id.run, lambda run: rules.set_ended(run, token, has_ended, unsaved))
+            await self.saves.update(lambda run: rules.set_ended(run, token, has_ended, unsaved))
 
     async def _finish_joining(self) -> None:
         launch, roster = self._launch, self._membership.digest
         if launch is None or launch.roster is not None or roster is None or self._why_fenced():
             return
         token, marks = launch.token, self._membership.marks()
-
-        def complete(run: Run) -> None:
-            rules.complete_launch(run, token, roster, marks)
-            rules.note_muster(run, token, self._records.term)
-
         with contextlib.suppress(LaunchError):  # fenced meanwhile, which the view will say
-            await self._records.update(self._id.run, complete)
+            await self.saves.update(lambda run: rules.complete_launch(run, token, roster, marks))
 
-    async def _settle_pins(self) -> None:
-        token = self._id.token
-        while self._asked_restores:
+    async def _pin_restores(self) -> None:
+        """Without a majority, no pin begins. Afterwards the hosts ask anew, so a rewind that gave up never happens."""
+        did_await, self._awaits_voters = self._awaits_voters, bool(self._why_restores_wait())
+        if did_await and not self._awaits_voters:
+            self._asked_restores, self._rescue, self._awaits_rescue = {}, None, False
+            self.saves.summons += 1
+        while self._asked_restores and not self._awaits_voters:
             number = min(self._asked_restores)
-            self._awaits_rescue = False
-            if self._awaits_members(number):
-                break
             self._awaits_rescue = self._must_wait(number)
             if self._awaits_rescue:
                 break
-            refusal = ""
-            if not await self._is_latest_known() and not (refusal := await self._why_no_rewind(number)):
-                break
-            is_whole = self._is_whole()
-            if given := self._membership.given_pins():
-                await self._records.update(self._id.run, partial(rules.put_back_pins, token=token, given=given))
-            asked, rescue, self._rescue = self._asked_restores.pop(number), self._rescue, None
-            warning, pin = " ".join(rescue.warnings[-2:]) if rescue else "", partial(self._pin, number, asked, is_whole)
+            warning = " ".join(self._rescue.warnings[-2:]) if self._rescue else ""
             try:
                 try:
-                    await self._records.update(self._id.run, partial(pin, warning, refusal))
+                    await self.saves.update(partial(self._pin, number, warning, ""), caller_repeats=True)
                 except RefusedError as error:  # The refusal is the answer for every rank, however late it asks.
-                    await self._records.update(self._id.run, partial(pin, "", str(error)))
-            except _TooSoonError:
-                self._asked_restores[number], self._rescue = asked, rescue
+                    await self.saves.update(partial(self._pin, number, "", str(error)))
+            except UnavailableError:
                 break
+            del self._asked_restores[number]
+            self._rescue = None
+
+    def _why_restores_wait(self) -> str:
+        return self._records.fence.hindrance() if self._asked_restores else ""
+
+    async def _settle_pins(self) -> None:
+        token = self._id.token
+        await self._pin_restores()
         if launch := self._launch:
             are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
@@ -306,85 +299,20 @@ class LaunchState:
                 has_ended = not are_gone and self._membership.restores_done > max(spent)
                 is_known = has_ended and not self._membership.has_hung_up_in_a_restore()
                 rolled_back = self._membership.rolled_back if is_known else None
-                await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent, rolled_back))
-
-    async def _note_closed_ranks(self) -> None:
-        launch, closed = self._launch, self._membership.closed
-        if len(closed) != self._closed_count:
-            self._closed_count, self._note_closed_at = len(closed), clock.now() + _CLOSING_SECONDS
-        if launch is None or launch.roster is None or clock.now() < self._note_closed_at:
-            return
-        if self._must_record_closed_ranks(launch):  # otherwise it stays due, since a writer may yet be fenced
-            self._note_closed_at = math.inf
-            note = partial(
-                rules.note_closed, token=launch.token, ranks=set(closed), given=self._membership.given_pins()
-            )
-            with contextlib.suppress(RefusedError):  # the record is full
-                await self._records.update(self._id.run, note)
-
-    def _must_record_closed_ranks(self, launch: Launch) -> bool:
-        """Whether other ranks may go on restoring. The writer's own commits put no restore in doubt."""
-        is_over = launch.has_ended or len(self._membership.departed) == launch.world_size
-        return not is_over and launch.epoch != self._records.run(self._id.run).writer_epoch
-
-    def _is_whole(self) -> bool:
-        """Whether this leader has heard every rank that may know of a pin which the record lacks."""
-        launch, membership = self._launch, self._membership
-        if launch and launch.closed and membership.digest is None:
-            return len(membership.members.keys() | rules.closed_ranks(launch)) == launch.world_size
-        return membership.digest is not None
+                await self.saves.update(lambda run: rules.release_pins(run, token, spent, rolled_back))
 
     async def _let_restores_return(self) -> None:
         launch, wanted = self._launch, max(self._membership.returning.values(), default=0)
         if any(each.attempt.restores < self._membership.rolled_back for each in self.saves.uncommitted_snapshots()):
             wanted = max(wanted, self._membership.rolled_back)  # it was given back while that rank seemed to be gone
         if launch and wanted > max(launch.returning, launch.overtaken):
-            await self._records.update(self._id.run, partial(rules.let_return, token=launch.token, restores=wanted))
+            await self.saves.update(partial(rules.let_return, token=launch.token, restores=wanted))
 
-    def _pin(self, number: int, asked: _AskedRestore, is_whole: bool, warning: str, refusal: str, run: Run) -> None:
-        """`is_whole` says whether the pins that all the ranks remember have been put back."""
-        token = self._id.token
-        if is_whole:
-            rules.note_muster(run, token, self._records.term)
-        elif self._is_in_doubt(run, number, asked):
-            if self._time_awake() < asked.at + IDLE_SECONDS:
-                raise _TooSoonError
-            rules.expire_restore(run, token, number)
+    def _pin(self, number: int, warning: str, refusal: str, run: Run) -> None:
+        token, asked = self._id.token, self._asked_restores[number]
         rules.pin_restore(run, token, number, asked.step, asked.rewinds, self._membership.may_overwrite(), refusal)
         if warning:
             rules.warn_restore(run, token, number, warning)
-
-    def _is_in_doubt(self, run: Run, number: int, asked: _AskedRestore) -> bool:
-        terms = self._records.term, self._records.commit_term(run.name)
-        return rules.may_have_had_another_answer(run, self._id.token, number, asked.step, asked.rewinds, *terms)
-
-    def _awaits_members(self, number: int) -> bool:
-        """Whether a host that has yet to find this leader may know of a pin that the catalog has lost."""
-        asked = self._asked_restores[number]
-        is_in_doubt = self._is_in_doubt(self._records.run(self._id.run), number, asked)
-        until = asked.at + IDLE_SECONDS if is_in_doubt else self._began + LOST_HOST_SECONDS
-        return self._time_awake() < until and not self._is_whole()
-
-    def _time_awake(self) -> float:
-        """The clock, less the time for which this leader was stalled since it took the launch up."""
-        now = clock.now()
-        return now - self._membership.stalled_seconds(now)
-
-    async def _is_latest_known(self) -> bool:
-        """A pin's write shows only that nobody else leads on this catalog. Somebody may lead on a copy of it."""
-        with contextlib.suppress(UnavailableError):
-            await self._confirm_with_nodes()
-            return True
-        return False
-
-    async def _why_no_rewind(self, number: int) -> str:
-        """A refusal for lack of witnesses is true whoever else leads, so it need not wait until we know."""
-        if self._asked_restores[number].rewinds and self._registry.up():
-            try:
-                await self._records.require_witnesses_at_hand()
-            except RefusedError as error:
-                return str(error)
-        return ""
 
     def _must_wait(self, number: int) -> bool:
         """Whether a restore should first let the saves commit that other launches had in flight when it was asked."""
@@ -425,6 +353,7 @@ class LaunchState:
     def _look(self, session: int, version: int) -> LaunchView:
         launch, fenced = self._launch or Launch(self._id.token, 0, 0, False), self._why_fenced()
         upload = opened.upload if (opened := self.saves.opened()) else None
+        no_majority = self._why_restores_wait()
         return LaunchView(
             session,
             version,
@@ -436,7 +365,7 @@ class LaunchState:
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,
-            awaits_upload=self._awaits_rescue or self.only_listens,
+            awaits_upload=self._awaits_rescue or bool(no_majority),
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
             fallbacks=parts_for_partners(opened, self._membership, clock.now())
@@ -450,5 +379,5 @@ class LaunchState:
             summons=self.saves.summons,
             returning=launch.returning,
             overtaken=launch.overtaken,
-            hindrance=self._rescue.hindrance if self._rescue else self.saves.trouble if self.only_listens else "",
+            hindrance=no_majority or (self._rescue.hindrance if self._rescue else ""),
         )

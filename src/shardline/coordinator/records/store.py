@@ -27,7 +27,6 @@ T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
-STUCK = ""  # SHIM
 _CALLER_SECONDS = 2.0
 """How long a change waits for its turn if its caller will ask again."""
 
@@ -66,20 +65,6 @@ class Records:
         self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
         self._term, self._store_id = Term(), ""
 
-    # SHIM-BEGIN
-    stuck: dict[str, str] = {}
-    term = 0
-
-    def commit_term(self, name: str) -> int:
-        return 0
-
-    async def settle_if_stuck(self, name: str) -> None: ...
-
-    async def require_witnessed(self, name: str, frees_space: bool = False) -> None: ...
-
-    async def require_witnesses_at_hand(self) -> None: ...
-
-    # SHIM-END
     def run(self, name: str) -> Run:
         return self.runs.get(name) or Run(name, next_serial=self.store.first_serial)
 
@@ -112,15 +97,13 @@ class Records:
             if store != self.store:
                 await self._record(self._store_copy(store))
 
-    async def update(
-        self, name: str, change: Callable[[Run], T], caller_repeats: bool = False, is_for_operator: bool = False
-    ) -> T:
+    async def update(self, name: str, change: Callable[[Run], T], caller_repeats: bool = False) -> T:
         """Apply one of the `rules` to a run, durably.
 
         If the `caller_repeats` its request, raise `UnavailableError` unless the change can begin soon. Otherwise the
         requests would pile up, and one might be carried out long after its caller has given up.
         """
-        async with self._turn(RUN_KEY_PREFIX + name, caller_repeats or is_for_operator):
+        async with self._turn(RUN_KEY_PREFIX + name, caller_repeats):
             result = change(run := copy_of(before := self.run(name)))
             if run != before:
                 record_copy = self._run_copy(run)
