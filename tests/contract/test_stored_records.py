@@ -11,8 +11,9 @@ from etcd_cluster import TOKEN, etcd_cluster
 from shardline.catalog import Entry, EtcdCatalog
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.records import pieces
-from shardline.format.records import Checkpoint, Launch, RecordCopy, Run
+from shardline.format.records import Checkpoint, Launch, Run
 from shardline.format.segments import Segment
+from shardline.format.store import RecordCopy
 from shardline.limits import KIB
 
 YEAR = 365 * 72

@@ -6,10 +6,12 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from leading import keep, lead
 
 from shardline.errors import AuthenticationError, DiskError, UnavailableError
-from shardline.format.records import RecordCopy, SaveId
+from shardline.format.records import SaveId
 from shardline.format.segments import encode, spans_of
+from shardline.format.store import RecordCopy
 from shardline.node import index
 from shardline.node.disk import Disk, PartialFragment
 from shardline.protocol.node_api import Fragment
@@ -57,7 +59,7 @@ def test_a_bad_inode_costs_only_what_lies_behind_it(
     with monkeypatch.context() as damage:
         spoil(damage, files, tmp_path / place)
         disk = Disk(tmp_path, files) if restarts else disk
-        disk.keep(committed(BAD))
+        keep(disk, committed(BAD))
         assert all(picture.poll(disk) for _ in range(3))
         assert picture.node.holdings[GOOD] == WHOLE and picture.node.holdings.get(BAD) in (DAMAGED, b"", None)
         assert GOOD in disk.saves()
@@ -91,7 +93,7 @@ def test_a_node_starts_on_a_disk_that_fails_every_sync(
     def refuse(folder: Path) -> None:
         raise OSError(number, os.strerror(number))
 
-    disk_with(tmp_path, [BAD, GOOD], files := Files()).keep(committed(GOOD))
+    keep(disk_with(tmp_path, [BAD, GOOD], files := Files()), committed(GOOD))
     monkeypatch.setattr(files, "sync_folder", refuse)
     disk, picture, synced = Disk(tmp_path, files), Picture(), list[Path]()
     picture.catch_up(disk)
@@ -105,7 +107,7 @@ def test_a_fragment_that_outlasts_its_commit_is_no_fault_of_the_disk(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def commit_and_finish(partial: PartialFragment) -> None:
-        disk.keep(committed(GOOD))
+        keep(disk, committed(GOOD))
         Disk.finish(disk, partial)
 
     disk = disk_with(tmp_path, [], Files())
@@ -142,7 +144,7 @@ def test_a_lack_of_descriptors_is_no_verdict_on_a_fragment(tmp_path: Path, monke
         disk.inspect(Fragment(GOOD, SEGMENT, 0), 0, memoryview(b""))
 
 
-def test_a_record_copy_that_could_not_be_synced_at_the_start_makes_no_witness(
+def test_a_record_copy_that_could_not_be_synced_at_the_start_gives_no_vote(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """A node that was killed before it synced the copy's name would lose it in a power cut."""
@@ -150,15 +152,14 @@ def test_a_record_copy_that_could_not_be_synced_at_the_start_makes_no_witness(
     def refuse(folder: Path) -> None:
         raise OSError(errno.EIO, os.strerror(errno.EIO))
 
-    disk_with(tmp_path, [GOOD], files := Files()).keep(record_copy := committed(GOOD))
+    keep(disk_with(tmp_path, [GOOD], files := Files()), record_copy := committed(GOOD))
     monkeypatch.setattr(files, "sync_folder", refuse)
     disk, synced = Disk(tmp_path, files), list[Path]()
-    assert disk.record_versions() == {}
     with pytest.raises(DiskError):
-        disk.keep(record_copy)
+        lead(disk)
     monkeypatch.setattr(files, "sync_folder", synced.append)
-    disk.keep(record_copy)
-    assert disk.record_versions() == {record_copy.key: record_copy.version} and tmp_path / "notes" in synced
+    keep(disk, record_copy)
+    assert disk.records.listing().stamps == {record_copy.key: record_copy.stamp} and tmp_path / "notes" in synced
 
 
 @pytest.mark.parametrize("is_mount_point", [False, True])
@@ -175,6 +176,6 @@ def test_a_folder_whose_name_could_not_be_synced_at_the_start_is_synced_before_a
 
     monkeypatch.setattr(files, "sync_folder", sync)
     disk, is_read_only = Disk(tmp_path, files), False
-    disk.keep(record_copy := committed(GOOD))
-    assert disk.record_versions() == {record_copy.key: record_copy.version}
+    keep(disk, record_copy := committed(GOOD))
+    assert disk.records.listing().stamps == {record_copy.key: record_copy.stamp}
     assert is_mount_point or tmp_path.parent in synced

@@ -12,7 +12,7 @@ from shardline.catalog import SqliteCatalog
 from shardline.coordinator.election.leadership import Leadership, campaign
 from shardline.coordinator.records.pieces import StoredRecords
 from shardline.errors import UnavailableError
-from shardline.format.records import RecordCopy
+from shardline.format.store import RecordCopy
 
 
 async def lead(path: Path, write: int) -> list[int]:

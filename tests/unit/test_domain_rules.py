@@ -1,9 +1,8 @@
-"""The arithmetic of failure domains: codes, even load, repair's choice of nodes, and witnesses."""
+"""The arithmetic of failure domains: codes, even load, and repair's choice of nodes."""
 
 import random
 from collections import Counter
 from itertools import combinations, combinations_with_replacement
-from unittest import mock
 
 import pytest
 from hypothesis import given
@@ -11,15 +10,12 @@ from hypothesis import strategies as st
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState
-from shardline.coordinator.records.quorum import is_commit_witnessed, meets_every_witness, next_quorums
 from shardline.coordinator.upkeep import repair_plan
 from shardline.coordinator.upkeep.repair_plan import assign
-from shardline.format.records import STORE_KEY, RecordCopy, SaveId, Store
+from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.protocol.listing import pack_holding
 from shardline.storage.placement import choose_stripe, first_with_room, placement_order, stripe_width
-
-NOTE, STORE_NOTE = RecordCopy("store", "run.a", 1, b""), RecordCopy("store", STORE_KEY, 1, b"")
 
 
 def disks(sizes: list[int]) -> dict[str, str]:
@@ -95,38 +91,3 @@ def test_as_many_fragments_are_in_place_as_can_each_have_a_node_of_their_own(cop
     (in_place,) = (tuple(each.items()) for each in fragment_map.intact())
     assert set(in_place) <= copies and is_spread(in_place)
     assert len(in_place) == most == segment.width - fragment_map.lacking()[0]
-
-
-def node(name: str, domain: str, holds: bool) -> NodeState:
-    versions = {STORE_KEY: 1, NOTE.key: int(holds)}
-    return NodeState(name, name, True, node_report=mock.Mock(), record_versions=versions, domain=domain)
-
-
-def store_of(**domains: str) -> Store:
-    return Store({name: name for name in "abc"}, domains=domains)
-
-
-def test_witnesses_must_differ_both_by_the_record_and_by_what_they_say() -> None:
-    apart, together = ([node("a", "x", True), node("b", at, True), node("c", "z", False)] for at in "yx")
-    assert is_commit_witnessed(NOTE, store_of(a="x", b="y", c="z"), apart)
-    assert not is_commit_witnessed(NOTE, store_of(a="x", b="x", c="z"), apart)
-    assert not is_commit_witnessed(NOTE, store_of(a="x", b="y", c="z"), together)
-
-
-def recorded(store: Store, nodes: list[NodeState]) -> Store:
-    store.quorum, store.former_quorum = next_quorums(store, {NOTE.key: NOTE, STORE_KEY: STORE_NOTE}, nodes)
-    return store
-
-
-@pytest.mark.parametrize("before", [{}, {"a": "x", "b": "y", "c": "z"}], ids=["older release", "moved"])
-def test_two_witnesses_are_not_recorded_as_one_domain_until_another_has_their_note(before: dict[str, str]) -> None:
-    witnesses, third = [node("a", "x", True), node("b", "x", True)], node("c", "z", False)
-    assert not meets_every_witness(recorded(store_of(**before), [*witnesses, third]), [third])
-    third = node("c", "z", True)
-    assert meets_every_witness(recorded(store_of(**before), [*witnesses, third]), [third])
-
-
-def test_a_leader_of_a_store_of_one_domain_still_has_to_hear_from_its_nodes() -> None:
-    nodes = [node(name, "x", True) for name in "abc"]
-    store = recorded(store_of(), nodes)
-    assert meets_every_witness(store, nodes[1:]) and not meets_every_witness(store, nodes[2:])

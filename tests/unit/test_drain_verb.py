@@ -11,13 +11,13 @@ from shardline.coordinator.status import problems
 from shardline.errors import RefusedError
 
 
-def test_a_drain_that_waits_for_a_dead_witness_gives_the_remedy(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_drain_that_waits_for_a_dead_voter_gives_the_remedy(monkeypatch: pytest.MonkeyPatch) -> None:
     status = SimpleNamespace(
         drained=[],
         nodes=[SimpleNamespace(name="dead", draining=True)],
         repair=SimpleNamespace(lacking=0, homeless=0, tolerates=1),
         warnings=[],
-        problems=[problems.too_few_witnesses(2, [])],
+        problems=[problems.no_majority(2, [])],
     )
     leader = mock.Mock(call=mock.AsyncMock(side_effect=[status] * 5 + [AssertionError("it still waits")]))
     monkeypatch.setattr(client, "_LOOK_SECONDS", 0)

@@ -11,11 +11,13 @@ from unittest import mock
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from leading import keep
 
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.registry import NodeRegistry
-from shardline.format.records import RecordCopy, SaveId
+from shardline.format.records import SaveId
 from shardline.format.segments import Segment
+from shardline.format.store import RecordCopy
 from shardline.node import index
 from shardline.node.disk import Disk
 from shardline.node.filesystem import FileSystem
@@ -95,7 +97,7 @@ def test_sweeps_take_the_runs_in_turn_and_reach_all(tmp_path: Path) -> None:
     saves = [SaveId(f"run{number}", 1) for number in range(10)]
     disk = disk_with(tmp_path, [], Files())
     for save in saves:
-        disk.keep(RecordCopy("store", f"run.{save.run}", 1, b"", next_serial=2))
+        keep(disk, RecordCopy("store", f"run.{save.run}", 1, b"", next_serial=2))
     paths = [add_save(tmp_path, save) for save in saves]
     disk.sweep()
     assert 0 < sum(path.exists() for path in paths) < 10

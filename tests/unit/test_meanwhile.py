@@ -10,8 +10,9 @@ from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.upkeep.drain import Drainer
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.coordinator.upkeep.repair_plan import Health
-from shardline.format.records import SaveId, Store
+from shardline.format.records import SaveId
 from shardline.format.segments import Segment
+from shardline.format.store import Store
 from shardline.protocol.listing import pack_holding
 
 SEGMENT = Segment(7, 1, 2, 1)

@@ -194,8 +194,8 @@ class Handlers:
                 if is_draining and (reason := self._registry.why_saves_are_refused()):
                     raise RefusedError(f"No node can be drained yet. {reason}")
                 nodes = self._registry.nodes.values()
-                drain = self._guarded(request, None, lambda store: set_draining(store, node, is_draining, nodes))
-                await self._records.update_store(drain, caller_repeats=True)
+                drain = partial(set_draining, name=node, is_draining=is_draining, nodes=nodes)
+                await self._records.update_store(self._guarded(request, None, drain), caller_repeats=True)
             case operator_api.AnnounceMaintenance(domain, seconds):
                 await self._context.maintenance.announce(domain, seconds, partial(self._guarded, request, None))
         return Done()

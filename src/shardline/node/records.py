@@ -131,7 +131,7 @@ class RecordFolder:
             self._keep_promise(Promise(lead.term, lead.store_id))
             held = self.copies.get(key := record_copy.key)
             if held and held.version >= record_copy.version and not self._must_yield(held, lead):
-                return
+                record_copy = held  # the request is late or repeated, and the file may have gone since
             self._write(self._notes / key, record_copy)
             if key == STORE_KEY:  # it says that the node has all other records
                 self.check_files()

@@ -12,15 +12,9 @@ from pathlib import Path
 import pytest
 from commands import argv, serving, shardline, shardline_json
 from harness import PATIENCE, Cluster, eventually
-from msgspec.msgpack import encode
-from msgspec.structs import replace
 from proxy import before_nodes, holding
 
 from shardline.admin.client import Admin
-from shardline.coordinator.records import lineage, recovery
-from shardline.errors import RefusedError
-from shardline.format.records import TERM_SHIFT, Checkpoint, Quorum, RecordCopy, Run, Store, Term
-from shardline.format.segments import Segment
 from shardline.local.ports import Ports
 from shardline.protocol.operator_api import Deletion
 
@@ -105,6 +99,8 @@ def test_a_node_from_a_copy_is_refused_and_the_store_goes_on(real: Cluster, name
         assert "No longer leading" not in real.log("coordinator-0")
         assert shardline(real, "recover") == "Serving.\n"
         real.restart("coordinator-0")
+        shardline(real, "recover", "--timeout", PATIENCE)  # the node stops the new leader, if that hears it in time
+        until_refused(real, name, address)
         assert real.steps("run") == steps
         real.assert_restores("run", steps[-1])
         commit(real, [5])
@@ -123,9 +119,11 @@ def test_a_copy_s_disk_in_a_real_node_is_refused_until_it_is_emptied(real: Clust
     real.until_full_width("run")
 
 
-def test_a_node_that_heard_of_a_lost_leader_but_of_no_commit_rejoins_by_itself(real: Cluster) -> None:
+def test_a_node_that_heard_of_a_lost_leader_but_of_no_commit_rejoins_under_a_later_one(real: Cluster) -> None:
     """A catalog that is rolled back just after a change of leader can leave such a disk too."""
     put_in_place(real, "node-0", rehearse(real, []))
+    real.restart("coordinator-0")
+    shardline(real, "recover", "--timeout", PATIENCE)
     commit(real, [3])
     real.until_nodes_are_up()
     real.until_full_width("run")
@@ -140,7 +138,7 @@ def test_a_node_from_a_copy_does_not_outvote_the_others_in_a_recovery(
     disk = rehearse(real, range(11, 15)) / "node-0"
     commit(real, since) if since else None
     steps = real.steps("run")
-    for each in ("node-4", "coordinator-0", "node-0"):
+    for each in ("coordinator-0", "node-0"):
         real.local.kill(each)
     real.restart("coordinator-0", emptied=True)
     with stray_node(real, disk, name) as address:
@@ -227,95 +225,9 @@ def test_steps_that_later_leaders_retired_are_no_deletions(real: Cluster, tmp_pa
     real.until_full_width("run")
 
 
-def test_a_leader_that_most_nodes_have_not_heard_of_restores_but_does_not_commit(real: Cluster) -> None:
-    """If it did, and the catalog were then rolled back, the others would outvote the witnesses of a real commit."""
+def test_a_leader_whose_record_most_nodes_lack_does_not_serve(real: Cluster) -> None:
+    """If it did, and the catalog were then rolled back, a recovery would take its term for a clone's."""
     with holding(before_nodes(real)[:3], b"PutRecordCopies"):
         real.restart("coordinator-0")
-        with real.launch("run", 1) as job:
-            assert job.ranks[0].restore({}) == 2
-            assert "have none: node-0, node-1, node-2" in job.save_tensor(3).reason
+        shardline(real, "ls", "--timeout", 5, exits=3)
     commit(real, [3])
-
-
-def test_a_disk_from_before_the_oldest_remembered_term_is_not_taken_for_a_copy() -> None:
-    terms: tuple[Term, ...] = ()
-    for number in range(1, lineage.TERMS_MAX + 10):
-        terms = lineage.extend(terms, Term(number, 7))
-    assert len(terms) == lineage.TERMS_MAX
-    assert lineage.outside(terms, [Term(2, 7), Term(500, 7), Term(500, 8)]) == [Term(500, 8)]
-    assert lineage.outside([Term(5, 7)], [Term(4, 0), Term(4, 8), Term(6, 0)]) == [Term(4, 8), Term(6, 0)]
-
-
-def holder(name: str, terms: list[Term], steps: list[int], roster: str = "ab") -> recovery.RecordHolder:
-    """A node whose notes the last of these terms has written. A step has the same serial in every history."""
-    term, store = terms[-1], Store(dict.fromkeys(roster, ""))
-    saved = [Checkpoint(step, step, 1, 1, 1, (Segment(step, 1, 1, 1),)) for step in steps]
-    bodies = {"store": encode(store), "run.run": encode(Run("run", next_serial=steps[-1] + 1, checkpoints=saved))}
-    version = term.number << TERM_SHIFT
-    record_copies = {
-        key: RecordCopy("id", key, version, body, term_id=term.id, lineage=tuple(terms)) for key, body in bodies.items()
-    }
-    return recovery.RecordHolder(name, name, record_copies)
-
-
-FIRST, SECOND, COPY = Term(1, 11), Term(2, 22), Term(2, 99)
-
-
-def test_what_only_one_of_two_nodes_says_was_retired_is_deleted_only_with_consent() -> None:
-    old, new = holder("a", [FIRST], [1, 2]), holder("b", [FIRST, SECOND], [2, 3])
-    assert recovery.plan(old.record_copies, [old, new], False, False).deletions == [Deletion("run", 1)]
-    assert recovery.plan(old.record_copies, [new._replace(name="a"), new], False, False).deletions == []
-
-
-def test_a_tie_between_two_histories_goes_to_the_catalog_or_else_to_the_operator() -> None:
-    ours, theirs = holder("a", [FIRST, SECOND], [3]), holder("b", [FIRST, COPY], [9])
-    assert recovery.plan(ours.record_copies, [theirs, ours], False, False).left_out == [theirs]
-    with pytest.raises(RefusedError, match="none has a majority"):
-        recovery.plan({}, [theirs, ours], False, False)
-
-
-def test_force_does_not_let_one_node_outvote_the_few_others_that_answer() -> None:
-    ours, theirs = [holder(name, [FIRST], [1], "abcde") for name in "ab"], holder("c", [FIRST, COPY], [9], "abcde")
-    plan = recovery.plan({}, [theirs, *ours], False, force=True)
-    assert (plan.left_out, plan.deletions) == ([theirs], [Deletion("run", 9)])
-    assert set(plan.changes) == set(ours[0].record_copies.values())
-
-
-def test_force_does_not_let_a_copy_s_node_replace_an_intact_catalog_while_the_real_nodes_are_down() -> None:
-    catalog, theirs = holder("a", [FIRST, SECOND], [1], "abc").record_copies, holder("b", [FIRST, COPY], [9], "abc")
-    plan = recovery.plan(catalog, [theirs], False, force=True)
-    assert (plan.left_out, plan.changes, plan.deletions) == ([theirs], [], [Deletion("run", 9)])
-
-
-@pytest.mark.parametrize("steps", [[2, 3], [2]], ids=["trained", "removed a step"])
-def test_force_does_not_follow_a_node_that_its_own_notes_do_not_list(steps: list[int]) -> None:
-    """The real store has had no leader since it was copied, so the copy's history looks like its continuation."""
-    ours, theirs = holder("a", [FIRST], [1, 2], "abc"), holder("spare", [FIRST, COPY], steps, "abc")
-    for catalog in (ours.record_copies, {}):
-        plan = recovery.plan(catalog, [theirs, ours], False, force=True)
-        assert (plan.left_out, plan.deletions) == ([theirs], [])
-
-
-def plan_after_a_short_term(steps: list[int], address: str = "") -> recovery.RecoveryPlan:
-    """The catalog is lost, and its last term had reached only two of five witnesses. They list these steps."""
-    names = "abcde"
-    store = Store({name: name for name in names}, quorum=Quorum({name: name for name in names}, 2, 1))
-    holders = [holder(name, [FIRST], [1, 2]) for name in "abc"] + [holder(n, [FIRST, SECOND], steps) for n in "de"]
-    for number, (name, _, record_copies) in enumerate(holders):
-        record_copies = {**record_copies, "store": replace(record_copies["store"], body=encode(store))}
-        holders[number] = recovery.RecordHolder(name, address if address and name in "de" else name, record_copies)
-    return recovery.plan({}, holders, False, False)
-
-
-@pytest.mark.parametrize("steps", [[1, 2], [2]], ids=["the same steps", "a step removed"])
-def test_nodes_that_heard_of_a_short_term_count_as_heard_but_decide_nothing(steps: list[int]) -> None:
-    plan = plan_after_a_short_term(steps)
-    assert [each.name for each in plan.heard] == list("abcde") and plan.deletions == []
-    assert plan.changes[0] == holder("a", [FIRST], [1, 2]).record_copies["run.run"]
-
-
-@pytest.mark.parametrize(
-    ("steps", "address"), [([1, 2, 3], ""), ([1], ""), ([1, 2], "stray")], ids=["a commit", "a rewind", "elsewhere"]
-)
-def test_outvoted_nodes_do_not_count_as_heard_if_a_commit_may_be_lost_that_way(steps: list[int], address: str) -> None:
-    assert [each.name for each in plan_after_a_short_term(steps, address).heard] == list("abc")

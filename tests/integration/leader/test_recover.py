@@ -93,27 +93,29 @@ def test_a_rollback_does_not_unfence_an_old_launch(cluster: Cluster, tmp_path: P
     assert cluster.steps("run") == ([1, 2] if fenced_by == "a commit" else [1])
 
 
-def test_a_commit_that_only_two_nodes_witnessed_is_not_forgotten(cluster: Cluster, tmp_path: Path) -> None:
-    witnesses, others = ["node-0", "node-1"], [f"node-{number}" for number in range(2, 6)]
+def test_a_commit_that_only_a_bare_majority_has_stored_is_not_forgotten(cluster: Cluster, tmp_path: Path) -> None:
+    holders, others = [f"node-{number}" for number in range(4)], ["node-4", "node-5"]
     with cluster.launch("run", 1) as job:
         job.commit(1)
         copy_catalog(cluster, tmp_path / "copy")
         for name in others:
             cluster.local.kill(name)
         job.commit(2)
-    for name in witnesses:
+    for name in holders:
         cluster.local.kill(name)
     replace_catalog(cluster, tmp_path / "copy")
-    shutil.rmtree(cluster.folder("node-1"))
-    for name in ["node-1", *others]:
+    for name in holders[1:3]:
+        shutil.rmtree(cluster.folder(name) / "notes")
+    for name in [*holders[1:3], *others]:
         cluster.local.start(name)
 
-    with pytest.raises(UnavailableError):  # five nodes agree with the catalog, but one of them knows nothing
+    with pytest.raises(UnavailableError):  # four nodes agree with the catalog, but two of them know nothing
         Admin(cluster.store, cluster.token, timeout=8).checkpoints()
     assert "no word from node-0" in shardline(cluster, "recover", "--timeout", 12, exits=3)
 
     cluster.local.start("node-0")
     assert_stopped(cluster)
+    cluster.local.start("node-3")
     shardline(cluster, "recover")
     cluster.assert_restores("run", 2)
 
@@ -122,10 +124,11 @@ def test_force_gives_up_on_nodes_that_are_gone_for_good(cluster: Cluster) -> Non
     with cluster.launch("run", 1) as job:
         job.commit(1)
     cluster.until_full_width("run")
-    for name in ("node-0", "node-1", "coordinator-0"):
+    for name in ("node-0", "node-1", "node-2", "coordinator-0"):
         cluster.local.kill(name)
     cluster.local.start("coordinator-0")
-    shardline(cluster, "recover", "--force")
+    assert "Stop every coordinator that has another catalog" in shardline(cluster, "recover", "--force")
+    cluster.local.start("node-2")  # it has the store's former id, and a fragment that is needed
     cluster.assert_restores("run", 1)
 
 
@@ -134,7 +137,7 @@ def test_force_does_not_cancel_a_drain(cluster: Cluster) -> None:
         job.commit(1)
     cluster.until_full_width("run")
     Admin(cluster.store).drain("node-5", wait=False)  # it cannot end, since the stripes need all six nodes
-    for name in ("node-0", "node-1", "coordinator-0"):
+    for name in ("node-0", "node-1", "node-2", "coordinator-0"):
         cluster.local.kill(name)
     cluster.local.start("coordinator-0")
     shardline(cluster, "recover", "--force")

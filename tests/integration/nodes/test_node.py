@@ -10,12 +10,14 @@ from pathlib import Path
 
 import pytest
 from harness import PATIENCE, Cluster
+from leading import TERM, keep, lead
 
 from shardline import DataLossError, NotFoundError, VersionError
 from shardline.admin.client import Admin
-from shardline.errors import DiskError, UnavailableError
-from shardline.format.records import RecordCopy, SaveId
+from shardline.errors import DiskError, RefusedError, UnavailableError
+from shardline.format.records import SaveId
 from shardline.format.segments import Segment, encode, spans_of
+from shardline.format.store import RecordCopy, Term
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.node.disk import Disk, PartialFragment
 from shardline.node.filesystem import FileSystem
@@ -148,9 +150,11 @@ def test_only_saves_that_a_note_declares_dead_are_deleted(tmp_path: Path) -> Non
     for serial in (1, 2, 3, 4):
         put(disk, *fragment_of(serial))
 
-    disk.keep(RecordCopy("store", "run.other", 1, b"", next_serial=9))
-    disk.keep(RecordCopy("store", "run.run", 5, b"", next_serial=4, live_serials=(2,)))
-    disk.keep(RecordCopy("store", "run.run", 4, b"", next_serial=9))  # from a deposed leader
+    keep(disk, RecordCopy("store", "run.other", 1, b"", next_serial=9))
+    keep(disk, RecordCopy("store", "run.run", 5, b"", next_serial=4, live_serials=(2,)))
+    lead(disk, Term(2, 22))
+    with pytest.raises(RefusedError):  # from a deposed leader
+        disk.delete_dead(TERM, {"run": RecordCopy("store", "run.run", 6, b"", next_serial=9).serials})
 
     assert held(disk) == {2, 4}
     with pytest.raises(NotFoundError):
@@ -185,14 +189,14 @@ def test_a_resent_record_copy_is_acknowledged_only_if_the_disk_has_it(tmp_path: 
     """A late request may bring an older version than the node remembers, which must not replace the newer one."""
     copies = {version: RecordCopy("store", "run.a", version, b"") for version in (1, 2)}
     disk, path = Disk(tmp_path), tmp_path / "notes" / "run.a"
-    disk.keep(copies[1])
+    disk.records.keep(taken := lead(disk), copies[1])
     old = path.read_bytes()
-    disk.keep(copies[2])
+    disk.records.keep(taken, copies[2])
     new = path.read_bytes()
     path.unlink()
     if loss == "put back":
         path.write_bytes(old)
-    disk.keep(copies[resent])
+    disk.records.keep(taken, copies[resent])
     assert path.read_bytes() == new
 
 

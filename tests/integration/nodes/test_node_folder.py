@@ -8,11 +8,12 @@ from pathlib import Path
 
 import pytest
 from harness import PATIENCE
+from leading import keep
 
 from integration.nodes.test_node import fragment_of, held, put
 from shardline import InvalidInputError
-from shardline.errors import DiskError
-from shardline.format.records import RecordCopy
+from shardline.errors import DiskError, RefusedError
+from shardline.format.store import RecordCopy
 from shardline.node.disk import Disk
 from shardline.node.filesystem import FileSystem
 
@@ -97,22 +98,22 @@ def test_an_unused_folder_is_taken_and_marked(tmp_path: Path, names: list[str]) 
 @pytest.mark.parametrize("identity", ["absent", "rotten"])
 def test_a_note_or_a_fragment_proves_a_folder_to_be_a_node_s(tmp_path: Path, evidence: str, identity: str) -> None:
     disk = start(tmp_path)
-    disk.keep(NOTE) if evidence == "notes" else put(disk, *fragment_of(1))
+    keep(disk, NOTE) if evidence == "notes" else put(disk, *fragment_of(1))
     (tmp_path / IDENTITY).unlink() if identity == "absent" else fill(tmp_path, IDENTITY)
     fill(tmp_path, *(others := ["README", "incoming/upload.part", "trash/old-model/weights.bin"]))
 
     (disk := start(tmp_path)).sweep()
-    assert (list(disk.record_copies.values()), held(disk)) == (([NOTE], set()) if evidence == "notes" else ([], {1}))
+    assert (list(disk.records.copies.values()), held(disk)) == (([NOTE], set()) if evidence == "notes" else ([], {1}))
     assert all((tmp_path / name).exists() for name in others)
     shutil.rmtree(tmp_path / evidence)
     start(tmp_path)
 
 
 def test_a_disk_whose_notes_have_rotted_still_knows_its_store(tmp_path: Path) -> None:
-    start(tmp_path).keep(NOTE)
+    keep(start(tmp_path), NOTE)
     fill(tmp_path, "notes/run.run")
-    with pytest.raises(InvalidInputError, match="another store"):
-        start(tmp_path).keep(RecordCopy("theirs", "run.run", 2, b"", next_serial=9))
+    with pytest.raises(RefusedError, match="another store"):
+        keep(start(tmp_path), RecordCopy("theirs", "run.run", 2, b"", next_serial=9))
 
 
 def test_a_folder_that_is_emptied_under_its_node_is_marked_again(tmp_path: Path) -> None:
@@ -139,34 +140,38 @@ class ReplacedInSync(Unlocked):
 
 
 @pytest.mark.parametrize("replacement", ["empty", "old"])
-def test_a_record_copy_that_is_lost_during_its_sync_is_written_again(tmp_path: Path, replacement: str) -> None:
+def test_a_record_copy_that_is_lost_during_its_sync_is_refused_and_can_be_sent_again(
+    tmp_path: Path, replacement: str
+) -> None:
     replacements: list[Path] = []
     disk = Disk(folder := tmp_path / "node", ReplacedInSync(replacements))
-    disk.keep(NOTE)
+    keep(disk, NOTE)
     (tmp_path / "empty").mkdir()
     shutil.copytree(folder, tmp_path / "old")
     replacements.append(tmp_path / replacement)
-    disk.keep(RecordCopy("ours", "run.run", 2, b""))
+    with pytest.raises(DiskError):
+        keep(disk, newer := RecordCopy("ours", "run.run", 2, b""))
     assert not replacements
-    assert start(folder).record_versions() == {"run.run": 2}
+    keep(disk, newer)
+    assert start(folder).records.copies == {"run.run": newer}
 
 
 def test_a_record_copy_that_is_lost_during_every_sync_is_refused(tmp_path: Path) -> None:
     (empty := tmp_path / "empty").mkdir()
     disk = Disk(tmp_path / "node", ReplacedInSync([empty] * 9))
     with pytest.raises(DiskError):
-        disk.keep(NOTE)
-    assert not disk.record_copies
+        keep(disk, NOTE)
+    assert not disk.records.copies
 
 
 @pytest.mark.parametrize("other", ["another node's", "somebody else's"])
 def test_a_node_stops_when_another_folder_is_mounted_in_the_place_of_its_own(tmp_path: Path, other: str) -> None:
     disk = start(folder := tmp_path / "node")
-    disk.keep(RecordCopy("ours", "run.run", 1, b"", next_serial=9))
+    keep(disk, RecordCopy("ours", "run.run", 1, b"", next_serial=9))
     shutil.rmtree(folder)
     put(start(folder), *fragment_of(1)) if other == "another node's" else fill(folder, "saves/run/1/slot", "game.exe")
     before = contents(folder)
-    for action in (disk.sweep, disk.discard_all, disk.record_versions, lambda: put(disk, *fragment_of(9))):
+    for action in (disk.sweep, disk.discard_all, disk.records.check_files, lambda: put(disk, *fragment_of(9))):
         with pytest.raises(InvalidInputError, match="no longer the folder"):
             action()
     assert contents(folder) == before

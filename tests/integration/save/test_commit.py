@@ -83,12 +83,12 @@ def test_a_commit_whose_messenger_dies_is_reported_committed(cluster: Cluster, v
 
 
 @pytest.mark.parametrize("new_leader", [False, True])
-def test_a_commit_is_not_reported_before_two_nodes_have_witnessed_it(cluster: Cluster, new_leader: bool) -> None:
+def test_a_commit_is_not_reported_before_a_majority_has_stored_it(cluster: Cluster, new_leader: bool) -> None:
     nodes = before_nodes(cluster)
     with cluster.launch("run", 1) as job:
-        with holding(nodes[1:], FIRST_COMMIT) as record_copies:
+        with holding(nodes[3:], FIRST_COMMIT) as record_copies:
             (save,) = job.begin(1)
-            record_copies.wait(len(nodes) - 1)
+            record_copies.wait(len(nodes) - 3)
             if new_leader:
                 cluster.restart("coordinator-0")
             with pytest.raises(TimeoutError):

@@ -33,8 +33,9 @@ from proxy import Proxy, before_nodes, tap
 from shardline import AuthenticationError
 from shardline.cli.coordinator import coordinator
 from shardline.cli.node import node
-from shardline.format.records import RecordCopy, SaveId
+from shardline.format.records import SaveId
 from shardline.format.segments import Segment, encode, spans_of
+from shardline.format.store import RecordCopy
 from shardline.protocol.agent_api import GetTraffic
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Fragment, PutFragment, segment_id_for

@@ -1,4 +1,4 @@
-"""Dead nodes and full disks do not stop a new leader, and still no rollback of the catalog goes unnoticed."""
+"""The store serves while a majority of its voters can store records, and otherwise waits and says for whom."""
 
 import asyncio
 import contextlib
@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from commands import shardline
-from harness import PATIENCE, Cluster, eventually
+from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
 from proxy import FIRST_COMMIT, before_nodes, holding
 
 from integration.leader.test_recover import assert_stopped, copy_catalog, replace_catalog
@@ -42,12 +42,12 @@ def commit(cluster: Cluster, *steps: int, run: str = "run") -> None:
             job.commit(step)
 
 
-def until_witnesses_are(cluster: Cluster, wanted: list[str]) -> None:
+def until_voters_are(cluster: Cluster, wanted: list[str]) -> None:
     eventually(lambda: [node.name for node in cluster.status().nodes if node.is_witness] == sorted(wanted))
 
 
 def refuse_writes(cluster: Cluster, nodes: list[str], refuses: bool = True) -> None:
-    """No write succeeds, whatever has been deleted, as on a disk that somebody else keeps full."""
+    """No write succeeds, whatever has been deleted, as on a disk that has turned read-only."""
     for name in nodes:
         limits = 0 if refuses else resource.RLIM_INFINITY, resource.RLIM_INFINITY
         resource.prlimit(cluster.local.process(name).pid, resource.RLIMIT_FSIZE, limits)
@@ -71,27 +71,46 @@ def store_of(folder: Path, nodes: int) -> Iterator[Cluster]:
 
 
 def test_two_nodes_may_die_together_with_the_leader(tmp_path: Path) -> None:
-    with store_of(tmp_path, 7) as cluster:
+    with store_of(tmp_path, 6) as cluster:
         kill(cluster, LEADER, "node-2", "node-5")
         start(cluster, LEADER)
         cluster.assert_restores("run", 1)
         commit(cluster, 2)
 
 
-def test_nodes_die_one_after_another_and_each_new_leader_goes_on(tmp_path: Path) -> None:
+def drain(cluster: Cluster, *nodes: str) -> None:
+    for name in nodes:
+        Admin(cluster.store, cluster.token, PATIENCE).drain(name, wait=False)
+
+
+def test_nodes_that_die_one_after_another_keep_their_seats_until_they_are_drained(tmp_path: Path) -> None:
     with store_of(tmp_path, 8) as cluster, cluster.launch("run", 1) as job:
-        for left in (7, 6, 5, 4, 3):
+        for left in (7, 6, 5):
             kill(cluster, f"node-{left}")
-            until_witnesses_are(cluster, names(range(left)))
             cluster.restart(LEADER)
             job.commit(10 - left)
-        kill(cluster, "node-2", LEADER)
+        until_status_says(cluster, "no_spare_voter", "5 of the 8 voters", "node-5 (down", "node-7 (down")
+        drain(cluster, *names((5, 6, 7)))
+        until_voters_are(cluster, names(range(5)))
+        kill(cluster, "node-3", "node-4", LEADER)
         start(cluster, LEADER)
-        cluster.assert_restores("run", 7)
         job.commit(8)
-        start(cluster, *names(range(2, 8)))
-        until_witnesses_are(cluster, names(range(8)))
         cluster.assert_restores("run", 8)
+
+
+def test_a_failed_voter_s_seat_moves_within_its_domain(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "store", nodes=6, domains=3) as cluster, cluster.launch("run", 1) as job:
+        eventually(lambda: sum(node.is_witness for node in cluster.status().nodes) == 3)
+        nodes = cluster.status().nodes
+        seats = {node.domain: node.name for node in nodes if node.is_witness}
+        for step, spare in enumerate(node for node in nodes if not node.is_witness):
+            kill(cluster, seats[spare.domain]) if step else refuse_writes(cluster, [seats[spare.domain]])
+            job.commit(step)
+            seats[spare.domain] = spare.name
+            until_voters_are(cluster, list(seats.values()))
+        cluster.restart(LEADER)
+        job.commit(3)
+        cluster.assert_restores("run", 3)
 
 
 @pytest.mark.parametrize("catalog", ["rolled back", "lost"])
@@ -99,27 +118,27 @@ def test_long_dead_nodes_and_a_catalog_as_old_as_they_are_do_not_pass_for_the_st
     tmp_path: Path, catalog: str
 ) -> None:
     """Four nodes that are back agree with the old catalog in everything, and the commit is on none of them."""
-    with store_of(tmp_path, 8) as cluster:
+    with store_of(tmp_path, 9) as cluster:
         copy_catalog(cluster, tmp_path / "copy")
-        for dead, left in ((range(4, 8), range(4)), (range(3, 4), range(3))):
-            kill(cluster, *names(dead))
-            until_witnesses_are(cluster, names(left))
+        kill(cluster, *names(range(5, 9)))
+        drain(cluster, *names(range(5, 9)))
+        until_voters_are(cluster, names(range(5)))
+        kill(cluster, "node-3", "node-4")
         cluster.restart(LEADER)
         with cluster.launch("run", 1) as job:
             job.commit(2)
-        kill(cluster, *names(range(4)))
-        stored = set(cluster.fragments("run"))
+        kill(cluster, *names(range(3)))
+        stored = {path for name in names(range(3)) for path in cluster.fragments("run", name)}
         replace_catalog(cluster, tmp_path / "copy" if catalog == "rolled back" else None)
-        start(cluster, *names(range(4, 8)))
+        start(cluster, *names(range(5, 9)))
         if catalog == "rolled back":
-            until_status_says(cluster, "waiting_for_nodes", "of a commit: node-0, node-1, node-2, node-3.")
+            until_status_says(cluster, "waiting_for_nodes", "5 of the 9 voters", "node-0 (down", "node-4 (down")
             with pytest.raises(UnavailableError):
-                Admin(cluster.store, cluster.token, timeout=8).checkpoints()
-        assert "no word from node-0" in shardline(cluster, "recover", "--timeout", 12, exits=3)
+                Admin(cluster.store, cluster.token, timeout=4).checkpoints()
 
-        start(cluster, "node-3")  # it has seen the first four die, but nothing of the commit
+        start(cluster, "node-4")  # it has seen the first four go, but nothing of the commit
         assert_stopped(cluster)
-        assert "no word from node-0, node-1, node-2," in shardline(cluster, "recover", "--timeout", 12, exits=3)
+        assert "no word from node-0, node-1, node-2," in shardline(cluster, "recover", "--timeout", 6, exits=3)
 
         start(cluster, *names(range(3)))
         shardline(cluster, "recover", "--timeout", PATIENCE)
@@ -131,17 +150,16 @@ def test_long_dead_nodes_and_a_catalog_as_old_as_they_are_do_not_pass_for_the_st
 def test_a_lost_catalog_is_recovered_without_nodes_that_died_long_ago(tmp_path: Path) -> None:
     with store_of(tmp_path, 6) as cluster:
         kill(cluster, "node-4", "node-5")
-        until_witnesses_are(cluster, names(range(4)))
         commit(cluster, 2)
         replace_catalog(cluster, None)
         shardline(cluster, "recover", "--timeout", PATIENCE)
         cluster.assert_restores("run", 2)
 
 
-def test_a_commit_that_is_lost_before_it_has_its_witnesses_has_deleted_nothing(tmp_path: Path) -> None:
+def test_a_commit_that_lacks_its_majority_has_deleted_nothing(tmp_path: Path) -> None:
     with Cluster(tmp_path / "store", nodes=7) as cluster:
         nodes = before_nodes(cluster)
-        until_witnesses_are(cluster, names(range(7)))
+        until_voters_are(cluster, names(range(7)))
         with cluster.launch("run", 1, keep_last=1) as job:
             job.commit(1)
             cluster.until_full_width("run")
@@ -158,32 +176,38 @@ def test_a_commit_that_is_lost_before_it_has_its_witnesses_has_deleted_nothing(t
 
 
 def test_a_new_leader_says_which_nodes_it_waits_for_and_what_to_do(cluster: Cluster) -> None:
-    """On six domains any two may commit, so these two may be all that know of a commit."""
     commit(cluster, 1)
     kill(cluster, LEADER, "node-0", "node-1")
+    cluster.restart("node-2", emptied=True)
     start(cluster, LEADER)
-    until_status_says(cluster, "waiting_for_nodes", "of a commit: node-0, node-1.", "shardline recover --force")
+    lacking = "node-0 (down", "node-1 (down", "node-2 (has not caught up)"
+    until_status_says(cluster, "waiting_for_nodes", "4 of the 6 voters", *lacking, "shardline recover --force")
 
 
-def test_with_every_disk_full_a_new_leader_restores_and_removes(cluster: Cluster) -> None:
+def test_without_a_majority_all_waits_but_the_snapshots(cluster: Cluster) -> None:
     commit(cluster, 1, 2)
-    refuse_writes(cluster, everyone := names(range(6)))
-    cluster.assert_restores("run", 2)  # which leaves changes in the catalog that no node has a note of
-    cluster.restart(LEADER)
-    cluster.assert_restores("run", 2)
-    assert "node-0" in shardline(cluster, "status", exits=9)
-    assert "too few storage nodes" in shardline(cluster, "keep", "run", 2, exits=3)
+    with (
+        cluster.launch("run", 2, commit_every=0.5) as job,
+        cluster.launch("run", 1, read_only=True, timeout=3) as reader,
+    ):
 
-    shardline(cluster, "rm", "run", 1, "--timeout", PATIENCE)
-    eventually(lambda: cluster.stored_serials("run") == {2})
-    cluster.restart(LEADER)
-    cluster.assert_restores("run", 2)
-    refuse_writes(cluster, everyone, refuses=False)
-    commit(cluster, 3)
+        def snapshot(step: int) -> str:
+            return outcome_of(job.each(lambda ckpt: ckpt.snapshot(step, {"w": tensor_of(step)}))).status
+
+        assert snapshot(3) == "held"
+        refuse_writes(cluster, half := names(range(3)))
+        assert snapshot(4) == "held"
+        until_status_says(cluster, "too_few_witnesses", *(f"{name} (cannot write)" for name in half))
+        shardline(cluster, "status", exits=9)
+        with pytest.raises(UnavailableError, match="4 of the 6 voters"):
+            reader.ranks[0].restore({})
+        assert "4 of the 6 voters" in shardline(cluster, "keep", "run", 2, "--timeout", 4, exits=3)
+        assert [snapshot(step) for step in range(5, 10)] == ["held"] * 5
+        refuse_writes(cluster, half, refuses=False)
+    cluster.assert_restores("run", 9)
 
 
 def test_rm_frees_disks_with_no_byte_left_after_a_failover(small_disks: Cluster) -> None:
-    """The note of the other run comes first, and does not fit."""
     cluster = small_disks
     commit(cluster, 1, run="another")
     with cluster.launch("run", 1) as job:
@@ -194,8 +218,9 @@ def test_rm_frees_disks_with_no_byte_left_after_a_failover(small_disks: Cluster)
             (cluster.folder(name) / "filler").write_bytes(bytes(32 << 20))
     cluster.assert_restores("another", 1)
     cluster.restart(LEADER)
+    shardline(cluster, "rm", "another", "--all", "--yes", "--timeout", PATIENCE)
     shardline(cluster, "rm", "run", 1, "--timeout", PATIENCE)
-    eventually(lambda: cluster.stored_serials("run") == {2})
+    eventually(lambda: cluster.stored_serials("run") == {2} and not cluster.fragments("another"))
     commit(cluster, 3)
 
 
@@ -207,45 +232,26 @@ def test_a_new_leader_completes_the_retention_of_a_commit_that_it_inherits(clust
             (save,) = job.begin(2)
             record_copies.wait(len(nodes))
             cluster.restart(LEADER)
-            until_status_says(cluster, "too_few_witnesses", "the last commit has yet to be witnessed")
+            until_status_says(cluster, "starting", "tells the catalog and the storage nodes")
             assert cluster.stored_serials("run") == {1, 2}
         assert save.wait(PATIENCE).status == "committed"
         eventually(lambda: cluster.stored_serials("run") == {2})
 
 
-def test_disks_turn_read_only_one_after_another_and_saves_go_on(tmp_path: Path) -> None:
+def test_a_save_that_waits_for_most_disks_commits_once_the_operator_gives_them_up(tmp_path: Path) -> None:
     with store_of(tmp_path, 8) as cluster, cluster.launch("run", 1) as job:
-        for left in (7, 6, 5, 4, 3):
-            refuse_writes(cluster, [f"node-{left}"])
-            job.commit(10 - left)
-            until_witnesses_are(cluster, names(range(left)))
-        cluster.restart(LEADER)
-        job.commit(8)
-        cluster.assert_restores("run", 8)
-
-
-def test_when_most_disks_fail_at_once_saves_fail_and_say_why_until_the_operator_gives_them_up(tmp_path: Path) -> None:
-    with store_of(tmp_path, 8) as cluster:
         refuse_writes(cluster, names(range(3, 8)))
-        with cluster.launch("run", 1) as job:
-            assert "node-3 (cannot write)" in job.save_tensor(2).reason
-            assert "recover --force" in shardline(cluster, "status", exits=9)
-            cluster.assert_restores("run", 1)
-            shardline(cluster, "recover", "--force")
-            job.commit(3)
-
-
-def test_status_warns_when_too_many_nodes_have_died_at_once_for_a_failover(cluster: Cluster) -> None:
-    with cluster.frozen(LEADER):
-        kill(cluster, *names(range(2, 6)))
-    until_status_says(cluster, "no_failover", *(f"{name} (down)" for name in names(range(2, 6))))
-    shardline(cluster, "recover", "--force")
-    cluster.restart(LEADER)
-    commit(cluster, 1)
+        saves = job.begin(2)
+        until_status_says(cluster, "too_few_witnesses", "node-3 (cannot write)", "recover --force")
+        assert "no word from node-3" in shardline(cluster, "recover", "--timeout", 4, exits=3)
+        shardline(cluster, "recover", "--force")
+        assert outcome_of(saves).status == "committed"
+        assert max(cluster.stored_serials("run")) >= 1 << 32
+        cluster.assert_restores("run", 1, named=True)
 
 
 def test_force_does_not_give_up_on_every_node(cluster: Cluster) -> None:
     kill(cluster, LEADER, *names(range(6)))
     start(cluster, LEADER)
-    until_status_says(cluster, "waiting_for_nodes", "6 of 6 nodes are down")
-    assert "none to go on with" in shardline(cluster, "recover", "--force", "--timeout", 12, exits=3)
+    until_status_says(cluster, "waiting_for_nodes", "node-0 (down", "node-5 (down")
+    assert "has yet to hear the storage nodes" in shardline(cluster, "recover", "--force", "--timeout", 6, exits=3)
