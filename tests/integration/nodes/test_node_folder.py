@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import PATIENCE
-from leading import keep
+from leading import keep, lead
 
 from integration.nodes.test_node import fragment_of, held, put
 from shardline import InvalidInputError
@@ -148,9 +148,10 @@ def test_a_record_copy_that_is_lost_during_its_sync_is_refused_and_can_be_sent_a
     keep(disk, NOTE)
     (tmp_path / "empty").mkdir()
     shutil.copytree(folder, tmp_path / "old")
+    taken = lead(disk, store_id="ours")
     replacements.append(tmp_path / replacement)
     with pytest.raises(DiskError):
-        keep(disk, newer := RecordCopy("ours", "run.run", 2, b""))
+        disk.records.keep(taken, newer := RecordCopy("ours", "run.run", 2, b""))
     assert not replacements
     keep(disk, newer)
     assert start(folder).records.copies == {"run.run": newer}

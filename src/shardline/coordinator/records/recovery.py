@@ -75,9 +75,12 @@ def plan(catalog: Copies, holders: Holders, force: bool) -> RecoveryPlan:
 
 
 def from_elsewhere(catalog: Copies, holders: Holders, addresses: dict[str, str]) -> list[str]:
-    """Name the holders of a term that ran on other machines altogether, as a clone's does. They count as silent."""
-    found = {each[STORE_KEY] for each in (catalog, *holders.values()) if STORE_KEY in each}
-    local = [each for each in found if store_in(each).nodes.items() & addresses.items()]
+    """Name the holders of a term that is known only at addresses which it does not list, as a clone's may be."""
+    found = {each[STORE_KEY] for each in holders.values() if STORE_KEY in each}
+    listed = {each: store_in(each).nodes.items() & addresses.items() for each in found}
+    local = [each for each in found if any(holders[name].get(STORE_KEY) == each for name, _ in listed[each])]
+    if STORE_KEY in catalog and store_in(catalog[STORE_KEY]).nodes.items() & addresses.items():
+        local.append(catalog[STORE_KEY])
     foreign = [each for each in found if local and not any(_has(ours.lineage, each) for ours in local)]
     return [name for name, each in holders.items() if each.get(STORE_KEY) in foreign]
 

@@ -89,18 +89,18 @@ class Opening:
         nodes = filter(None, map(registry.nodes.get, sorted({*lacking, *self._verdict.awaited(able)})))
         return problems.waiting_for_voters(len(self._voters.names), list(nodes), refused)
 
-    async def bid(self) -> None:
-        """Have the nodes take a term above all that they and the catalog know, unless they are taking one."""
+    async def bid(self, replicas: Sequence[Replica]) -> None:
+        """Have these take a term above all that the nodes and the catalog know."""
         registry = self._registry
-        if registry.term.number and not self._voters.is_outbid():
-            return
-        stamps = (stamp for replica in self._voters.replicas.all() for stamp in replica.unknown.values())
-        terms = [registry.term, *(node.origin.term for node in registry.up()), *(each.term for each in stamps)]
-        terms += (each.term for each in self._records.copies.values())
-        await self._context.leadership.confirm()  # otherwise the highest may be our successor's
-        registry.term = Term(max(terms).number + 1, clock.new_id() | 1)
-        for node in registry.up():
-            node.has_news.set()
+        if not registry.term.number or self._voters.is_outbid():
+            stamps = (stamp for replica in self._voters.replicas.all() for stamp in replica.unknown.values())
+            terms = [registry.term, *(node.origin.term for node in registry.up()), *(each.term for each in stamps)]
+            terms += (each.term for each in self._records.copies.values())
+            await self._context.leadership.confirm()  # otherwise the highest may be our successor's
+            registry.term = Term(max(terms).number + 1, clock.new_id() | 1)
+        for replica in replicas:
+            replica.is_invited = True
+            replica.node.has_news.set()
 
     def conclude(self, store_id: str, store: Store, seen: Sequence[Replica]) -> None:
         """Let the term begin. It was confirmed after these replicas had been `seen`."""
@@ -122,7 +122,7 @@ class Opening:
             registry.note_nodes_in(store)
             store.voters = majority.first_voters(store, [node.name for node in registry.up() if node.can_store_records])
             voters.inherit({}, store, None)
-        await self.bid()
+        await self.bid(self._candidates())
         if not await registry.changed.until(lambda: self._suffice(fenced()), _FIRST_POLLS_SECONDS):
             return False
         seen, counted = voters.replicas.all(), [each for each in fenced() if each.node.name in voters.names]

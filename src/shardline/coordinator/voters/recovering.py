@@ -36,12 +36,16 @@ class Recovering:
         if not (self._records.copies or any(holders.values())):
             raise UnavailableError("no storage node that answers has a record, so there is nothing to recover from")
         plan = recovery.plan(self._records.copies, holders, self._request.force)
+        members = migration.store_in(plan.newest[STORE_KEY]).nodes
+        strays = [name for name in plan.left_out if members.get(name) != addresses[name]]
+        replicas = [each for each in replicas if each.node.name not in strays]
         self._require_enough(plan, replicas)
         deletions = set(plan.deletions)
         for run, latest, retired in plan.retirements:
             if not await self._context.manifest_store.is_readable(SaveId(run, latest.serial), latest):
                 deletions.update(retired)
-        left_out = [f"{name} at {addresses[name]}" for name in sorted([*clones, *plan.left_out])]
+        used = {each.node for each in replicas if each.node.name not in plan.left_out}
+        left_out = [f"{node.name} at {node.address}" for node in self._registry.up() if node not in used]
         if self._request.is_dry_run or not deletions <= set(self._request.consent):
             return Recovered(plan.runs, False, sorted(deletions), left_out)
 
@@ -70,7 +74,13 @@ class Recovering:
         if not (ours := store_of(ids, 0 if self._request.force else self._opening.nodes_expected)):
             strangers = [each.node for each in replicas if each.origin.store_id]
             raise UnavailableError(f"nothing was changed. {problems.strangers_at_first_start(strangers)}")
-        return [each for each in replicas if lineage.first_id(each.origin.store_id or ours) == ours]
+        others = [each for each in replicas if lineage.first_id(each.origin.store_id or ours) != ours]
+        if others and self._request.force:
+            raise UnavailableError(
+                f"nothing was changed. The disks of {', '.join(each.node.name for each in others)} are of a different "
+                "store than the others'. Stop the wrong ones"
+            )
+        return [each for each in replicas if each not in others]
 
     async def _fetch(self, replicas: Sequence[Replica]) -> recovery.Holders:
         seen: dict[RecordCopy, RecordCopy] = {}  # most nodes have the same, which must not take memory for each
@@ -88,8 +98,7 @@ class Recovering:
         def have_all_answered() -> bool:
             return all(each.has_taken(registry.term) or not each.node.can_store_records for each in replicas)
 
-        self._replicas.first_ids = {lineage.first_id(each.origin.store_id) for each in replicas if each.origin.store_id}
-        await self._opening.bid()
+        await self._opening.bid(replicas)
         await registry.changed.until(have_all_answered, CONTROL_SECONDS)
         return [each for each in replicas if each.has_taken(registry.term)]
 

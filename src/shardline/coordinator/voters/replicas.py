@@ -36,6 +36,8 @@ class Replica:
     origin: api.Origin
     stamps: dict[str, Stamp] = field(default_factory=dict)
     unknown: dict[str, Stamp] = field(default_factory=dict)
+    is_invited: bool = False
+    """A leader that has yet to be confirmed offers its term only to these, and leaves a stranger's disk alone."""
     lead: api.Lead | None = None
     """What it has taken. From then on only this leader changes its records, so `stamps` is exact."""
     may_catch_up: bool = False
@@ -59,8 +61,6 @@ class Replicas:
         self.copies: dict[str, RecordCopy] = {}
         """The newest that the catalog has. Some may not be durable yet."""
         self.is_sending = False
-        self.first_ids: set[str] = set()
-        """With a blank catalog, the store that is being recovered. No other store's disk is asked to take the term."""
         self._client = client
         self._registry, self._admission = registry, registry.admission
         self._confirm = confirm
@@ -135,7 +135,7 @@ class Replicas:
             self._by_name[node.name] = replica = replica or Replica(node, listing.origin)
             self._take_listing(replica, listing)
             self._registry.changed.fire()
-        if not term.number or self._is_stranger(replica.origin.store_id):
+        if not (replica.is_invited or self.is_sending):
             return
         store_id = self._admission.store_id if self.is_sending else replica.origin.store_id
         if replica.lead != (lead := api.Lead(term, store_id or self._admission.store_id or "", replica.origin.life)):
@@ -147,9 +147,6 @@ class Replicas:
             await self._set_aside(replica, lead)
             await self._tell_dead(replica, term)  # first, since that may make the room for a copy
             await self._put(replica, lead)
-
-    def _is_stranger(self, store_id: str | None) -> bool:
-        return bool(store_id and not self._admission.store_id and lineage.first_id(store_id) not in self.first_ids)
 
     def _take_listing(self, replica: Replica, listing: api.RecordList) -> None:
         if listing.stamps != replica.stamps:
