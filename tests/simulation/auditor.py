@@ -59,6 +59,7 @@ class Auditor:
         self.removals = Counter[SaveId]()
         self.releases = Counter[tuple[str, int]]()
         """These two count the operator's commands that may yet take effect."""
+        self.removed_runs: set[str] = set()
         self.asked_to_drain: set[str] = set()
         self.durability = Durability(cluster, history)
         self.majorities = Majorities(cluster, self.durability.note_stored)
@@ -318,7 +319,11 @@ class Auditor:
                 or gone.step in before.kept_steps
                 or gone.serial in pinned_serials(before)
             )
-            return "though it was the latest, kept or being read" if is_needed else ""
+            return (
+                "though it was the latest, kept or being read"
+                if is_needed and run.name not in self.removed_runs
+                else ""
+            )
         if reason := why_retention_is_wrong(gone, before, run, self._launch_of(run, commit)):
             return reason
         author = self._launch_of(before, gone)

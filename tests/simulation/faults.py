@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any
 
+from shardline.format.records import SaveId
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import Fragment, PutFragment, PutRecordCopies
 from shardline.runtime.tasks import wait_for_event
@@ -465,3 +466,29 @@ def among(watchers: list[Any], watcher: object) -> Iterator[None]:
         yield
     finally:
         watchers.remove(watcher)
+
+
+def set_read_only(cluster: Cluster, is_read_only: bool) -> None:
+    for drive in cluster.drives.values():
+        drive.is_read_only = is_read_only
+
+
+async def fail_disks_in_the_next_commit(cluster: Cluster) -> None:
+    """Turn them all read-only when the catalog has the commit, and no node has."""
+    saves, has_failed = set[SaveId](), asyncio.Event()
+
+    def look(_: Process, __: str, message: Message) -> None:
+        if isinstance(message, PutFragment):
+            saves.add(message.fragment.save)
+        elif saves and commits_serial(message, max(each.serial for each in saves)):
+            set_read_only(cluster, True)
+            has_failed.set()
+
+    with among(cluster.taps, look):
+        await asyncio.wait_for(has_failed.wait(), 10)
+
+
+def commits_serial(message: Message, serial: int) -> bool:
+    return isinstance(message, PutRecordCopies) and any(
+        serial in each.committed_serials for each in message.record_copies
+    )

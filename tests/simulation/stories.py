@@ -84,6 +84,7 @@ class Story:
 
         if self.auditor and isinstance(request, api.Remove):
             self.auditor.removals.update(SaveId(request.run, serial) for serial in request.serials)
+            self.auditor.removed_runs.update([request.run] if request.gives_up == "run" else [])
         try:
             return await (process := self._terminal()).spawn(run())
         finally:

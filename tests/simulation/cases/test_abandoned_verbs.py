@@ -12,8 +12,8 @@ from shardline.rpc.client import Client, LeaderClient
 from simulation.cases.test_cases import MODEL
 from simulation.cases.test_kept import call
 from simulation.cases.test_snapshots import FOR_GOOD
-from simulation.cases.test_stuck_commits import fill_disks_in_the_next_commit, set_full
 from simulation.cluster import TOKEN, Cluster, Shape
+from simulation.faults import fail_disks_in_the_next_commit, set_read_only
 from simulation.history import History
 from simulation.loop import Loop
 from simulation.programs import Action, Job, Program
@@ -40,11 +40,11 @@ def test_it_changes_nothing_when_the_commit_that_it_waited_for_settles(verb: Cha
         job = Job(cluster, History(), MODEL, Program(actions, 1, keep_last=3))
         assert await job.on_outcome.until(lambda: len(job.outcomes) == 2, 20)
         await call(cluster, Keep("main", 1, True), Done)
-        await fill_disks_in_the_next_commit(cluster)
+        await fail_disks_in_the_next_commit(cluster)
         await asyncio.sleep(asked_after)
         await cluster.new_process("command", "desk").spawn(ask())
         await asyncio.sleep(5)
-        set_full(cluster, False)
+        set_read_only(cluster, False)
         await asyncio.sleep(40)
         assert (await call(cluster, ListSteps("main"), Steps)).steps == [1, 2, 3, 4]
 

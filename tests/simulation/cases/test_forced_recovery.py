@@ -42,7 +42,8 @@ def test_nodes_that_were_given_up_return_with_later_commits_which_stay_and_stop_
         await story.begin()
         story.kill(*nodes(3, 4))
         story.restart(story.cluster.leader())
-        await story.drain("node4")
+        story.add_node("spare", "server9")
+        await asyncio.sleep(10)
         assert await story.commits(2)
         story.kill(*story.servers)
         story.put_back({})
@@ -59,7 +60,7 @@ def test_nodes_that_were_given_up_return_with_later_commits_which_stay_and_stop_
         assert await story.steps() == [1, 5, 6]
         assert all(2 in story.serials_on(name) for name in nodes(0, 1, 2))
 
-    tell(script, Shape(domains=5, spares=1, coordinators=coordinators))
+    tell(script, Shape(domains=5, coordinators=coordinators))
 
 
 @pytest.mark.parametrize("messages", range(1, 7))

@@ -43,7 +43,9 @@ def test_a_new_store_begins_by_itself_once_a_node_of_another_store_has_gone() ->
 
 @pytest.mark.parametrize("force", [False, True])
 @pytest.mark.parametrize("empty", [[1, 2], [1, 2, 3]])
-def test_recover_does_not_turn_a_new_store_into_the_one_of_which_a_node_has_a_disk(force: bool, empty: list[int]) -> None:
+def test_recover_does_not_turn_a_new_store_into_the_one_of_which_a_node_has_a_disk(
+    force: bool, empty: list[int]
+) -> None:
     disk = _foreign_disk()
 
     async def script(story: Story) -> None:
@@ -124,7 +126,7 @@ def test_force_does_not_choose_another_store_because_more_of_its_disks_answer(na
 
 
 @pytest.mark.parametrize("name", ["spare", "node0"])
-def test_one_node_of_a_clone_stops_no_leader_that_serves_and_no_other_once_it_has_gone(name: str) -> None:
+def test_one_node_of_a_clone_stops_no_leader_that_serves_and_costs_the_next_at_most_a_recovery(name: str) -> None:
     async def script(story: Story) -> None:
         await story.begin()
         story.kill(name)
@@ -137,6 +139,7 @@ def test_one_node_of_a_clone_stops_no_leader_that_serves_and_no_other_once_it_ha
         assert await story.steps() in (None, [1, 2])
         story.kill(COPY)
         await asyncio.sleep(15)
+        assert (await story.recover()).is_done
         await story.commit()
 
     tell(script, Shape(domains=6))

@@ -9,10 +9,10 @@ from shardline.coordinator.launch.state import LaunchState
 from shardline.protocol import node_api
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Remove, Rewind
-from simulation.cases.test_old_catalogs import commits_serial
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
 from simulation.cluster import Shape
-from simulation.disk import File
+from simulation.disk import Folder
+from simulation.faults import commits_serial
 from simulation.programs import Action, Job, Program
 from simulation.stories import MODEL, Story, tell
 
@@ -45,8 +45,10 @@ def test_restores_rewinds_and_removals_work_with_no_free_block(
         await asyncio.sleep(10)
         assert not story.serials_on(*story.cluster.nodes.keys() - dead)
 
-    size = File.size
-    monkeypatch.setattr(File, "size", lambda file: -(-size(file) // 4096) * 4096)
+    def size_in_blocks(folder: Folder) -> int:
+        return sum(-(-each.size() // 4096) * 4096 for each in folder.entries.values())
+
+    monkeypatch.setattr(Folder, "size", size_in_blocks)
     tell(script, Shape(domains=6))
 
 

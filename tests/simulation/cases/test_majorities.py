@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from shardline.cli.drain import _until_drained
+from shardline.admin.client import _until_drained
 from shardline.errors import RefusedError, UnavailableError
 from shardline.format.records import STORE_KEY
-from shardline.protocol.messages import Done
-from shardline.protocol.node_api import PutRecordCopies
+from shardline.protocol.messages import Done, Message
+from shardline.protocol.node_api import GetOrigin, ListRecords, PutRecordCopies, TakeTerm
 from shardline.protocol.operator_api import AnnounceMaintenance, Drain, Keep, Remove, Rewind
 from shardline.rpc.client import Client, LeaderClient
 from simulation.cluster import TOKEN, Shape
@@ -135,7 +135,9 @@ def test_a_seat_moves_to_another_node_of_its_domain(fault: str) -> None:
         await story.commit()
         await asyncio.sleep(40)
         voters = await story.voters()
-        assert first not in voters and [story.cluster.nodes[each] for each in voters] == [f"server{n}" for n in range(3)]
+        assert first not in voters and [story.cluster.nodes[each] for each in voters] == [
+            f"server{n}" for n in range(3)
+        ]
         story.kill(*story.cluster.nodes_on(story.cluster.nodes[second]))
         story.restart("coordinator0")
         await story.commit()
@@ -255,3 +257,20 @@ def test_a_deposed_leader_names_no_step_though_an_old_disk_gives_it_a_majority_a
         assert story.restored(reader) == [None]
 
     tell(script, Shape(domains=3, coordinators=2, hosts=2))
+
+
+@pytest.mark.parametrize("stage", [ListRecords, TakeTerm, GetOrigin, PutRecordCopies])
+def test_a_coordinator_that_was_paused_as_it_began_does_not_weaken_the_next_leader(stage: type[Message]) -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        leader, standby = sorted(story.cluster.coordinators, key=story.cluster.leader().__ne__)
+        story.kill(leader)
+        await story.until_sent(lambda _, message: isinstance(message, stage), story.cluster.processes[standby].pause)
+        story.start(leader)
+        await story.commit()
+        story.cluster.processes[standby].resume()
+        await asyncio.sleep(10)
+        story.kill(*nodes(0, 1))
+        await story.commit()
+
+    tell(script, Shape(domains=6, coordinators=2))

@@ -9,12 +9,9 @@ from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import PutRecordCopies
 from shardline.protocol.operator_api import Remove
 from simulation.cluster import Shape
+from simulation.faults import commits_serial
 from simulation.programs import Action
 from simulation.stories import Story, nodes, tell
-
-
-def commits_serial(message: Message, serial: int) -> bool:
-    return isinstance(message, PutRecordCopies) and any(serial in each.committed_serials for each in message.record_copies)
 
 
 async def require_a_stop_and_recover(story: Story) -> None:
@@ -49,7 +46,9 @@ def test_a_rollback_does_not_undo_a_removal_that_was_confirmed(ailment: str) -> 
     tell(script, Shape(domains=3))
 
 
-@pytest.mark.parametrize(("domains", "silent", "old"), [(3, [2], [0]), (5, [3, 4], [0, 1]), (7, [], [0, 1, 2, 3, 4, 5])])
+@pytest.mark.parametrize(
+    ("domains", "silent", "old"), [(3, [2], [0]), (5, [3, 4], [0, 1]), (7, [], [0, 1, 2, 3, 4, 5])]
+)
 def test_one_node_that_knows_more_stops_the_start_though_the_others_have_old_disks(
     domains: int, silent: list[int], old: list[int]
 ) -> None:

@@ -18,10 +18,9 @@ from simulation.cases.test_cases import MODEL, finish
 from simulation.cases.test_catalog_copies import commit, latest_step_at
 from simulation.cases.test_imports import begin_import
 from simulation.cases.test_kept import call, ls
-from simulation.cases.test_stuck_commits import fill_disks_in_the_next_commit, set_full
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.disk import Folder
-from simulation.faults import next_message
+from simulation.faults import fail_disks_in_the_next_commit, next_message, set_read_only
 from simulation.history import History
 from simulation.loop import Loop
 from simulation.network import Pipe
@@ -99,7 +98,7 @@ def test_an_import_whose_commit_is_stuck_ends_and_says_that_it_may_yet_commit() 
         importing = begin_import(cluster, progress)
         while not progress:
             await asyncio.sleep(0.0001)
-        await fill_disks_in_the_next_commit(cluster)
+        await fail_disks_in_the_next_commit(cluster)
         await asyncio.sleep(20)
         second = import_step_2(cluster)
         assert not (await asyncio.wait([importing], timeout=570))[0]
@@ -107,7 +106,7 @@ def test_an_import_whose_commit_is_stuck_ends_and_says_that_it_may_yet_commit() 
             await asyncio.wait_for(importing, 300)
         with pytest.raises(UnavailableError, match="got no further"):
             await asyncio.wait_for(second, 60)
-        set_full(cluster, False)
+        set_read_only(cluster, False)
         await asyncio.sleep(20)
         assert await ls(cluster) == [1]
 

@@ -10,9 +10,8 @@ from shardline.protocol.operator_api import AwaitRescue, Flushed, GetStatus, Sta
 from shardline.rpc.client import Client, LeaderClient
 from simulation.cases.test_kept import call
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
-from simulation.cases.test_stuck_commits import fill_disks_in_the_next_commit, set_full
 from simulation.cluster import TOKEN, Cluster, Shape
-from simulation.faults import rot_snapshot
+from simulation.faults import fail_disks_in_the_next_commit, rot_snapshot, set_read_only
 from simulation.history import History
 from simulation.outages import Outage, begin_outage, end_outage, play_outage
 from simulation.programs import Action, Job, Program
@@ -134,10 +133,10 @@ def test_a_rescue_that_nobody_waits_for_is_tried_again_soon_after_the_trouble_ha
 
     async def script(cluster: Cluster, history: History) -> None:
         job = await hold_step_2(cluster, history)
-        set_full(cluster, True)
+        set_read_only(cluster, True)
         job.kill()
         await asyncio.sleep(400)
-        set_full(cluster, False)
+        set_read_only(cluster, False)
         await asyncio.sleep(40)
         assert [each.attempt.step for each in history.commits] == [1, 2]
 
@@ -164,7 +163,7 @@ def test_a_restart_goes_on_after_five_minutes_of_full_disks_and_says_so(timeout:
     async def script(cluster: Cluster, history: History) -> None:
         job = start(cluster, history, [*[Action("save")] * has_a_commit, Action("snapshot"), FOR_GOOD])
         step = len(await outcomes(job, 1 + has_a_commit))
-        set_full(cluster, True)
+        set_read_only(cluster, True)
         job.kill()
         began = cluster.loop.now
         while True:
@@ -187,10 +186,10 @@ def test_a_restart_goes_on_after_five_minutes_of_full_disks_and_says_so(timeout:
 def test_a_restart_that_comes_just_after_long_trouble_waits_for_one_more_try() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         job = await hold_step_2(cluster, history)
-        set_full(cluster, True)
+        set_read_only(cluster, True)
         job.kill()
         await asyncio.sleep(400)
-        set_full(cluster, False)
+        set_read_only(cluster, False)
         assert await restored_step(cluster, history) == 2
 
     play(script, SHAPE)
@@ -220,12 +219,12 @@ def test_a_restart_waits_for_a_rescue_whose_commit_is_stuck(changes_leader: bool
         job = start(cluster, history, [Action("save"), Action("snapshot", after_seconds=2), FOR_GOOD])
         await outcomes(job, 2)
         job.kill()
-        await fill_disks_in_the_next_commit(cluster)
+        await fail_disks_in_the_next_commit(cluster)
         if changes_leader:
             change_leader(cluster)
         new = restart(cluster, history)
         await asyncio.sleep(100)
-        set_full(cluster, False)
+        set_read_only(cluster, False)
         assert await step_of(new, history, 20) == 2
 
     play(script, SHAPE)
@@ -271,12 +270,12 @@ def test_a_flush_does_not_take_a_job_that_has_long_been_cut_off_for_one_with_no_
 def test_a_flush_waits_for_full_disks_for_as_long_as_its_timeout() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await hold_step_2(cluster, history)
-        set_full(cluster, True)
+        set_read_only(cluster, True)
         result = await asyncio.wait_for(flush(cluster, timeout=5), 20)
         assert isinstance(result, UnavailableError) and "No space" in str(result)
         flushing = flush(cluster, timeout=100)
         await asyncio.sleep(60)
-        set_full(cluster, False)
+        set_read_only(cluster, False)
         assert await asyncio.wait_for(flushing, 40) == 2
 
     play(script, SHAPE)
@@ -297,7 +296,7 @@ def test_a_flush_waits_for_the_save_that_a_stopped_job_has_in_flight() -> None:
 def test_the_agents_free_a_snapshot_that_a_serving_store_cannot_commit_and_nobody_comes_for() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         job = await hold_step_2(cluster, history)
-        set_full(cluster, True)
+        set_read_only(cluster, True)
         job.kill()
         await asyncio.sleep(590)
         assert all(launches_on(cluster, host) for host in cluster.hosts)

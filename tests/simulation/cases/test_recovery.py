@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
+from shardline.catalog import EtcdCatalog
 from shardline.errors import UnavailableError
 from shardline.protocol.node_api import PutRecordCopies
+from shardline.runtime import clock
 from simulation.cluster import Shape
 from simulation.programs import Action
 from simulation.stories import Story, nodes, tell
@@ -104,15 +106,12 @@ def test_a_recovery_that_takes_long_still_says_what_it_has_recovered() -> None:
 
 
 def test_a_recovery_that_is_stuck_times_out(monkeypatch: pytest.MonkeyPatch) -> None:
-    async def hang(*_: object, **__: object) -> None:
-        await asyncio.Event().wait()
-
     async def script(story: Story) -> None:
         await story.begin()
         story.put_back({})
         story.start("coordinator0")
         await asyncio.sleep(10)
-        monkeypatch.setattr("shardline.coordinator.election.leadership.Leadership.write", hang)
+        monkeypatch.setattr(EtcdCatalog, "transact", lambda *_: clock.sleep(1e6))
         with pytest.raises(UnavailableError):
             await asyncio.wait_for(story.recover(), 120)
 

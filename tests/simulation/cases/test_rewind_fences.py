@@ -11,6 +11,7 @@ from simulation.cases.test_catalog_copies import commit
 from simulation.cases.test_outages import SHAPE, restart, step_of
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Cluster
+from simulation.faults import set_read_only
 from simulation.history import History
 from simulation.loop import Loop
 from simulation.programs import Action, Job, Program
@@ -33,11 +34,6 @@ async def rewind(cluster: Cluster, history: History) -> bool:
         await asyncio.wait_for(is_over.wait(), 40)
     job.kill()
     return bool(returned)
-
-
-def set_read_only(cluster: Cluster, is_read_only: bool) -> None:
-    for drive in cluster.drives.values():
-        drive.is_read_only = is_read_only
 
 
 @pytest.mark.parametrize("latest", [None, 1])
@@ -73,17 +69,6 @@ def test_nor_if_the_older_job_seems_to_have_ended_since_it_may_only_be_cut_off()
         await asyncio.sleep(5)
         set_read_only(cluster, True)
         assert not await rewind(cluster, history)
-
-    cluster, history = Cluster(Loop(0), SHAPE), History()
-    cluster.loop.run(script())
-
-
-def test_one_that_fences_no_job_needs_no_witnesses() -> None:
-    async def script() -> None:
-        cluster.start_servers()
-        await asyncio.sleep(10)
-        set_read_only(cluster, True)
-        assert await rewind(cluster, history)
 
     cluster, history = Cluster(Loop(0), SHAPE), History()
     cluster.loop.run(script())

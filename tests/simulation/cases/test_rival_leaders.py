@@ -12,6 +12,7 @@ from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import GetOrigin, ListRecords, PutRecordCopies, TakeTerm
 from shardline.protocol.operator_api import Drain, Keep, Remove
 from simulation.cluster import Shape
+from simulation.etcd import Etcd
 from simulation.programs import Action
 from simulation.stories import Story, nodes, tell
 
@@ -198,39 +199,39 @@ def test_a_term_that_a_voter_took_before_it_lost_its_disk_does_not_count() -> No
 
 
 @pytest.mark.parametrize("stage", STAGES)
-@pytest.mark.parametrize("recovers_with", [[], [0, 1, 2, 3], range(7)], ids=["never", "the first nodes", "all"])
+@pytest.mark.parametrize("recovers_with", [[], range(5), range(10)], ids=["never", "the first nodes", "all"])
 def test_they_do_not_both_commit_if_the_voters_change_while_the_successor_is_paused(
     stage: type[Message], recovers_with: Collection[int]
 ) -> None:
     """The network then parts the new voters from the old, perhaps just after a `recover` of the successor."""
 
     async def script(story: Story) -> None:
-        await story.begin(but=[NEW, *nodes(4, 5, 6)])
-        reach(story, range(7), range(7))
+        await story.begin(but=[NEW, *nodes(*range(5, 10))])
+        reach(story, range(10), range(10))
         await start_and_pause_the_successor(story, stage)
-        story.start(*nodes(4, 5, 6))
+        story.start(*nodes(*range(5, 10)))
         await asyncio.sleep(10)
         for name in nodes(1, 2, 3):
             with contextlib.suppress(UnavailableError, CatalogLostError):
                 await story.call(Drain(name, True), Done, OLD)
             await asyncio.sleep(15)
-        reach(story, [4, 5, 6], recovers_with or [0, 1, 2, 3])
+        reach(story, range(5, 10), recovers_with or range(5))
         story.cluster.processes[NEW].resume()
         await asyncio.sleep(20)
-        if len(recovers_with) == 7:
+        if len(recovers_with) == 10:
             assert (await story.recover(at=NEW)).is_done
         elif recovers_with:
             with contextlib.suppress(UnavailableError):
                 await story.recover(at=NEW)
-        reach(story, [4, 5, 6], [0, 1, 2, 3])
+        reach(story, range(5, 10), range(5))
         assert len(winners := await who_commits(story)) <= 1
-        assert len(recovers_with) < 7 or OLD not in winners
+        assert len(recovers_with) < 10 or OLD not in winners
         story.kill(NEW)
         story.part()
         assert (await story.recover(at=OLD)).is_done
         assert await story.steps(OLD) == [each.step for each in story.history.committed()]
 
-    tell(script, pair(7, spares=3), is_audited=False)
+    tell(script, pair(10, spares=5), is_audited=False)
 
 
 @pytest.mark.parametrize("stage", STAGES)
@@ -293,3 +294,24 @@ def test_a_late_rank_gets_no_other_step_than_a_successor_gave_its_fellow_on_full
         assert story.restored(reader) == [1, 1]
 
     tell(script, pair(3), is_audited=False)
+
+
+@pytest.mark.parametrize("stage", [None, *STAGES])
+def test_only_one_of_two_coordinators_on_two_empty_etcds_begins_a_store(stage: type[Message] | None) -> None:
+    """The first may be paused as it begins, and each may then reach half of the nodes for a while."""
+
+    async def script(story: Story) -> None:
+        cluster = story.cluster
+        story.start(OLD, *cluster.nodes)
+        if stage:
+            await story.until_sent(lambda _, message: isinstance(message, stage), cluster.processes[OLD].pause)
+        cluster.start_coordinator(NEW, Etcd(cluster.network), f"{NEW}:7000")
+        await asyncio.sleep(10)
+        reach(story, [0, 1], [2, 3])
+        cluster.processes[OLD].resume()
+        await asyncio.sleep(10)
+        story.part()
+        await story.commit(40)
+        assert await story.voters() == list(cluster.nodes) and all(node.up for node in (await story.status()).nodes)
+
+    tell(script, pair(4), is_audited=False)

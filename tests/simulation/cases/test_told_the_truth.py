@@ -11,9 +11,8 @@ from shardline.errors import NotFoundError, RefusedError
 from shardline.limits import RESERVED_BYTES
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Message
-from shardline.protocol.operator_api import Drain, GetStatus, Remove, Status
+from shardline.protocol.operator_api import GetStatus, Remove, Status
 from simulation.cases.test_cases import MODEL, finish
-from simulation.cases.test_drain import add_spare, drained
 from simulation.cases.test_kept import call, keep
 from simulation.cases.test_room import save
 from simulation.cluster import Cluster, Shape
@@ -106,26 +105,3 @@ def test_a_join_that_waits_for_the_catalog_blames_no_rank() -> None:
         assert [error.partition("(")[0] for error in job.errors] == ["UnavailableError"]
 
     play(script, Shape(domains=3))
-
-
-class StillDown(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=StillDown, reason="One of two witnesses cannot replace the other by itself.")
-def test_a_store_of_two_domains_saves_again_once_its_dead_node_is_replaced_and_drained() -> None:
-    found = []
-
-    async def script(cluster: Cluster, history: History) -> None:
-        await keep(cluster, history, 1)
-        cluster.kill("node1")
-        add_spare(cluster, "server2")
-        await asyncio.sleep(10)
-        await call(cluster, Drain("node1", True), Done)
-        await asyncio.sleep(120)
-        found.extend([await drained(cluster), (await call(cluster, GetStatus(), Status)).problems])
-        cluster.start("node1")
-
-    play(script, Shape(domains=2))
-    if found != [["node1"], []]:
-        raise StillDown(found)
