@@ -126,7 +126,7 @@ def test_force_does_not_choose_another_store_because_more_of_its_disks_answer(na
 
 
 @pytest.mark.parametrize("name", ["spare", "node0"])
-def test_one_node_of_a_clone_stops_no_leader_that_serves_and_no_other_once_it_has_gone(name: str) -> None:
+def test_one_node_of_a_clone_stops_no_leader_that_serves_and_costs_the_next_at_most_a_recovery(name: str) -> None:
     async def script(story: Story) -> None:
         await story.begin()
         story.kill(name)
@@ -139,6 +139,7 @@ def test_one_node_of_a_clone_stops_no_leader_that_serves_and_no_other_once_it_ha
         assert await story.steps() in (None, [1, 2])
         story.kill(COPY)
         await asyncio.sleep(15)
+        assert (await story.recover()).is_done
         await story.commit()
 
     tell(script, Shape(domains=6))

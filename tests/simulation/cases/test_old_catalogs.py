@@ -9,14 +9,9 @@ from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import PutRecordCopies
 from shardline.protocol.operator_api import Remove
 from simulation.cluster import Shape
+from simulation.faults import commits_serial
 from simulation.programs import Action
 from simulation.stories import Story, nodes, tell
-
-
-def commits_serial(message: Message, serial: int) -> bool:
-    return isinstance(message, PutRecordCopies) and any(
-        serial in each.committed_serials for each in message.record_copies
-    )
 
 
 async def require_a_stop_and_recover(story: Story) -> None:
