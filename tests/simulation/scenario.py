@@ -22,12 +22,15 @@ from simulation.mistakes import check_mistake
 from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program, Scheduler
 from simulation.progress import AFTERMATHS, Aftermath
+from simulation.rivals import RIVALS, SHAPES, Rivals
 from simulation.scale import RECORD_ROOM_BYTES, RESERVED_BYTES
+from simulation.stories import Story
 from simulation.tracing import traced
 
 T = TypeVar("T")
 
 _STORM_SECONDS = 30.0
+_RIVALS_EVERY = 15
 ENDINGS = AFTERMATHS | INCIDENTS | DRILLS
 _SCALED_SHARE, _NEARLY_FULL_SHARE = 0.25, 0.5
 """Of all seeds whose ending leaves it open, and of the scaled ones."""
@@ -58,6 +61,11 @@ class Result:
 
 def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> Result:
     """`aftermath` overrides the one that the seed would choose."""
+    if aftermath == RIVALS or (not aftermath and seed % _RIVALS_EVERY == _RIVALS_EVERY - 1):
+        loop = Loop(seed)
+        cluster = Cluster(loop, replace(loop.random.choice(SHAPES), sync_seconds=loop.random.choice([0, 0.02])))
+        with traced(cluster, traces_messages):
+            return loop.run(_fight(cluster, seed))
     foreign_disk = _foreign_disk()
     loop = Loop(seed)
     drawn = loop.random.choices(list(ENDINGS), [each.weight for each in ENDINGS.values()])[0]
@@ -69,9 +77,7 @@ def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> R
     if has_snapshots and "hosts" not in ENDINGS[aftermath].shape:
         shape = replace(shape, hosts=loop.random.randint(2, 5))
     cluster = Cluster(loop, shape)
-    if traces_messages:
-        cluster.taps.append(lambda _, target, message: cluster.note(f"  to {target}: {str(message)[:1000]}"))
-    with traced(cluster):
+    with traced(cluster, traces_messages):
         return loop.run(_storm_and_check(cluster, history, seed, aftermath, foreign_disk, has_snapshots))
 
 
@@ -114,21 +120,33 @@ async def _storm_and_check(
     auditor.check_outcomes()
     for name, detail in history.check():
         cluster.violate("safety", name, detail)
-    restores = len({(each.launch, each.number) for each in history.restores if each.version})
+    traits = ["scaled down"] * is_scaled + ["nearly full"] * is_nearly_full + ["with snapshots"] * has_snapshots
+    traits += [cluster.phase] * (cluster.phase == "random mix")
+    result = _result(cluster, history, seed, aftermath, storm.counts, traits)
+    return replace(result, waits=progress.waits | result.waits, snapshots=auditor.snapshots.checked)
+
+
+async def _fight(cluster: Cluster, seed: int) -> Result:
+    rivals = Rivals(Story(cluster, history := History(), None))
+    cluster.note(f"seed {seed}: {cluster.shape}")
+    await rivals.fight()
+    return _result(cluster, history, seed, RIVALS, rivals.counts, [RIVALS])
+
+
+def _result(
+    cluster: Cluster, history: History, seed: int, aftermath: str, faults: Counter[str], traits: list[str]
+) -> Result:
     return Result(
         seed,
         aftermath,
-        storm.counts + cluster.drilled,
+        faults + cluster.drilled,
         +cluster.excused,
-        ["scaled down"] * is_scaled
-        + ["nearly full"] * is_nearly_full
-        + ["with snapshots"] * has_snapshots
-        + [cluster.phase] * (cluster.phase == "random mix"),
+        traits,
         len(history.committed()),
-        restores,
+        len({(each.launch, each.number) for each in history.restores if each.version}),
         list(cluster.violations),  # ending the processes runs code that a real kill would not
-        progress.waits | cluster.waits,
-        auditor.snapshots.checked,
+        cluster.waits,
+        Counter(),
         cluster.loop.now,
         cluster.network.digest.hexdigest(),
         list(cluster.trace),

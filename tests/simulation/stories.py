@@ -112,8 +112,8 @@ class Story:
     async def voters(self) -> list[str]:
         return sorted(node.name for node in (await self.status()).nodes if node.is_witness)
 
-    async def recover(self, force: bool = False, at: str = "", **options: Any) -> api.Recovered:
-        return await self.call(api.Recover(force, **options), api.Recovered, at)
+    async def recover(self, force: bool = False, at: str = "", seconds: float = 30, **options: Any) -> api.Recovered:
+        return await self.call(api.Recover(force, **options), api.Recovered, at, seconds)
 
     async def drain(self, name: str) -> None:
         await self.call(api.Drain(name, True), Done)

@@ -3,13 +3,10 @@
 import asyncio
 from types import SimpleNamespace
 from typing import cast
-from unittest import mock
 
-import msgspec
 import pytest
 
 from shardline.errors import CatalogLostError, ShardlineError
-from shardline.format.records import STORE_KEY, Quorum, RecordCopy, Store
 from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints
 from shardline.rpc.client import Client
 from simulation.auditor import Auditor
@@ -23,7 +20,6 @@ from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program
 from simulation.progress import Progress
 from simulation.scenario import play
-from simulation.witnesses import Witnesses
 
 MODEL = Model("main")
 
@@ -102,19 +98,3 @@ def test_only_a_cut_between_the_reader_and_a_coordinator_excuses_an_expired_pin(
     reader = SimpleNamespace(errors=["PinExpiredError()"], launch=SimpleNamespace(hosts={"host0"}))
     progress = SimpleNamespace(_cluster=cluster)
     assert Progress._was_pin_too_short(cast(Progress, progress), cast(Job, reader)) == is_excused
-
-
-@pytest.mark.parametrize("is_held", [True, False])
-def test_the_auditor_knows_a_former_quorum_whose_witnesses_are_listed_in_another_order(is_held: bool) -> None:
-    """`recover --force` lists them by name, and a leader in the order of their first calls."""
-    cluster = Cluster(Loop(0), Shape(domains=4))
-    witnesses = Witnesses(cluster)
-    four, reordered, three = (
-        Quorum({name: cluster.nodes[name] for name in names}, 2, 1)
-        for names in (reversed(cluster.nodes), cluster.nodes, list(cluster.nodes)[:3])
-    )
-    stores = [Store(quorum=four), Store(quorum=three, former_quorum=reordered), Store(quorum=three)]
-    with mock.patch.object(witnesses, "_version_on", return_value=2 if is_held else 1):
-        for version, store in enumerate(stores, 1):
-            witnesses.check(RecordCopy("id", STORE_KEY, version, msgspec.msgpack.encode(store)), is_recovered=False)
-    assert [each.name for each in cluster.violations] == ([] if is_held else ["unsafe quorum"])

@@ -11,8 +11,10 @@ from simulation.scale import scaled_down
 
 
 @contextlib.contextmanager
-def traced(cluster: Cluster) -> Iterator[None]:
+def traced(cluster: Cluster, with_messages: bool = False) -> Iterator[None]:
     """The garbage collector is off meanwhile: what it finalises can run code, at a time that no seed decides."""
+    if with_messages:
+        cluster.taps.append(lambda _, target, message: cluster.note(f"  to {target}: {str(message)[:1000]}"))
     logger = logging.getLogger("shardline")
     with contextlib.ExitStack() as undo:
         undo.callback(partial(setattr, logger, "propagate", logger.propagate))

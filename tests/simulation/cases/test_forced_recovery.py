@@ -1,4 +1,4 @@
-"""`recover --force` does with the nodes that answer. It gives up nothing that they know of, unless the operator agrees."""
+"""`recover --force` does with the nodes that answer. It asks before it gives up anything that they know of."""
 
 import asyncio
 import contextlib

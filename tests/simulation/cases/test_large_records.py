@@ -7,18 +7,16 @@ import pytest
 from shardline.coordinator import leader
 from shardline.coordinator.records import pieces
 from shardline.errors import CatalogLostError
-from shardline.format.records import SaveId
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import GetStatus, Recover, Recovered, Remove, Status
-from simulation.auditor import Auditor
 from simulation.cases.test_kept import call
-from simulation.cases.test_recovery import play_with_auditor
 from simulation.cases.test_snapshots import MODEL, restored_step
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
 from simulation.loop import Loop
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
+from simulation.stories import Story, tell
 
 SCALE = 256
 REQUEST_BYTES_MAX = (1536 << 10) // SCALE
@@ -43,17 +41,19 @@ def test_a_save_that_meets_the_limit_fails_with_the_remedy_and_ends_no_term(
     else:
         monkeypatch.setattr(leader, "RECORD_BYTES_MAX", REQUEST_BYTES_MAX)
 
-    async def script(cluster: Cluster, history: History, auditor: Auditor) -> None:
+    async def script(story: Story) -> None:
+        cluster, history = story.cluster, story.history
+        await story.begin()
         *committed, last = await save_until_one_fails(cluster, history, 100)
         assert not any(text == "No longer leading" for _, _, text in cluster.trace)
         assert last.startswith("failed") and "too large for etcd" in last and "`shardline rm`" in last
         assert await restored_step(cluster, history) == len(committed) + 1
         serials = list(range(1, len(committed)))
-        auditor.removals.update(SaveId(MODEL.run, serial) for serial in serials)
-        await call(cluster, Remove(MODEL.run, serials, is_dry_run=False), Done)
+        await story.call(Remove(MODEL.run, serials, is_dry_run=False), Done)
         assert await save_until_one_fails(cluster, history, 1) == ["committed"]
+        await story.commit()
 
-    play_with_auditor(script, Shape(domains=3))
+    tell(script, Shape(domains=3))
 
 
 def test_status_warns_long_before_that(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -85,18 +85,20 @@ def pieces_in(cluster: Cluster) -> list[bytes]:
 
 
 def test_a_new_leader_reads_the_pieces_and_none_is_left_once_the_record_is_small() -> None:
-    async def script(cluster: Cluster, history: History, auditor: Auditor) -> None:
+    async def script(story: Story) -> None:
+        cluster, history = story.cluster, story.history
+        await story.begin()
         assert await save_until_one_fails(cluster, history, 60) == ["committed"] * 60
         cluster.kill("coordinator0")
         cluster.start("coordinator0")
         assert pieces_in(cluster) and await restored_step(cluster, history) == 61
         serials = list(range(1, 61))
-        auditor.removals.update(SaveId(MODEL.run, serial) for serial in serials)
-        await call(cluster, Remove(MODEL.run, serials, is_dry_run=False), Done)
+        await story.call(Remove(MODEL.run, serials, is_dry_run=False), Done)
         assert await restored_step(cluster, history) == 61
         assert not pieces_in(cluster)
+        await story.commit()
 
-    play_with_auditor(script, Shape(domains=3))
+    tell(script, Shape(domains=3))
 
 
 @pytest.mark.parametrize("fate", ["lost", "damaged"])
