@@ -19,7 +19,7 @@ from proxy import TRANSACTION, before_etcd, holding
 
 from shardline.catalog import SqliteCatalog
 from shardline.format.checksums import with_crc, without_crc
-from shardline.format.records import RecordCopy
+from shardline.format.store import RecordCopy
 from shardline.protocol.operator_api import ProblemCode
 from shardline.rpc.auth.tokens import job_token
 
@@ -206,7 +206,9 @@ def test_an_empty_catalog_waits_for_its_nodes(cluster: Cluster) -> None:
 def test_a_new_leader_waits_for_nodes(cluster: Cluster) -> None:
     kill_nodes(cluster, 1, 2, 3, 4, 5)
     cluster.restart("coordinator-0")
-    assert_says(cluster.store, "waiting_for_nodes", 3, "5 of 6 nodes are down", "node-1", "node-5", "Start the nodes")
+    assert_says(
+        cluster.store, "waiting_for_nodes", 3, "4 of the 6 voters", "node-1 (down", "node-5 (down", "Start those"
+    )
 
 
 def test_the_leader_has_lost_all_nodes(cluster: Cluster) -> None:
