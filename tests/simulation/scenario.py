@@ -1,20 +1,17 @@
 """One seed from start to end: build a store, run programs and an operator through a storm, then check progress."""
 
 import asyncio
-import contextlib
-import gc
-import logging
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, replace
-from functools import cache, partial
+from functools import cache
 from random import Random
 from typing import TypeVar
 
 from shardline.node.index import PAGE_SAVES
 from shardline.runtime.tasks import cancel_all
 from simulation.auditor import Auditor
-from simulation.cluster import Cluster, Shape, TraceHandler, Violation, format_trace
+from simulation.cluster import Cluster, Shape, Violation, format_trace
 from simulation.disk import Folder
 from simulation.drills import DRILLS, DRILLS_AFTER_A_STORM, DRILLS_ALONE
 from simulation.faults import Storm
@@ -25,11 +22,15 @@ from simulation.mistakes import check_mistake
 from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program, Scheduler
 from simulation.progress import AFTERMATHS, Aftermath
-from simulation.scale import RESERVED_BYTES, scaled_down
+from simulation.rivals import RIVALS, SHAPES, Rivals
+from simulation.scale import RECORD_ROOM_BYTES, RESERVED_BYTES
+from simulation.stories import Story
+from simulation.tracing import traced
 
 T = TypeVar("T")
 
 _STORM_SECONDS = 30.0
+_RIVALS_EVERY = 15
 ENDINGS = AFTERMATHS | INCIDENTS | DRILLS
 _SCALED_SHARE, _NEARLY_FULL_SHARE = 0.25, 0.5
 """Of all seeds whose ending leaves it open, and of the scaled ones."""
@@ -60,6 +61,11 @@ class Result:
 
 def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> Result:
     """`aftermath` overrides the one that the seed would choose."""
+    if aftermath == RIVALS or (not aftermath and seed % _RIVALS_EVERY == _RIVALS_EVERY - 1):
+        loop = Loop(seed)
+        cluster = Cluster(loop, replace(loop.random.choice(SHAPES), sync_seconds=loop.random.choice([0, 0.02])))
+        with traced(cluster, traces_messages):
+            return loop.run(_fight(cluster, seed))
     foreign_disk = _foreign_disk()
     loop = Loop(seed)
     drawn = loop.random.choices(list(ENDINGS), [each.weight for each in ENDINGS.values()])[0]
@@ -71,9 +77,7 @@ def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> R
     if has_snapshots and "hosts" not in ENDINGS[aftermath].shape:
         shape = replace(shape, hosts=loop.random.randint(2, 5))
     cluster = Cluster(loop, shape)
-    if traces_messages:
-        cluster.taps.append(lambda _, target, message: cluster.note(f"  to {target}: {str(message)[:1000]}"))
-    with _traced(cluster):
+    with traced(cluster, traces_messages):
         return loop.run(_storm_and_check(cluster, history, seed, aftermath, foreign_disk, has_snapshots))
 
 
@@ -91,7 +95,7 @@ async def _storm_and_check(
     if is_nearly_full := is_scaled and random.random() < _NEARLY_FULL_SHARE:
         share = 1.5 * sum(model.size for model in models) / len(cluster.nodes)
         for drive in cluster.drives.values():
-            drive.capacity = RESERVED_BYTES + int(share * random.uniform(3, 6))
+            drive.capacity = RESERVED_BYTES + RECORD_ROOM_BYTES + int(share * random.uniform(3, 6))
     operator = Operator(cluster, history, auditor, models)
     operator.flushes = has_snapshots
     schedulers = [Scheduler(cluster, history, model, has_snapshots) for model in models]
@@ -116,21 +120,33 @@ async def _storm_and_check(
     auditor.check_outcomes()
     for name, detail in history.check():
         cluster.violate("safety", name, detail)
-    restores = len({(each.launch, each.number) for each in history.restores if each.version})
+    traits = ["scaled down"] * is_scaled + ["nearly full"] * is_nearly_full + ["with snapshots"] * has_snapshots
+    traits += [cluster.phase] * (cluster.phase == "random mix")
+    result = _result(cluster, history, seed, aftermath, storm.counts, traits)
+    return replace(result, waits=progress.waits | result.waits, snapshots=auditor.snapshots.checked)
+
+
+async def _fight(cluster: Cluster, seed: int) -> Result:
+    rivals = Rivals(Story(cluster, history := History(), None))
+    cluster.note(f"seed {seed}: {cluster.shape}")
+    await rivals.fight()
+    return _result(cluster, history, seed, RIVALS, rivals.counts, [RIVALS])
+
+
+def _result(
+    cluster: Cluster, history: History, seed: int, aftermath: str, faults: Counter[str], traits: list[str]
+) -> Result:
     return Result(
         seed,
         aftermath,
-        storm.counts + cluster.drilled,
+        faults + cluster.drilled,
         +cluster.excused,
-        ["scaled down"] * is_scaled
-        + ["nearly full"] * is_nearly_full
-        + ["with snapshots"] * has_snapshots
-        + [cluster.phase] * (cluster.phase == "random mix"),
+        traits,
         len(history.committed()),
-        restores,
+        len({(each.launch, each.number) for each in history.restores if each.version}),
         list(cluster.violations),  # ending the processes runs code that a real kill would not
-        progress.waits | cluster.waits,
-        auditor.snapshots.checked,
+        cluster.waits,
+        Counter(),
         cluster.loop.now,
         cluster.network.digest.hexdigest(),
         list(cluster.trace),
@@ -167,7 +183,7 @@ def _foreign_disk() -> Folder:
         cluster.drives["node0"].root.sync_all()
         return cluster.drives["node0"].root.after_power_cut()
 
-    with _traced(cluster):
+    with traced(cluster):
         return cluster.loop.run(train())
 
 
@@ -187,23 +203,5 @@ def play(script: Callable[[Cluster, History], Awaitable[T]], shape: Shape, seed:
             raise
         return result
 
-    with _traced(cluster):
+    with traced(cluster):
         return cluster.loop.run(main())
-
-
-@contextlib.contextmanager
-def _traced(cluster: Cluster) -> Iterator[None]:
-    """The garbage collector is off meanwhile: what it finalises can run code, at a time that no seed decides."""
-    logger = logging.getLogger("shardline")
-    with contextlib.ExitStack() as undo:
-        undo.callback(partial(setattr, logger, "propagate", logger.propagate))
-        undo.callback(logger.setLevel, logger.level)
-        undo.callback(logger.removeHandler, handler := TraceHandler(cluster))
-        undo.callback(gc.enable)
-        undo.enter_context(scaled_down(cluster.shape.section_blocks))
-        logger.propagate = False
-        logger.setLevel(logging.INFO)
-        logger.addHandler(handler)
-        gc.collect()
-        gc.disable()
-        yield
