@@ -106,10 +106,18 @@ def _of_failed_command(model: Model, rewind: Rewind, end: record.Rewound) -> Ite
 
 
 def _may_be_refused(model: Model, rewind: Rewind, at: float, text: str) -> bool:
-    """That takes an earlier rewind to the same step, and a commit since. A command may meet its own first try."""
+    """That takes an earlier rewind to the same step, and a commit since. A command may meet its own first try.
+
+    If both are an operator's, a launch that has joined since is enough.
+    """
     if model.excuses.too_few_witnesses(text, rewind.began, at):
         return True
-    firsts = (each for each in model.rewinds_of[rewind.run] if each.step == rewind.step and each.possible < at)
+    firsts = [each for each in model.rewinds_of[rewind.run] if each.step == rewind.step and each.possible < at]
+    if "has started since" in text and not (rewind.launch or rewind.overwrite):
+        since = min((each.began for each in firsts if each is not rewind and not each.launch), default=inf)
+        joined = (each for each in model.history if isinstance(each, record.Joined) and each.at > since)
+        launches = (model.launches[each.launch] for each in joined)
+        return any(each.run == rewind.run and each.at < at and not each.is_read_only for each in launches)
     return not rewind.overwrite and any(
         save.possible < at and not model.precedes(save, first)
         for first in firsts

@@ -64,15 +64,6 @@ class _Snapshots:
         ]
         """Those of the restores that asked for the latest step."""
         self._outages = _find_outages(model)
-        raised = {
-            (each.launch, each.rank, each.restore): each.at for each in self.events if type(each) is record.Raised
-        }
-        self._restore_ends: defaultdict[int, list[tuple[int, float]]] = defaultdict(list)
-        """By launch, the number of each rank's restore, and when it raised."""
-        for call in (each for each in self.events if isinstance(each, record.Restoring)):
-            self._restore_ends[call.launch].append(
-                (call.number, raised.get((call.launch, call.rank, call.number), inf))
-            )
 
     def violations(self) -> Iterator[Violation]:
         for save in self.saves:
@@ -86,7 +77,7 @@ class _Snapshots:
     def claims(self) -> Iterator[_Claim]:
         for number, at in self.gone.items():
             if snapshot := self._newest(number, inf):
-                since = max(at, snapshot.promised, self._spared_since(snapshot))
+                since = max(at, snapshot.promised)
                 yield _Claim("rescue", snapshot, since, "its workers were gone", inf)
         asked: dict[int, float] = {}
         for event in self.events:
@@ -100,24 +91,14 @@ class _Snapshots:
                         yield _Claim("told", snapshot, event.at, "`close` had told of no loss of it", -inf)
 
     def _newest(self, launch: int, before: float) -> Save | None:
-        """Return the newest snapshot that was held, or staged with no mirror asked for, and not rolled back."""
+        """Return the newest snapshot that was held, or staged with no mirror asked for."""
         kept = (each for each in self.of_launch[launch] if each.promised < before)
-        kept = (each for each in kept if self._spared_since(each) < inf)
         return max(kept, key=lambda each: each.order, default=None)
-
-    def _spared_since(self, snapshot: Save) -> float:
-        """When its launch's later restores had raised on all ranks that called them. A dead one may have returned.
-
-        It is 0 if there were none, and never if one may have rolled the snapshot back.
-        """
-        ends = [at for number, at in self._restore_ends[snapshot.launch.number] if number > snapshot.rollbacks]
-        return max(ends, default=0)
 
     def _newest_heard_by(self, close: record.Finished) -> Save | None:
         own = [each for each in self.events if (each.launch, each.rank) == (close.launch, close.rank)]
-        rollbacks = max(each.number for each in own if isinstance(each, record.Restoring))
         whole = [each for each in own if isinstance(each, record.Decided) and each.status in record.WHOLE]
-        return self.model.save_of(whole[-1]) if whole and whole[-1].rollbacks == rollbacks else None
+        return self.model.save_of(whole[-1]) if whole else None
 
     def _of_claim(self, claim: _Claim) -> Iterator[Violation]:
         snapshot = claim.snapshot
@@ -141,10 +122,6 @@ class _Snapshots:
         lost = hosts & self._victims(snapshot.began, at, "kill", "kill all")
         if len(lost) > bearable:
             return allow("snapshot of which every copy may have been lost", True)
-        if self._spared_since(snapshot):  # Only a rank's own host knows that its restore raised. See the known issues.
-            if lost:
-                return allow("snapshot behind a restore that raised, of which a host was lost", True)
-            bearable = 0
         # Other faults end, so they explain only what a restore gave up on while they lasted.
         waits = [
             (each.began, min(end, at)) for each, _, end in self.answers if each.began < at and snapshot.began < end
@@ -205,10 +182,18 @@ class _Snapshots:
         for late in (each for each in self.saves if each.is_snapshot and each.known < inf and each is not got):
             if got and not self.model.precedes(got, late):
                 continue
-            if late.launch is restore.launch and late.rollbacks < restore.number:
-                yield Violation("rollback", f"{late} was committed after {restore} had discarded it")
+            if late.launch is restore.launch and late.rollbacks < restore.number and self._was_undisturbed(late):
+                yield Violation("rollback", f"a timer committed {late} after {restore}")
             elif fence := next((each for each in taken_over if self.model.fences(each, late.launch)), None):
                 yield Violation("order", f"{late} was committed after {fence}: {restore} still got {got}")
+
+    def _was_undisturbed(self, snapshot: Save) -> bool:
+        """Whether its job ran alone and met no fault until the commit was known, and all ranks then saved again."""
+        launch, began, known = snapshot.launch.number, snapshot.began, snapshot.known
+        is_alone = not any(each.launch != launch and began < each.at < known for each in self.events)
+        is_awaited = any(each.launch.number != launch and each.began < known < at for each, _, at in self.answers)
+        goes_on = any(each.began > known and not each.lacks_a_rank for each in self.of_launch[launch])
+        return is_alone and goes_on and not (is_awaited or self._victims(began - _RESTART_SECONDS, known))
 
     def _of_calls(self) -> Iterator[Violation]:
         last_commits: dict[tuple[int, int], int] = {}
@@ -269,8 +254,8 @@ class _Snapshots:
                 yield "commits by the clock", save
         for restore, got, _ in self.answers:
             own = (each for each in self.of_launch[restore.launch.number] if each.rollbacks < restore.number)
-            if any(each.whole < restore.began and each.known == inf for each in own):
-                yield "rollbacks that discarded one", restore.launch.number
+            if any(each.whole < restore.began < each.known and each is not got for each in own):
+                yield "rollbacks past one", restore.launch.number
             if got and got.is_snapshot and got.launch.commit_every == record.SELDOM:
                 yield from ((name, got) for name in self._rescues(got))
         for claim in self.claims():
@@ -334,7 +319,7 @@ def floors(counts: Counter[str]) -> dict[str, int]:
     least |= {"rescues by a partner": 1, "rescues behind a snapshot that was not whole": 1}
     if faults >= 150:
         rarer = ["staged with no mirror", "whole, not overlapped", "saves committed behind snapshots in flight"]
-        rarer += ["commits by the clock", "commits by close", "rollbacks that discarded one"]
+        rarer += ["commits by the clock", "commits by close", "rollbacks past one"]
         rarer += ["rescues after describe and a missing step"]
         least |= dict.fromkeys([*rarer, "flushes", "rescues after SIGTERM"], 1)
     return {_PREFIX + name: count for name, count in least.items()}

@@ -112,11 +112,8 @@ BUGS = {
         "rescue", "coordinator/launch/rescue.py", {"or not wanted or len(": "or True or len("}
     ),
     "held-without-a-mirror": Bug("rescue", "coordinator/launch/snapshots.py", {"min(2, len(barrier.parts))": "1"}),
-    "rollback-keeps-snapshots": Bug(
-        "rollback",
-        "coordinator/records/rules.py",
-        {"if attempt.is_snapshot and attempt.restores < launch.restores - launch.fruitless:": "if False:"},
-        {"agent/calls.py": {"not launch.has_unaccepted_save(worker, request.number)": "True"}},
+    "restore-discards-snapshots": Bug(
+        "rescue", "coordinator/records/rules.py", {"pin.is_rewind and not pin.is_f": "not pin.is_f"}
     ),
     "save-skipped-for-a-snapshot": Bug(
         "skip", "worker/flights.py", {"self._flights if not each.attempt.is_snapshot)": "self.undecided())"}
@@ -130,10 +127,13 @@ BUGS = {
         "describe", "worker/choosing.py", {"if (described := self._described) and": "if (described := None) and"}
     ),
     "describe-discards-snapshots": Bug(
-        "rescue", "worker/checkpointer.py", {"if self._protocol.has_taken_snapshots:": "if False:"}
+        "rescue",
+        "worker/checkpointer.py",
+        {"if self._protocol.has_taken_snapshots:": "if False:"},
+        {"coordinator/records/rules.py": {"pin.is_rewind and not pin.is_f": "not pin.is_f"}},
     ),
     "missing-step-discards-snapshots": Bug(
-        "rescue", "coordinator/records/rules.py", {"0 if pin.is_fruitless else number + 1": "number + 1"}
+        "rescue", "coordinator/records/rules.py", {"pin.is_rewind and not pin.is_f": "pin.is_rewind or pin.is_f"}
     ),
     "bundle-out-of-order": Bug(
         "bytes", "plan/bundles.py", {"Contents(tensors, ": "Contents(tensors[:: -1 if tensors[0].is_array else 1], "}

@@ -91,7 +91,7 @@ class SnapshotRank(Rank):
         match self._launch.program:
             case "closes":
                 self._close(ckpt)
-            case "rolls back":  # and ends at once, so that no newer snapshot hides one that should have been discarded
+            case "rolls back":  # and ends at once, so that no newer snapshot hides the loss of the last one
                 self._resume(ckpt, 1)
                 self._close(ckpt) if self._together.random() < 0.3 else die()
             case "crashes":  # in the next snapshot, which must leave the last whole one alone

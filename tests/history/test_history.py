@@ -490,7 +490,7 @@ def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
         *("rewind-at-every-start", "silent-close", "unread-failure", "no-domains"),
         *("restore-leaves-partial-save", "copies-only-warn"),
         *("any-restore-will-do", "stale-job-takes-over", "retention-of-each-launch"),
-        *("restart-does-not-wait", "held-without-a-mirror", "rollback-keeps-snapshots"),
+        *("restart-does-not-wait", "held-without-a-mirror", "restore-discards-snapshots"),
         *("save-skipped-for-a-snapshot", "held-is-saved"),
         *("restore-ignores-describe", "describe-discards-snapshots", "missing-step-discards-snapshots"),
         *("bundle-out-of-order", "cast-not-copied"),

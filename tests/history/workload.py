@@ -77,7 +77,7 @@ _AIMS: dict[tuple[str, bool], dict[str, list[int]]] = {
         "snapshots: saves committed behind snapshots in flight": [1],
         "snapshots: commits by the clock": [3],
         "snapshots: commits by close": [3, 9],
-        "snapshots: rollbacks that discarded one": [4],
+        "snapshots: rollbacks past one": [4],
         "snapshots: flushes": [5],
     },
     (f"swift{WARM}", True): {"warm: copies that overran": [0], f"swift{WARM}: copies that overran": [0]},

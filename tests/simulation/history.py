@@ -38,6 +38,8 @@ class Launch:
     elder: "Launch | None" = None
     """An earlier launch of the same processes, whose step and age this one takes over."""
     hosts: set[str] = field(default_factory=set)
+    leaving: float = math.inf
+    """When a rank first began to close, or hung up on its agent, which looks like its death."""
     failed: float = math.inf
     """When the first of its workers exited, died or began to hang for good."""
 
@@ -107,7 +109,6 @@ class Restore:
     has_found_nothing: bool = False
     """Whether it has raised because its step is not there."""
     has_raised: bool = False
-    has_asked_to_return: bool = False
 
 
 @dataclass

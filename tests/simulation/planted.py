@@ -135,10 +135,16 @@ _SNAPSHOT_BUGS = {
         "coordinator/records/retention.py",
         {"if not each.is_rescue]": "]", " or (latest.is_rescue and not each.is_rescue)": ""},
     ),
-    "rollback-keeps-snapshots": Bug(
+    "rewind-keeps-snapshots": Bug(
         "rollback",
         "coordinator/records/rules.py",
-        {"if attempt.is_snapshot and attempt.restores < launch.restores - launch.fruitless:": "if False:"},
+        {"if attempt.restores < launch.rewound:": "if attempt.restores < launch.rewound and not attempt.is_snapshot:"},
+    ),
+    "timer-ignores-restores": Bug(
+        "timer", "coordinator/launch/saves.py", {"restores = self.record.restores": "restores = 0"}
+    ),
+    "restore-discards-snapshots": Bug(
+        "fifth promise", "coordinator/records/rules.py", {"if pin.is_rewind and not pin.is_fruitless:": "if True:"}
     ),
     "save-skipped-for-snapshots": Bug(
         "save skipped", "worker/flights.py", {"else free or for_a_save": "else free[1:]"}

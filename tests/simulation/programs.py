@@ -95,6 +95,8 @@ class _Rank:
     process: Process
     step: int
     action: int = -1
+    rewound: int = 0
+    """How many restores it had made after its last call for a rewind."""
     is_done: bool = False
     last_call: SaveCall | None = None
     last_version: Version | None = None
@@ -172,6 +174,9 @@ class Job:
     def note_failure(self) -> None:
         self.launch.failed = min(self.launch.failed, self._cluster.loop.now)
 
+    def _note_leaving(self) -> None:
+        self.launch.leaving = min(self.launch.leaving, self._cluster.loop.now)
+
     def stop(self) -> None:
         self.is_stopping = True
         self.changed.fire()
@@ -194,7 +199,7 @@ class Job:
             if "is fenced" in worker.protocol.fenced and not program.reuses:
                 self.launch.fenced = min(self.launch.fenced, cluster.loop.now)
 
-        worker.on_news = hear_news
+        worker.on_news, worker.on_hanging_up = hear_news, self._note_leaving
         try:
             await worker.join()
             self.launch.admitted = min(self.launch.admitted, cluster.loop.now)
@@ -204,12 +209,13 @@ class Job:
                 if action.only_by in (None, rank.number):
                     await (self._restore if action.verb.startswith("re") else self._save)(rank, worker, action)
             await worker.wait(program.save_deadline + 2)
+            self._note_leaving()
             await worker.commit_last_snapshot(program.save_deadline + 2)
             rank.is_done, is_saved = True, self._is_last_step_saved(rank, worker)
             if error := worker.protocol.close():
                 self.close_errors.append(str(error))
             if any(call.is_snapshot for call in rank.calls):
-                check_close(cluster, rank.calls, worker.protocol.member.restores_done, error)
+                check_close(cluster, rank.calls, worker.protocol.member.restores_done, rank.rewound, error)
             elif is_saved != (error is None):
                 cluster.violate(
                     "safety", "close", f"closing is {'' if is_saved else 'not '}an error after {rank.last_call}"
@@ -283,6 +289,7 @@ class Job:
         rank.process.on_death.append(stop)
         rewind = None
         if action.verb == "rewind":
+            rank.rewound = restore.number + 1
             rewind = history.note_rewind(launch, restore.number, action.step or 0, cluster.loop.now)
         state = self._state(self._axes[1], rank, 0)
         cluster.note(f"{action.verb} {action.step or 'latest'}")
@@ -290,7 +297,6 @@ class Job:
             step = await worker.restore(state, action.step, action.verb == "rewind")
         except errors.ShardlineError as error:
             restore.has_raised, restore.has_found_nothing = True, isinstance(error, errors.NotFoundError)
-            restore.has_asked_to_return = worker.last_asked_to_return == restore.number
             detail = f"restore {restore.number} of {launch} raised {error!r}"
             if isinstance(error, errors.DataLossError):
                 cluster.violate("safety", "survives", detail)

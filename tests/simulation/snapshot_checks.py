@@ -13,6 +13,7 @@ from shardline.agent.save.state import HostSaveState, StateOnHost
 from shardline.format.records import Attempt, Run
 from shardline.protocol.coordinator_api import HostStatus, Relay
 from shardline.protocol.messages import Message
+from shardline.protocol.operator_api import Flush
 from shardline.protocol.peer_api import PutMirror
 from simulation.cluster import Cluster
 from simulation.history import Commit, History, Launch, Restore, SaveCall, Version
@@ -73,14 +74,16 @@ def _count_needed(calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_m
     return len(in_flight) + sum(each.status in _WHOLE for each in calls[newest:])
 
 
-def check_close(cluster: Cluster, calls: Sequence[SaveCall], restores: int, error: Exception | None) -> None:
+def check_close(
+    cluster: Cluster, calls: Sequence[SaveCall], restores: int, rewound: int, error: Exception | None
+) -> None:
     """`calls` are one rank's. Closing must raise unless its last save and its newest whole snapshot are committed."""
 
     def is_covered(call: SaveCall) -> bool:
         commits = (each for each in calls if each.status == "committed" or each.confirmed < math.inf)
         return any(each.began >= call.began or _state_of(each) == _state_of(call) for each in commits)
 
-    whole = [each for each in calls if each.status in _WHOLE and each.attempt and each.attempt.restores == restores]
+    whole = [each for each in calls if each.status in _WHOLE and each.attempt and each.attempt.restores >= rewound]
     needed = [*whole[-1:], *[each for each in calls if not each.is_snapshot][-1:]]
     last = [each for each in calls if each.is_snapshot][-1:]
     needed += [each for each in last if each.status == "skipped" and each.attempt and each.attempt.restores == restores]
@@ -101,11 +104,8 @@ class SnapshotChecks:
         self.catalog_lost_at = -math.inf
         self._cluster, self._history = cluster, history
         self._fenced: dict[Launch, float] = {}
-        self._discarding = Counter[Launch]()
-        self._overtaken: list[tuple[Launch, int, Attempt]] = []
-        """Restores that had their answer when an earlier snapshot committed. None of them may return."""
-        self._returning = Counter[Launch]()
-        """The last restore of each launch that the catalog has allowed to return, counted from 1."""
+        self._flushed: dict[str, float] = {}
+        """By run, when an operator last asked for a flush."""
         self._unreachable = defaultdict[str, list[_Sample]](list)
         """For each host, the samples that found a fault there."""
         self._cannot_commit: list[float] = []
@@ -115,7 +115,7 @@ class SnapshotChecks:
         """For each launch, snapshot and rank, the hosts that have had a whole copy, and since when."""
         self._garbled = defaultdict[tuple[str, Attempt, int], list[tuple[int, bytes]]](list)
         """For each launch, snapshot and rank, the pieces that were damaged on their way to a partner, with offsets."""
-        cluster.taps += [self._check_memory, self._note_copies]
+        cluster.taps += [self._check_memory, self._note_copies, self._note_flush]
         cluster.network.on_garbled.append(self._note_garbled)
         self._sample()
 
@@ -129,43 +129,37 @@ class SnapshotChecks:
                 continue
             if before.writer_epoch == record.epoch != run.writer_epoch:
                 self._fenced.setdefault(launch, now)
-            self._returning[launch] = max(self._returning[launch], record.returning)
-            # Only a restore that was answered with an error leaves the snapshots alone.
-            answered = [pin for pin in record.pins if pin.checkpoint or (pin.asked_step is None and not pin.refusal)]
-            discarding = max([min(self._discarding[launch], record.restores), *(pin.number + 1 for pin in answered)])
-            # Nor does one that has ended or been abandoned, and has returned on no rank.
-            if not answered or self._has_abandoned(launch, record.restores - 1):
-                own = (each for each in self._history.restores if each.launch is launch and each.ended < math.inf)
-                discarding = min(discarding, max([record.rewound, *(each.number + 1 for each in own)]))
-            self._discarding[launch] = discarding
             latest, outcome = run.checkpoints[-1:], record.last_snapshot_commit or record.last_commit
             if outcome and latest and latest[0].epoch == record.epoch and latest[0] not in before.checkpoints:
                 self._history.commits.append(Commit(launch, outcome.attempt, now, latest[0].is_rescue))
-                if outcome.attempt.is_snapshot and outcome.attempt.restores < discarding:
-                    self._violate("rollback", f"{outcome.attempt} of {launch} commits after its restore was answered")
-                if outcome.attempt.is_snapshot:
-                    later = (pin.number for pin in answered if pin.number >= outcome.attempt.restores)
-                    self._overtaken += [(launch, number, outcome.attempt) for number in later]
+                if outcome.attempt.restores < record.rewound:
+                    self._violate("rollback", f"{outcome.attempt} of {launch} commits after its rewind")
+                if outcome.attempt.is_snapshot and outcome.attempt.restores < record.restores:
+                    self._check_cause(launch, outcome.attempt)
                 rescued = [each for each in run.checkpoints if each.is_rescue and each.step not in run.kept_steps]
                 most = max(each.keep_last for _, each in [*run.earlier_retentions, (0, run.retention)])
                 if len(rescued) > most + 1:  # a rewind may rank the latest below the others
                     self._violate("retention", f"{run.name} keeps {len(rescued)} rescued commits")
 
-    def _has_abandoned(self, launch: Launch, number: int) -> bool:
-        """Whether that restore has raised on some rank, and the job has lost a rank or a restart has given it up."""
-        calls = [each for each in self._history.restores if each.launch.run == launch.run]
-        raised = [each.began for each in calls if each.launch is launch and each.number == number and each.has_raised]
-        now, first = self._cluster.loop.now, min(raised, default=math.inf)
-        others = (each for each in calls if each.launch is not launch and each.stopped > first)
-        is_replaced = any(min(each.stopped, now) - each.began >= _SILENCE_SECONDS for each in others)
-        return bool(raised) and (launch.failed < math.inf or is_replaced)
+    def _check_cause(self, launch: Launch, attempt: Attempt) -> None:
+        """No timer may commit a snapshot from before the launch's last restore, so it needs another cause."""
+        cluster, history = self._cluster, self._history
+        versions = (each for each in history.versions.values() if each.launch is launch)
+        began = min(call.began for each in versions for call in each.calls if call.attempt == attempt)
+        harmed = {host for time, host in cluster.memory_losses if time >= began}
+        harmed |= {agent.machine for agent in cluster.told_to_stop if agent.is_alive}
+        others = (each for each in history.restores if each.launch.run == launch.run and each.launch is not launch)
+        is_awaited = any(each.stopped >= began for each in others) or self._flushed.get(launch.run, 0) >= began
+        self.checked["committed after a restore"] += 1
+        if min(launch.failed, launch.leaving) == math.inf and not (harmed & launch.hosts or is_awaited):
+            self._violate("timer", f"{attempt} of {launch} commits after a restore, while its job is well")
+
+    def _note_flush(self, _: Process, __: str, message: Message) -> None:
+        if isinstance(message, Flush):
+            self._flushed[message.run] = self._cluster.loop.now
 
     def check_record(self) -> None:
         """Call this at the end."""
-        returned = {(each.launch, each.number) for each in self._history.restores if each.ended < math.inf}
-        for launch, number, attempt in self._overtaken:
-            if (launch, number) in returned:
-                self._violate("rollback", f"restore {number} of {launch} returns, though {attempt} has committed")
         calls = defaultdict[Launch, list[tuple[Version, SaveCall]]](list)
         for version in self._history.versions.values():
             calls[version.launch] += [(version, call) for call in version.calls]
@@ -205,10 +199,10 @@ class SnapshotChecks:
         self.checked["rescued" if commit.is_rescue else "committed"] += 1
         if len({call.rank for call in own if call.status not in ("failed", "skipped")}) < launch.world_size:
             self._violate("final outcome", f"{what}, though a rank left it out or heard that it was not saved")
-        rollbacks = (each for each in self._history.restores if each.launch is launch and each.ended < commit.time)
-        for rollback in (each for each in rollbacks if each.number >= commit.attempt.restores):
+        rewinds = (each for each in self._history.rewinds if each.launch is launch and each.ended < commit.time)
+        for rollback in (each for each in rewinds if each.number >= commit.attempt.restores):
             if not self._was_catalog_lost(rollback.began, commit.time):
-                self._violate("rollback", f"{what}, though the launch had restored since")
+                self._violate("rollback", f"{what}, though the launch had rewound since")
         for newer in (each for each in calls if each.run == launch.run and launch.job.admitted < each.job.started):
             for version, call in calls[newer]:
                 is_after = call.status in _WHOLE and call.heard < commit.time
@@ -229,14 +223,9 @@ class SnapshotChecks:
         """The fifth promise. A snapshot that is only staged must be resumed from too, as long as no host is lost."""
         if self._fenced.get(old, math.inf) < restore.ended:
             return
-        own = [each for each in self._history.restores if each.launch is old and each.began < restore.ended]
-        raised = Counter(each.number for each in own if each.has_raised and each.stopped < restore.began)
-        rewinds = {each.number for each in self._history.rewinds if each.launch is old}
-        tries = {each.number for each in own if not each.has_found_nothing}
-        rollbacks = [each for each in tries if raised[each] < old.world_size or each in rewinds]
-        last_asked = max((each.number for each in own if each.has_asked_to_return), default=-1)
+        rewinds = [each.number for each in self._history.rewinds if each.launch is old and each.began < restore.ended]
         heard = [
-            each for each in calls if each[1].heard < restore.began and each[0].restores > max(rollbacks, default=-1)
+            each for each in calls if each[1].heard < restore.began and each[0].restores > max(rewinds, default=-1)
         ]
         for status in _WHOLE:
             if not (whole := [each for each in heard if each[1].status == status]):
@@ -245,13 +234,13 @@ class SnapshotChecks:
             got = restore.version.calls if restore.version and restore.version.launch is old else []
             if any(each.rank == call.rank and each.began >= call.began for each in got):
                 self.checked[f"resumed from the newest {status}"] += 1
-            elif not self._is_excused(restore, version, call, version.restores <= last_asked):
+            elif not self._is_excused(restore, version, call):
                 detail = (
                     f"{version} was {status}, and restore {restore.number} of {restore.launch} got {restore.version}"
                 )
                 self._violate("fifth promise", detail)
 
-    def _is_excused(self, restore: Restore, version: Version, call: SaveCall, has_asked_to_return: bool) -> bool:
+    def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
         lost = {host for time, host in cluster.memory_losses if began <= time <= restore.ended}
         lost |= {host for host in old.hosts if self._was_out_of_reach(host, old, restore)}
@@ -262,10 +251,8 @@ class SnapshotChecks:
         is_kept = self._kept_until.get((old.run, version.step), -math.inf) >= began
         is_kept = is_kept and any(f"An operator has kept step {version.step} " in text for text in said)
         unable_seconds = _SAMPLE_SECONDS * len(_between(self._cannot_commit, began, restore.ended))
-        may_have_returned = has_asked_to_return and version.restores < self._returning[old]
         return (
             cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
-            or cluster.excuses("host lost after its job's restore had raised", may_have_returned and bool(lost))
             or cluster.excuses("snapshot would replace a kept step", is_kept)
             or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
         )

@@ -16,7 +16,7 @@ from shardline.format.records import Attempt, SaveOutcome
 from shardline.format.tables import pack_layout
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
-from shardline.protocol.messages import Done, Failure, Message
+from shardline.protocol.messages import Failure, Message
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier
@@ -92,13 +92,13 @@ class Worker:
     ) -> None:
         self.protocol = WorkerProtocol(launch, member, self._send, _Arenas(), memory)
         self.on_news: Callable[[], None] = lambda: None
+        self.on_hanging_up: Callable[[], None] = lambda: None
         self._cluster, self._process, self._timeout = cluster, process, timeout
         no_thread: Any = None
         self._stager = Stager(member.rank, member.world_size, no_thread)
         self._link: _AgentEnd | None = None
         self._answers: asyncio.Queue[tuple[api.Answer, SharedMemory | None, _AgentEnd]] = asyncio.Queue()
         self._calls = 0
-        self.last_asked_to_return = -1
         self.away_seconds = 0.0
         self._question: api.Ask | None = None
         self._news = Notifier()
@@ -110,10 +110,16 @@ class Worker:
         self.protocol.admit(await self._ask(partial(api.Join, timeout=self._timeout), api.Admitted))
 
     async def save(
-        self, save: Save, state: State, deadline_seconds: float, overruns: bool, is_snapshot: bool = False
+        self,
+        save: Save,
+        state: State,
+        deadline_seconds: float,
+        overruns: bool,
+        is_snapshot: bool = False,
+        generation: int = 0,
     ) -> Attempt:
         started = clock.now()
-        if isinstance(flight := self.protocol.begin_save(save, is_snapshot), SaveOutcome):
+        if isinstance(flight := self.protocol.begin_save(save, is_snapshot, generation), SaveOutcome):
             return flight.attempt
         copy = self._stager.plan(state, save.step, slot=flight.slot)
         samples = copy.make(math.inf)
@@ -135,7 +141,7 @@ class Worker:
             await self._news.until(lambda: closing._is_over.is_set, seconds)
 
     async def restore(self, state: State, step: int | None, rewind: bool) -> int | None:
-        number, member, point = self.protocol.begin_restore(), self.protocol.member, None
+        number, member, restored = self.protocol.begin_restore(), self.protocol.member, None
         try:
             resolve = partial(api.Resolve, number=number, step=step, rewind=rewind)
             pin = (await self._ask(resolve, api.Resolved)).pin
@@ -149,16 +155,9 @@ class Worker:
                 filling.finish()
             elif step is not None:
                 raise NotFoundError(f"The run has no committed step {step}.")
-            if self.protocol.must_ask_to_return(pin):
-                self.last_asked_to_return = number
-                while True:  # as in `AgentClient.ask_to_return`
-                    link = self._link
-                    await self._ask(api.MayReturn, Done)
-                    if link is self._link and self._send(self.protocol.news_of_return(), None):
-                        break
-            point = pin.point
+            restored = pin
         finally:
-            self.protocol.end_restore(point)
+            self.protocol.end_restore(restored)
         return found.step if found else None
 
     async def _ask(self, make: Callable[[int], api.Ask], kind: type[C], filling: RestoreTarget | None = None) -> C:
@@ -232,6 +231,7 @@ class Worker:
         async def attend() -> None:
             with contextlib.closing(channel):
                 await agent.attend(channel)
+            self.on_hanging_up()
 
         process.on_death.append(channel.close)
         process.spawn(attend()).add_done_callback(lambda task: task.result())

@@ -23,7 +23,6 @@ from shardline.format.records import GivenPin, SaveId
 from shardline.limits import RETRY_SECONDS
 from shardline.protocol.agent_api import Admitted, Contents, Resolve, Resolved
 from shardline.protocol.coordinator_api import ListSteps, OperationId, PutTrace, RestoreId, Steps
-from shardline.protocol.messages import Done
 from shardline.rpc.manifests import list_tensors
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope
@@ -100,36 +99,7 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
         raise RefusedError(pin.refusal)
     if pin.refusal:
         raise LaunchError(pin.refusal) if launch.view.fenced else InvalidInputError(pin.refusal)
-    if not pin.is_fruitless:
-        _require_not_overtaken(launch, request.number)
     call.answer(Resolved(pin))
-
-
-async def may_return(launch: HostLaunch, worker: Worker, call: Call) -> None:
-    def is_answered() -> bool:
-        view = launch.view if is_view_current() else None
-        return view is not None and (max(view.returning, view.overtaken) > number or bool(view.fenced))
-
-    number = worker.member.restores_done
-    is_view_current = launch.report_status_for_a_view() if worker.may_have_lost_leave else lambda: True
-    if not is_answered():
-        is_asked = any(other.member.is_returning for other in launch.present())
-        worker.member.is_returning = True
-        launch.report_status(urgently=not is_asked)
-    while not await launch.changed.until(is_answered, _LOOK_SECONDS):
-        why = "The store has yet to record that this restore discards the launch's snapshots. See `shardline status`."
-        call.still_waiting(_passing_trouble(launch) or UnavailableError(why))
-    _require_not_overtaken(launch, number)
-    worker.member.is_returning, worker.may_have_lost_leave = True, False  # even if another rank's request was enough
-    call.answer(Done())
-
-
-def _require_not_overtaken(launch: HostLaunch, number: int) -> None:
-    if launch.view and number < launch.view.overtaken:
-        raise LaunchError(
-            "This restore has raised on another rank, and the store has since committed the snapshot that it would "
-            "have discarded. So nothing was rolled back. To go back, restore the step by name with `rewind=True`."
-        )
 
 
 async def list_steps(context: AgentContext, run: str, call: Call) -> None:

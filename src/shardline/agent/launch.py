@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from shardline.agent.context import AgentContext
@@ -38,7 +37,6 @@ _ROLL_CALL_SECONDS = 0.05
 """How long the next `Watch` waits for the workers' answers. One that is late is heard of in the `Watch` after it."""
 _REFUSALS_KEPT = 4096
 _ABANDON_SECONDS = 30.0
-_CALL_AGAIN_SECONDS = 2.0
 _VIEWS_MISSED_MAX = 8
 """A view lists only recent outcomes. A host that has missed more views than this asks for its own again."""
 
@@ -56,8 +54,6 @@ class Worker:
     """The restore that it waits to have resolved."""
     last_resolved: int = -1
     last_read: int = -1
-    may_have_lost_leave: bool = False
-    """It left while it asked to return, so the leader may have voided a leave that our view still shows."""
     calls: TaskScope = field(default_factory=TaskScope)
     """The tasks that owe it an answer."""
 
@@ -86,7 +82,7 @@ class HostLaunch:
         self._reach = NodeReach(context.client)
         self._partner = ""
         self._last_commit_at = clock.now()
-        self._refusals_told = self._statuses_sent = self._statuses_told = self._statuses_in_view = 0
+        self._refusals_told = self._statuses_sent = 0
         self._forgotten_until = -1, 0
         self._must_repeat_refusals = False
         self._told = HostStatusReply(session=0, epoch=0)
@@ -125,30 +121,12 @@ class HostLaunch:
         await self.saves.close()
 
     def add(self, member: LaunchMember, channel: WorkerChannel) -> Worker:
-        before = self.workers.get(member.nonce)
         self.workers[member.nonce] = worker = Worker(member, channel)
-        worker.may_have_lost_leave = before is not None and (before.member.is_returning or before.may_have_lost_leave)
         self.report_status(urgently=len(self.workers) == member.world_size)
         return worker
 
     def remove(self, worker: Worker) -> None:
-        """A job that dies in its rollback loses its snapshot, so a worker that goes without a word may call again."""
-
-        async def remove_unless_back() -> None:
-            await asyncio.sleep(_CALL_AGAIN_SECONDS)
-            if self.workers.get(member.nonce) is worker:
-                self._remove(worker)
-
-        member, worker.restore = worker.member, None
-        begun = max(member.restores_begun, member.last_pin.number + 1 if member.last_pin else 0)
-        is_unexplained = not (worker.channel.has_failed or member.has_closed)
-        if begun > member.restores_done and is_unexplained and self._has_snapshots():
-            self._background.spawn(remove_unless_back())
-        else:
-            self._remove(worker)
-
-    def _remove(self, worker: Worker) -> None:
-        worker.member.left = True
+        worker.member.left, worker.restore = True, None
         worker.member.has_hung_up = worker.channel.has_failed and not worker.member.has_closed
         self._last_worker_left, self._seconds_counted = clock.now(), 0.0
         self.report_status(urgently=not self.present())
@@ -161,7 +139,7 @@ class HostLaunch:
         """Whether the worker has staged something that this restore undoes, and that the leader has not ended yet."""
         upload = self.view.upload if self.view else None
         accepted = upload.attempt if upload and not upload.attempt.is_snapshot else None
-        # Only a rewind ends a whole snapshot at once. Any other restore leaves it until some rank's call has returned.
+        # Only a rewind ends a whole snapshot.
         pins = [pin for pin in self.view.pins if pin.answers(number)] if self.view else []
         spares_snapshots = any(pin.is_fruitless or not pin.is_rewind for pin in pins)
         undone = (part for part in self.saves.own.values() if not (spares_snapshots and part.status))
@@ -179,12 +157,6 @@ class HostLaunch:
             self._untold_since = clock.now()
         if urgently:
             self._has_urgent_news.set()
-
-    def report_status_for_a_view(self) -> Callable[[], bool]:
-        """Return a test of whether the view was asked for after the leader had this status."""
-        sent = self._statuses_sent
-        self.report_status(urgently=True)
-        return lambda: self._statuses_in_view > sent
 
     async def _report_status_forever(self) -> None:
         while True:
@@ -215,7 +187,7 @@ class HostLaunch:
         self._asks_who_is_absent = False
         before, status_reply = self._told, await self._context.leader.call(host_status, HostStatusReply)
         self._told, self.trouble, self.absent = status_reply, None, status_reply.absent or self.absent
-        self.run_has_checkpoints, self._statuses_told = status_reply.run_has_checkpoints, host_status.number
+        self.run_has_checkpoints = status_reply.run_has_checkpoints
         # A new session has heard none of the earlier refusals.
         self._must_repeat_refusals = (
             status_reply.session != before.session and host_status.old_refusals < self._refusals_told
@@ -284,9 +256,7 @@ class HostLaunch:
                 watch.uploaded = old.upload.serial, self.saves.bytes_uploaded(old.upload)
             asked_at, time_counts = clock.now(), False
             try:
-                told = self._statuses_told
                 watched = await self._context.leader.call(watch, Watched, held_seconds=hold)
-                self._statuses_in_view = told
                 self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
                 answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
                 received_at = clock.now()

@@ -268,8 +268,8 @@ class Conversation:
                 except Exception as error:
                     arena, trouble = None, error
                 launch.stage(worker, Staging(worker.channel, message, arena), trouble)
-            case api.RestoredSince(attempt, other_restores):
-                launch.saves.note_restored_since(worker.member.rank, attempt, other_restores)
+            case api.Withdraw(attempt, withdrawal):
+                launch.saves.withdraw(attempt, withdrawal)
             case api.Refused(last, earlier):
                 for outcome in (*earlier, last):
                     launch.saves.refuse(outcome)
@@ -282,10 +282,9 @@ class Conversation:
                 worker.member.has_closed = True
             case api.Copied(number) if self._reader and self._reader.call.number == number:
                 self._reader.copied()
-            case api.RestoreDone(count, rolled_back):
+            case api.RestoreDone(count):
                 self._stop_answering()
-                worker.member.restores_done, worker.member.rolled_back = count, rolled_back
-                worker.member.is_returning = False
+                worker.member.restores_done = count
                 launch.report_status(urgently=all(each.member.restores_done >= count for each in launch.present()))
             case api.Ask():
                 self._stop_answering()
@@ -313,8 +312,6 @@ class Conversation:
                     restore = RestoreId(launch.id, ask.number, member.world_size)
                     self._reader = Reader(call, member.rank, ask.layout, ask.timeout, ask.copied, ask.is_aside)
                     await self._batches.read(launch, restore, SaveId(launch.id.run, ask.serial), self._reader)
-                case api.MayReturn():
-                    await calls.may_return(launch, self._worker, call)
                 case api.AskSteps():
                     await calls.list_steps(self._context, launch.id.run, call)
                 case api.AskContents():

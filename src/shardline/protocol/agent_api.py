@@ -2,9 +2,17 @@
 
 import msgspec
 
-from shardline.format.records import Attempt, Natural, OtherRestores, Pin, ResumePoint, SaveOutcome
+from shardline.format.records import Attempt, Natural, Pin, ResumePoint, SaveOutcome
 from shardline.plan.boxes import Tensor
-from shardline.protocol.coordinator_api import CommitFailure, LaunchId, LaunchMember, SnapshotStatus, Steps, Successor
+from shardline.protocol.coordinator_api import (
+    CommitFailure,
+    LaunchId,
+    LaunchMember,
+    SnapshotStatus,
+    Steps,
+    Successor,
+    Withdrawal,
+)
 from shardline.protocol.messages import Done, Failure, Message
 
 
@@ -66,14 +74,15 @@ class Staged(Message):
     """How many arenas the rank has taken the memory for. An agent that has replaced another cannot know."""
     stall_seconds: float = 0
     """How long the call held the trainer up. With `overlap`, that leaves the copy out."""
-    other_restores: OtherRestores | None = None
+    previous: Attempt | None = None
+    """The rank's call before this one."""
 
 
-class RestoredSince(Message):
-    """Replaces `other_restores` in a save that this rank has staged."""
+class Withdraw(Message):
+    """It has no effect if the agent knows by now that all ranks have staged the save."""
 
     attempt: Attempt
-    other_restores: OtherRestores | None
+    withdrawal: Withdrawal
 
 
 class Refused(Message):
@@ -132,10 +141,6 @@ class Read(Ask):
     """Whether it is a small read ahead of the restore's main one. Hosts share their blocks only in that one."""
 
 
-class MayReturn(Ask):
-    """The rank's restore has filled the state. It is answered once the catalog says that this discards snapshots."""
-
-
 class AskSteps(Ask):
     pass
 
@@ -156,7 +161,6 @@ class Copied(Message):
 
 class RestoreDone(Message):
     restores_done: int
-    rolled_back: Natural = 0
 
 
 class Admitted(Message):
@@ -178,6 +182,12 @@ class Whole(Message):
     """Every rank has staged the snapshot. It may have its outcome too, but the agent still needs its arena."""
 
     status: SnapshotStatus
+
+
+class Uploading(Message):
+    """Every rank has staged the save."""
+
+    attempt: Attempt
 
 
 class LaunchNews(Message):
@@ -274,13 +284,13 @@ class AgentTraffic(Message):
     """By run. Read from a save kept in memory, for peers or for this host."""
 
 
-Question = Join | Resolve | Read | MayReturn | AskSteps | AskContents | MakeRoom
+Question = Join | Resolve | Read | AskSteps | AskContents | MakeRoom
 FromWorker = (
     GetTraffic
     | Hello
     | Adopt
     | Staged
-    | RestoredSince
+    | Withdraw
     | Refused
     | Closing
     | Closed
@@ -290,5 +300,5 @@ FromWorker = (
     | Copied
     | RestoreDone
 )
-News = RollCall | Decided | Whole | LaunchNews | Fenced | NoRoom
+News = RollCall | Decided | Whole | Uploading | LaunchNews | Fenced | NoRoom
 FromAgent = Proof | Greeting | SignOfLife | BlankFile | Answer | News

@@ -15,7 +15,6 @@ from shardline.format.records import (
     Checkpoint,
     GivenPin,
     Natural,
-    OtherRestores,
     Pin,
     ResumePoint,
     SaveId,
@@ -51,8 +50,6 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     epoch: int = 0
     """Zero until the worker is admitted."""
     restores_done: int = 0
-    rolled_back: Natural = 0
-    """How many restores the rank had made when one last returned. That discards the snapshots from before it."""
     left: bool = False
     keep_every: Natural | None = None
     keep_hourly: Natural | None = None
@@ -68,8 +65,6 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     restores_begun: int = 0
     """Counted by the agent. A restore that raised before it asked the agent shows only in `restores_done`."""
     last_pin: GivenPin | None = None
-    is_returning: bool = False
-    """Its restore has filled the state, and waits for `Launch.returning`. This is set by the agent."""
     has_closed: bool = False
     """Unlike `left`, this is final."""
     has_hung_up: bool = False
@@ -101,6 +96,11 @@ class UploadResult(msgspec.Struct):
 Fingerprints = tuple[bytes, dict[int, dict[Rank, bytes]]]
 """The `samples` and `deviations` of a part."""
 SnapshotOutcome = Literal["held", "staged"]
+Withdrawal = Literal["restore", "earlier step"]
+"""What a rank has gone back to while its save still lacked others, which might now join it with a second try.
+
+For a restore, the save fails. For an earlier step, it fails unless all ranks have come to it from the same call.
+"""
 
 
 class SnapshotStatus(msgspec.Struct, frozen=True, array_like=True):
@@ -148,8 +148,10 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """The agent has been told to stop, and waits for this save or snapshot to be committed."""
     stall_seconds: float = 0
     """The longest that the call has held up any of the ranks."""
-    other_restores: dict[Rank, OtherRestores] = {}
-    """Those of each rank that has any."""
+    withdrawal: Withdrawal | None = None
+    """It reaches the leader no later than the host's report or its mirror, so before the step is committed or held."""
+    previous: list[Attempt | None] = []
+    """The call that each of the ranks had made before this one, without repeats. A mirror does not know them."""
     fingerprints: Fingerprints | None = None
     """A snapshot's. They come with its `layout_digest`, until the host hears that the snapshot is whole."""
     sealed_for: bytes = b""
@@ -328,9 +330,6 @@ class LaunchView(msgspec.Struct):
     """
     summons: int = 0
     """A change ends the hosts' held calls, so that their next ones tell somebody who waits that they have no news."""
-    returning: int = 0
-    overtaken: int = 0
-    """These two are as in the launch's record."""
     roster: int | None = None
     """As in the launch's record. It tells a new agent whether the parts that it has found are of this launch."""
     hindrance: str = ""

@@ -5,7 +5,6 @@ One thread listens on the socket. It receives outcomes and replaces an agent tha
 
 import atexit
 import contextlib
-import math
 import os
 import queue
 import select
@@ -69,7 +68,8 @@ class AgentClient:
     def __init__(
         self, store: str, host: str, token: str, launch: LaunchId, member: LaunchMember, arenas: Stager
     ) -> None:
-        self.protocol = WorkerProtocol(launch, member, self.send, arenas, memory_of(store, launch.run))
+        self._launch, self._memory = launch, memory_of(store, launch.run)
+        self.protocol = WorkerProtocol(launch, member, self.send, arenas, self._memory)
         self.lock = threading.RLock()
         """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
         self._copy_thread = CopyThread("shardline-calls")
@@ -78,7 +78,6 @@ class AgentClient:
         self._closed = Latch()
         self._channel: Channel[api.FromAgent] | None = None
         self._answers: queue.SimpleQueue[_Received] = queue.SimpleQueue()
-        self._has_hung_up = False
         self._calls = 0
         self._held_back: deque[SaveOutcome] = deque(maxlen=_HELD_BACK_MAX)
         self._last_loss = ""
@@ -106,15 +105,9 @@ class AgentClient:
         """Run the job where no signal handler can land in it. A handler's own jobs come after it."""
         return self._copy_thread.call(job)
 
-    def tell_of_restore(self) -> None:
-        """Let the process's other Checkpointers notice this one's restore. Two locks are never held together."""
-
-        def tell() -> None:
-            for link in _open.copy():
-                with link.lock:
-                    link.protocol.notice_other_restores()
-
-        self.aside(tell)
+    def others_of_its_run(self) -> list["AgentClient"]:
+        """The links of this process's other launches of the run. Several ranks of one launch may share a process."""
+        return [each for each in _open.copy() if each._memory is self._memory and each._launch != self._launch]
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> bool:
         """Never blocks or raises. If this fails, the listening thread connects again and repeats what matters.
@@ -170,29 +163,6 @@ class AgentClient:
     def ask_for(self, make: Callable[[int], api.Ask], kind: type[C], timeout: float) -> C:
         return next(content for content, _ in self.ask(make, timeout) if isinstance(content, kind))
 
-    def ask_to_return(self, timeout: float) -> None:
-        """Get leave for the restore to return, and use it on the connection that it came by.
-
-        If that connection ends first, the store may take this rank for dead and void the leave. So it asks again.
-        """
-
-        def tell(channel: Channel[api.FromAgent] | None) -> bool:
-            if channel is None or channel is not self._channel:
-                return False
-            self.send(self.protocol.news_of_return())
-            if channel.outbox:  # it must not get there later, when the restore may have raised
-                self._hang_up()
-            return not self._has_hung_up
-
-        deadline = math.inf
-        while time.monotonic() < deadline:
-            channel = self._channel
-            self.ask_for(api.MayReturn, Done, timeout)
-            if self.locked(partial(tell, channel)):
-                return
-            deadline = min(deadline, time.monotonic() + timeout)
-        raise UnavailableError(f"The connection to the agent keeps failing: {self._last_loss}")
-
     def close(self) -> None:
         self._closed.set()
         _open.discard(self)
@@ -245,7 +215,6 @@ class AgentClient:
 
     def _hang_up(self) -> None:
         if self._channel:
-            self._has_hung_up = True
             with contextlib.suppress(OSError):
                 if not self._closed.is_set:  # this needs no descriptor, and goes past the outbox
                     self._channel.socket.send(_HANGING_UP, socket.MSG_NOSIGNAL)
@@ -292,7 +261,7 @@ class AgentClient:
 
     def _converse(self, channel: Channel[api.FromAgent]) -> None:
         with self.lock:
-            self._channel, self._has_hung_up = channel, False
+            self._channel = channel
             self._held_back.clear()
             self.protocol.repeat()
             if self._ask:

@@ -46,6 +46,7 @@ from shardline.worker.pinned import Description, Pinned
 from shardline.worker.staging import Copy, Stager
 from shardline.worker.state import State
 from shardline.worker.template import restore_state
+from shardline.worker.tries import settle_other_saves
 from shardline.worker.written import PageWatch
 
 T = TypeVar("T")
@@ -211,6 +212,8 @@ class Checkpointer:
         self._protocol = self._link.protocol
         self._chooser = Chooser(run, self._link, timeout)
         try:
+            if self.world_size > 1:  # The others wait for this rank to join, so none of them can restore before this.
+                settle_other_saves(self._link, timeout)
             self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
         except BaseException:
             self.close()
@@ -230,7 +233,7 @@ class Checkpointer:
     # because the program must then leave its arrays alone until `wait_staged` returns. Turn it on if the loop can wait
     # there before its optimizer steps. Under PyTorch it gains little for many small tensors: 56 to 67 ms, against 60 to
     # 77. See journal/overlap-and-warm-restores.md and journal/guarding-overlapped-saves.md.
-    def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
+    def save(self, step: int, state: State, *, overlap: bool = False, generation: int = 0) -> Save:
         """Copy the state to shared memory and return, while the agent uploads it. All ranks call this.
 
         The save is skipped if the previous one is still in flight, or if snapshots need all arenas. A failure in the
@@ -240,22 +243,25 @@ class Checkpointer:
         saved. Some mistakes, such as shards that leave a gap, show only once all ranks have saved. After two such
         failures in a row the next call raises, unless the program has read the `status` of either.
 
+        The ranks' calls join only if their `generation` is equal. A program that rolls back from its own memory raises
+        it by one, since the store could not otherwise tell the second try at a step from a slow rank's first.
+
         With `overlap`, this returns before large arrays are copied, so leave them alone until `Save.wait_staged()` has
         returned. The checkpoint has the state as it was at this call, or the save fails and names what has changed.
         """
-        return self._save(step, state, overlap, is_snapshot=False)
+        return self._save(step, state, overlap, generation, is_snapshot=False)
 
     # `overlap` is off for the reasons that `save` gives.
-    def snapshot(self, step: int, state: State, *, overlap: bool = False) -> Save:
+    def snapshot(self, step: int, state: State, *, overlap: bool = False, generation: int = 0) -> Save:
         """Copy the state as `save` does, but leave it in the hosts' memory. This is cheap enough for every step.
 
         The outcome is "held" once a second host has each host's part too, and otherwise "staged". Neither means saved.
         A job on one host is held without a mirror, and so its snapshots do not survive the loss of that host.
         The store commits the newest snapshot every `commit_every` seconds, at `close`, and when the job fails.
         """
-        return self._save(step, state, overlap, is_snapshot=True)
+        return self._save(step, state, overlap, generation, is_snapshot=True)
 
-    def commit(self, step: int, state: State) -> None:
+    def commit(self, step: int, state: State, *, generation: int = 0) -> None:
         """Save the state and wait for its commit. All ranks call this for a step that must not be missed.
 
         It first waits for a save in flight, and for an arena. It raises `NotSavedError` unless it hears that the step
@@ -268,7 +274,7 @@ class Checkpointer:
         # Earlier failures must not stop this save, which may succeed.
         self._link.locked(self._protocol.forget_failures)
         try:
-            save = self.save(step, state)
+            save = self.save(step, state, generation=generation)
         except ShardlineError as error:
             kind = InvalidSaveError if isinstance(error, InvalidInputError) else NotSavedError
             raise kind(f"Step {step} did not commit (failed). {error}") from error
@@ -288,7 +294,7 @@ class Checkpointer:
         self._require_open()
         self._chooser.forget_description()
         if self._protocol.has_taken_snapshots:
-            # This launch's own pin would roll its snapshots back, so a read-only launch of the same ranks looks.
+            # This launch's own pin would count as a rollback of its snapshots, so a read-only launch looks.
             self._readers_opened += 1
             with contextlib.ExitStack() as stack:
                 reader = self._open_reader(launch=f"{describer_of(self.epoch)}{self._readers_opened}")
@@ -309,8 +315,9 @@ class Checkpointer:
         All ranks call this, and all get the same step: the latest, unless `step` names one. If it raises, the arrays
         hold no usable state. The ranks' calls are matched by count, so after an error all must try again, or none.
 
-        With `rewind` the step also becomes the run's latest, so that a crash does not undo the rollback. That aborts
-        the run's uncommitted saves, and fences older launches.
+        A plain restore only reads. If the job ends before its next snapshot or save, its last snapshot is committed.
+        With `rewind` the step becomes the run's latest, so that the rollback lasts. That discards the run's snapshots
+        and uncommitted saves, and fences older launches.
 
         The options `missing`, `unexpected`, `cast`, `rename` and `resize` are for a state that differs from the saved
         one. `RestoreOptions` describes them, and `last_restore` then has the names that were passed over.
@@ -429,13 +436,13 @@ class Checkpointer:
             with contextlib.suppress(StagingError):  # `prepare` will say so
                 self._stager.begin_preparing(layout)
 
-    def _adapt_or_decline(self, step: int, state: State, overlap: bool, is_snapshot: bool) -> State:
+    def _adapt_or_decline(self, step: int, state: State, overlap: bool, generation: int, is_snapshot: bool) -> State:
         """If `adapt` raises, fail the attempt, so that the other ranks do not wait for it."""
         try:
             return self.adapt(state, overlap)
         except BaseException as error:
             is_invalid = isinstance(error, InvalidInputError)
-            self._link.locked(partial(self._protocol.decline, Save(step), is_snapshot, error, is_invalid))
+            self._link.locked(partial(self._protocol.decline, Save(step), is_snapshot, generation, error, is_invalid))
             raise
 
     def _prepare(self, state: State) -> None:
@@ -461,18 +468,18 @@ class Checkpointer:
     def _may_touch_arena(self) -> bool:
         return not self._protocol.member.read_only and self._protocol.flights.is_free(0)
 
-    def _save(self, step: int, state: State, overlap: bool, is_snapshot: bool) -> Save:
+    def _save(self, step: int, state: State, overlap: bool, generation: int, is_snapshot: bool) -> Save:
         self._called_at = started = time.monotonic()
         note_exceptions_in_progress(self._called_at)
         self._require_writer("save")
-        self._protocol.continuity.thread = threading.current_thread()
         self._chooser.forget_description()
-        step = _integer("step", step, _INT64)
+        step, generation = _integer("step", step, _INT64), _integer("generation", generation, range(_INT64.stop))
+        adapt = partial(self._adapt_or_decline, step, state, overlap, generation, is_snapshot)
         # A signal handler's save must not be held to the limit of the save that it has interrupted.
-        state = _checking_time(lambda: None, partial(self._adapt_or_decline, step, state, overlap, is_snapshot))
+        state = _checking_time(lambda: None, adapt)
         copying = _Copying(save := Save(step), started)
         try:
-            earlier, flight = self._link.locked(partial(self._begin_save, copying, is_snapshot))
+            earlier, flight = self._link.locked(partial(self._begin_save, copying, is_snapshot, generation))
             if isinstance(flight, SaveOutcome):
                 log_trouble(flight)
                 save._copy_is_over.set()
@@ -498,11 +505,13 @@ class Checkpointer:
             raise
         return save
 
-    def _begin_save(self, copying: _Copying, is_snapshot: bool) -> tuple[list[_Copying], Flight | SaveOutcome]:
+    def _begin_save(
+        self, copying: _Copying, is_snapshot: bool, generation: int
+    ) -> tuple[list[_Copying], Flight | SaveOutcome]:
         self._require_open()  # A signal handler may have closed it since, and nothing would then end this save.
         earlier = self._copyings_in_flight()
         self._copyings = [*earlier, copying]
-        return earlier, self._protocol.begin_save(copying.save, is_snapshot)
+        return earlier, self._protocol.begin_save(copying.save, is_snapshot, generation)
 
     def _plan(self, state: State, flight: Flight, deadline: float, overlap: bool) -> Copy:
         def require_time() -> None:

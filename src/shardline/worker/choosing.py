@@ -5,7 +5,6 @@
 
 import contextlib
 import logging
-import threading
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
@@ -16,6 +15,7 @@ from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.pinned import Description, Pinned
+from shardline.worker.tries import settle_other_saves
 
 log = logging.getLogger("shardline")
 
@@ -59,7 +59,7 @@ class Chooser:
         self, step: int | None, rewind: bool, check: Callable[[], None], expect: Callable[[Layout], None]
     ) -> Iterator[Pinned | None]:
         """`expect` is told the layout of each state that is about to be filled."""
-        pin, point = None, None
+        pin, restored = None, None
         if (described := self._described) and step in (None, described.step):
             step, pin = described.step, None if rewind else described.pin
         if pin or (described and not described.pin):
@@ -68,12 +68,10 @@ class Chooser:
         try:
             pin = pin or self._resolve(step, rewind, check)
             yield self._pinned(pin, expect)
-            if self._link.protocol.must_ask_to_return(pin):
-                self._link.ask_to_return(self._timeout)
-            point = pin.point
+            settle_other_saves(self._link, self._timeout)  # another thread may have saved meanwhile
+            restored = pin
         finally:
-            self._link.locked(partial(self._link.protocol.end_restore, point, threading.current_thread()))
-            self._link.tell_of_restore()
+            self._link.locked(partial(self._link.protocol.end_restore, restored))
             if described:
                 described.release()
 
@@ -81,6 +79,7 @@ class Chooser:
         """`check` runs once the restore has begun, since a call that raises must count on every rank alike."""
         number = self._link.protocol.begin_restore()
         check()
+        settle_other_saves(self._link, self._timeout)
         resolve = partial(api.Resolve, number=number, step=None if step is None else int(step), rewind=bool(rewind))
         pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
         self._link.protocol.member.last_pin = GivenPin.of(pin)  # for the next agent, if this one dies

@@ -1,13 +1,13 @@
 """Tracks a rank's flights, which are its saves and snapshots that occupy an arena, and picks the next one's arena."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Protocol
 
-from shardline.format.records import Attempt, OtherRestores
+from shardline.format.records import Attempt
 from shardline.limits import ARENAS
 from shardline.protocol.agent_api import Staged
-from shardline.protocol.coordinator_api import SnapshotStatus, Successor
+from shardline.protocol.coordinator_api import SnapshotStatus, Successor, Withdrawal
 from shardline.rpc.host_channel import Arena
 from shardline.states import transition
 from shardline.worker.outcome import Save
@@ -51,7 +51,15 @@ class Flight:
     status: SnapshotStatus | None = None
     stall_seconds: float = 0
     lacks_stopped_ranks: bool = False
-    other_restores: OtherRestores = field(default_factory=OtherRestores)
+    has_all_ranks: bool = False
+    """Whether this rank knows that all have staged it."""
+    previous: Attempt | None = None
+    withdrawal: Withdrawal | None = None
+
+    @property
+    def can_be_joined(self) -> bool:
+        """Whether a call that another rank has yet to make could become part of it."""
+        return not self.has_all_ranks and (self.withdrawal != "restore" if self.is_copying else bool(self.staged))
 
     @property
     def is_copying(self) -> bool:

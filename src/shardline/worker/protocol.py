@@ -6,14 +6,13 @@ the states of a save, and the choice of its arena.
 
 from collections import deque
 from collections.abc import Callable
-from threading import Thread
 
 import msgspec
 
 from shardline.errors import InvalidInputError, LaunchError, NotSavedError, StagingError
-from shardline.format.records import Pin, ResumePoint, SaveOutcome
+from shardline.format.records import Attempt, Pin, SaveOutcome
 from shardline.protocol import agent_api as api
-from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus, Withdrawal
 from shardline.protocol.messages import Message
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.runtime import clock
@@ -31,8 +30,6 @@ It returns False if no agent can have received the message.
 _REFUSALS_REPEATED = 256
 _FAULTS_MAX = 2
 """One failure may have a passing cause, such as an overflow in one step, so only the second in a row stops a job."""
-_DOUBTFUL_FAULTS_MAX = 6
-"""This many failures in a row that evaluators may have caused by chance are not held against the job."""
 _COMMITS_REMEMBERED = 10_000
 
 
@@ -52,19 +49,21 @@ class WorkerProtocol:
         self._send = send
         self._attempts = Attempts()
         self._no_room = ""
+        self._last_attempt: Attempt | None = None
         self._sequence = self._committed_sequence = 0
-        self._is_restoring = self._began_with_a_snapshot = False
+        self._is_restoring = False
+        self._restored = self._rewound = 0
+        """How many restores the rank had made when one last returned, and when a rewind did."""
         self._last_save: Flight | None = None
         self._last_snapshot: Flight | None = None
         self._last_not_skipped: Flight | None = None
         """The newest save or snapshot that has an outcome other than "skipped"."""
         self._last_whole: Flight | None = None
-        """The newest snapshot that was held or staged, since the last restore that returned."""
+        """The newest snapshot that was held or staged, since the last rewind."""
         self._closing: Save | None = None
         self._news = api.LaunchNews()
         self._faults: deque[Flight] = deque(maxlen=_FAULTS_MAX)
         """The last saves that failed through the program's fault, since the last commit or restore."""
-        self._doubtful_faults = 0
         self._unequal_restores = ""
         """Names the ranks, if the last save failed because they had made different numbers of restores."""
         self._committed_steps: deque[int] = deque(maxlen=_COMMITS_REMEMBERED)
@@ -77,9 +76,9 @@ class WorkerProtocol:
 
     @property
     def unsaved_snapshot(self) -> int | None:
-        """The step of the last call to `snapshot`, unless a commit or a restore has come after it."""
+        """The step of the last call to `snapshot`, unless a commit or a rewind has come after it."""
         flight = self._last_snapshot
-        if flight is None or flight.attempt.restores < self.member.rolled_back:
+        if flight is None or flight.attempt.restores < self._rewound:
             return None
         return flight.attempt.step if flight.sequence > self._committed_sequence else None
 
@@ -90,18 +89,16 @@ class WorkerProtocol:
 
     def admit(self, admitted: api.Admitted) -> None:
         self.member.epoch = admitted.epoch
-        self.continuity.note_joined(
-            admitted.epoch, self.member.world_size, not self.member.read_only, admitted.run_has_checkpoints
-        )
+        self.continuity.note_joined(admitted.epoch, not self.member.read_only, admitted.run_has_checkpoints)
 
-    def begin_save(self, save: Save, is_snapshot: bool = False) -> Flight | SaveOutcome:
+    def begin_save(self, save: Save, is_snapshot: bool = False, generation: int = 0) -> Flight | SaveOutcome:
         """Put the save in flight, or skip it and return that outcome. Raise if the program must be stopped."""
         if error := self._why_not_to_save(save.step):
             self.forget_failures()
             # The other ranks hear of the cause themselves, and would raise twice if this counted as invalid.
-            self.decline(save, is_snapshot, error, is_invalid=False)
+            self.decline(save, is_snapshot, generation, error, is_invalid=False)
             raise error
-        flight = self._new_flight(save, is_snapshot)
+        flight = self._new_flight(save, is_snapshot, generation)
         if reason := self.flights.add(flight):
             return self._end_unflown(
                 flight, SaveOutcome(flight.attempt, "skipped", f"On rank {self.member.rank}, {reason}")
@@ -109,9 +106,9 @@ class WorkerProtocol:
         self.continuity.note_save()
         return flight
 
-    def decline(self, save: Save, is_snapshot: bool, error: BaseException, is_invalid: bool) -> None:
+    def decline(self, save: Save, is_snapshot: bool, generation: int, error: BaseException, is_invalid: bool) -> None:
         """Fail a save whose call raises before it is in flight, so that the other ranks do not wait for it."""
-        flight = self._new_flight(save, is_snapshot)
+        flight = self._new_flight(save, is_snapshot, generation)
         save._note_raising(error)
         self._end_unflown(flight, SaveOutcome(flight.attempt, "failed", self.blame(error), is_invalid=is_invalid))
         if not self.flights.undecided():
@@ -121,14 +118,18 @@ class WorkerProtocol:
         self, flight: Flight, layout: bytes, samples: bytes, arena: Arena, deadline: float, copied: tuple[float, float]
     ) -> None:
         """Hand the arena with the finished copy to the agent, which has it until the flight ends."""
-        if flight.state is StateOnWorker.COPYING:
+        if flight.is_copying and flight.withdrawal == "restore":
+            reason = f"On rank {self.member.rank}, a restore could wait no longer for the local copy."
+            self.give_up(SaveOutcome(flight.attempt, "failed", reason, overdue=True))
+        elif flight.is_copying:
             points = self.continuity.points
             staged = api.Staged(flight.attempt, layout, samples, deadline, flight.is_late, points, copied=copied)
             staged.sequence, staged.generation = flight.sequence, arena.generation
-            staged.stall_seconds, staged.other_restores = flight.stall_seconds, flight.other_restores.in_brief()
+            staged.stall_seconds, staged.previous = flight.stall_seconds, flight.previous
             staged.arenas, flight.staged = self.flights.count_ready_arenas(), (staged, arena)
             self.flights.move(flight, StateOnWorker.STAGED)
             flight.is_sent = not self.no_agent and self._send(staged, arena)
+            self._tell_of_withdrawal(flight)
 
     def fail_if_unsent(self) -> list[SaveOutcome]:
         """Fail the staged saves that never reached an agent. They cannot commit, so the leader need not be asked."""
@@ -162,6 +163,8 @@ class WorkerProtocol:
                 self._send(api.Alive(), None)
             case api.Whole(status):
                 self._hear_status(status)
+            case api.Uploading(attempt) if flight := self.flights.find(attempt):
+                flight.has_all_ranks = True
             case api.LaunchNews():
                 unheard, self._news = self.unheard_commits(news), news
                 for outcome in unheard:
@@ -177,45 +180,34 @@ class WorkerProtocol:
     def forget_failures(self) -> None:
         """The next `save` will not raise for any save before it."""
         self._faults.clear()
-        self._doubtful_faults = 0
         self._unequal_restores = ""
 
     def begin_restore(self) -> int:
         """Return the restore's number. Every call counts, even one that raises, so that all ranks count alike."""
-        self._is_restoring, self._began_with_a_snapshot = True, self.unsaved_snapshot is not None
+        self._is_restoring = True
         return self.member.restores_done
 
-    def must_ask_to_return(self, pin: Pin) -> bool:
-        """Whether this restore discards a snapshot by returning. If the host is then lost, the store must know that.
-
-        It also asks if the snapshot has been committed meanwhile, since it may then be too late to go back.
-        """
-        return self._began_with_a_snapshot and not pin.is_rewind
-
-    def news_of_return(self) -> api.RestoreDone:
-        """What `end_restore` will send if the restore returns. It does no harm for the agent to hear that twice."""
-        return api.RestoreDone(self.member.restores_done + 1, self.member.restores_done + 1)
-
-    def end_restore(self, point: ResumePoint | None, thread: Thread | None = None) -> None:
-        """The point is None if the restore raises. `close` then still commits the newest snapshot, or says why not."""
-        self.continuity.note_restore(self.member.restores_done, point, thread)
+    def end_restore(self, pin: Pin | None) -> None:
+        """The pin is None if the restore raises."""
+        self.continuity.note_restore(pin.point if pin else None)
         self.forget_failures()
         self._committed_steps.clear()
-        if point:
-            self.member.rolled_back, self._last_whole = self.member.restores_done + 1, None
+        if pin:
+            self._restored = self.member.restores_done + 1
+            if pin.is_rewind:
+                self._rewound, self._last_whole = self._restored, None
         self.end_description()
 
     def end_description(self) -> None:
         """End a restore that has only looked at its checkpoint. It counts, but the rank has resumed from nothing."""
         self.member.restores_done += 1
         self._attempts, self._is_restoring = self._attempts.after_restore(), False
-        self._send(api.RestoreDone(self.member.restores_done, self.member.rolled_back), None)
+        self._send(api.RestoreDone(self.member.restores_done), None)
 
-    def notice_other_restores(self) -> None:
-        """Call this after another Checkpointer's restore. Other ranks may join a save in flight with a later try."""
-        for flight in self.flights.undecided():
-            if self.continuity.restores_apart > flight.other_restores.apart:
-                self._amend(flight, has_restored_since=True)
+    def withdraw(self, flight: Flight, withdrawal: Withdrawal) -> None:
+        if flight.withdrawal not in (withdrawal, "restore"):
+            flight.withdrawal = withdrawal
+            self._tell_of_withdrawal(flight)
 
     def repeat(self) -> None:
         """Tell a new agent all that its predecessor was told."""
@@ -224,6 +216,7 @@ class WorkerProtocol:
             if flight.staged:
                 flight.is_sent, (staged, arena) = True, flight.staged
                 self._send(msgspec.structs.replace(staged, repeated=True, status=flight.status), arena)
+                self._tell_of_withdrawal(flight)
         for refusal in self._refusals:
             self._send(refusal, None)
 
@@ -241,7 +234,6 @@ class WorkerProtocol:
 
     def close(self) -> NotSavedError | None:
         """Return the error to raise if the program would otherwise take its last save or snapshot for done."""
-        self.continuity.note_closed()
         self._send(api.Closed(), None)
         undecided = self.flights.undecided()
         for flight in self.flights.all():
@@ -260,7 +252,7 @@ class WorkerProtocol:
         for flight in filter(None, [self._last_save, *snapshots[-1:], *skipped]):
             save, kind = flight.save, "snapshot" if flight.attempt.is_snapshot else "save"
             is_covered = flight.sequence <= self._committed_sequence or save.step in self._committed_steps
-            is_rolled_back = flight.attempt.is_snapshot and flight.attempt.restores < self.member.rolled_back
+            is_rolled_back = flight.attempt.is_snapshot and flight.attempt.restores < self._restored
             # Ranks need not agree on when to stop. The last snapshot that they all took has been committed.
             is_beyond_the_end = flight.attempt.is_snapshot and flight.lacks_stopped_ranks and self._last_whole
             is_excused = save._is_handled or is_covered or is_rolled_back or is_beyond_the_end
@@ -291,24 +283,24 @@ class WorkerProtocol:
             )
         return None
 
-    def _new_flight(self, save: Save, is_snapshot: bool) -> Flight:
+    def _tell_of_withdrawal(self, flight: Flight) -> None:
+        if flight.withdrawal and flight.staged and not flight.has_all_ranks:
+            self._send(api.Withdraw(flight.attempt, flight.withdrawal), None)
+
+    def _new_flight(self, save: Save, is_snapshot: bool, generation: int) -> Flight:
+        for earlier in self.flights.undecided() if self._attempts.goes_back(save.step, is_snapshot) else ():
+            is_alike = (earlier.attempt.restores, earlier.attempt.generation) == (self.member.restores_done, generation)
+            if is_alike and save.step < earlier.attempt.step:
+                self.withdraw(earlier, "earlier step")
         self._sequence += 1
-        flight = Flight(save, *self._attempts.begin(save.step, is_snapshot), self._sequence)
-        flight.other_restores = msgspec.structs.replace(self.continuity.other_restores, turns=self._attempts.turns)
-        for earlier in self.flights.undecided():
-            if save.step < earlier.attempt.step and earlier.attempt.restores == flight.attempt.restores:
-                self._amend(earlier, has_turned_since=True)
+        flight = Flight(save, *self._attempts.begin(save.step, is_snapshot, generation), self._sequence)
+        flight.has_all_ranks = self.member.world_size == 1
+        flight.previous, self._last_attempt = self._last_attempt, flight.attempt
         if is_snapshot:
             self._last_snapshot = flight
         else:
             self._last_save = flight
         return flight
-
-    def _amend(self, flight: Flight, **news: bool) -> None:
-        before, flight.other_restores = flight.other_restores, msgspec.structs.replace(flight.other_restores, **news)
-        if flight.staged and flight.other_restores != before:
-            flight.staged[0].other_restores = brief = flight.other_restores.in_brief()
-            self._send(api.RestoredSince(flight.attempt, brief), None)
 
     def _end_unflown(self, flight: Flight, outcome: SaveOutcome) -> SaveOutcome:
         flight.save._settle(self._refuse(outcome))
@@ -321,7 +313,7 @@ class WorkerProtocol:
 
     def _hear_status(self, status: SnapshotStatus) -> None:
         if (flight := self.flights.find(status.attempt)) and flight.state is StateOnWorker.STAGED:
-            flight.status = status
+            flight.status, flight.has_all_ranks = status, True
             self.flights.reserve_all()  # the agent has found room for them on the host
             if status.outcome:
                 self._decide(flight, SaveOutcome(status.attempt, status.outcome), StateOnWorker.KEPT)
@@ -330,7 +322,8 @@ class WorkerProtocol:
         if outcome.status == "committed":
             self._note_commit(outcome, wall_time)
             # A process that reuses a launch's name hears this before it is refused, and does not have that state.
-            if self.member.epoch:
+            # Nor does a rank that has restored since the snapshot.
+            if self.member.epoch and outcome.attempt.restores >= self._restored:
                 self.continuity.note_outcome(outcome, ())
         else:  # it counts as a save that nobody has looked at
             (save := Save(outcome.attempt.step))._settle(outcome)
@@ -358,7 +351,6 @@ class WorkerProtocol:
         """Move the flight on before setting its outcome, or a program that saw the outcome could still be skipped."""
         if flight.staged:
             self.continuity.note_outcome(outcome, flight.staged[0].resumed)
-            self.continuity.note_if_sound(outcome, flight.other_restores)
         if outcome.status != "skipped" and flight.is_after(self._last_not_skipped):
             self._last_not_skipped = flight
         self._count(flight, outcome)
@@ -369,17 +361,15 @@ class WorkerProtocol:
     def _count(self, flight: Flight, outcome: SaveOutcome) -> None:
         """Count failures that are the program's fault. A skip or a failure in the store changes no count."""
         is_whole = outcome.status in ("held", "staged")
-        if outcome.attempt.restores < (self.member.rolled_back if is_whole else self.member.restores_done):
-            return  # a restore has replaced that state, or has forgiven that failure
+        if outcome.attempt.restores < (self._rewound if is_whole else self.member.restores_done):
+            return  # a rewind has discarded that snapshot, or a restore has forgiven that failure
         if is_whole:
             self._last_whole = flight if flight.is_after(self._last_whole) else self._last_whole
             # This clears the faults of earlier snapshots, but not those of saves and background commits.
             others = (each for each in self._faults if not (each.attempt.is_snapshot and each.sequence))
-            self._faults, self._doubtful_faults = deque(others, _FAULTS_MAX), 0
+            self._faults = deque(others, _FAULTS_MAX)
         elif outcome.has_unequal_restores and not flight.is_late:  # a late rank may only be a rollback behind
             self._unequal_restores = outcome.reason
-        elif outcome.may_be_sound and self._doubtful_faults < _DOUBTFUL_FAULTS_MAX:
-            self._doubtful_faults += 1
         elif outcome.is_invalid:
             self._faults.append(flight)
 
@@ -396,5 +386,5 @@ class WorkerProtocol:
         elif newest.state is StateOnWorker.ENDED:
             reason = failure.outcome.reason if failure and failure.outcome.attempt == newest.attempt else self.fenced
             if not reason and newest.attempt.restores < self.member.restores_done:
-                reason = "A restore that returned on another rank has discarded it, or a part of it has been lost."
+                reason = "A rewind has discarded it, or a part of it has been lost."
             closing._settle(SaveOutcome(newest.attempt, "failed", reason or "A part of it has been lost."))

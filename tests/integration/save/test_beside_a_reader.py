@@ -79,10 +79,9 @@ with shardline.Checkpointer(store, run, launch="job", **options) as ckpt:
     if sys.argv[5] == "closed":
         ckpt.commit(2, state)
 """
-_MAY_YET_RESTORE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The other rank may yet roll back.")
 
 
-@pytest.mark.parametrize("reader", ["closed", pytest.param("open", marks=_MAY_YET_RESTORE)])
+@pytest.mark.parametrize("reader", ["closed", "open"])
 def test_saves_go_on_after_only_one_rank_has_read_through_a_reader_of_all(healthy: Cluster, reader: str) -> None:
     argv = [sys.executable, "-c", _ONE_RANK_READS, healthy.store, run := secrets.token_hex(8), healthy.host("host-0")]
     with subprocess.Popen([*argv, "0", reader]) as first, subprocess.Popen([*argv, "1", reader]) as second:
@@ -113,9 +112,7 @@ def test_saves_go_on_after_one_rank_has_read_beside_an_open_reader_that_all_have
     with subprocess.Popen([*argv, "1"]) as second:
         first = subprocess.run([*argv, "0"], capture_output=True, text=True, timeout=PATIENCE, check=False)
         second.wait(PATIENCE)
-    if "could mix two tries" in first.stderr and healthy.steps(run) == [1, 2]:
-        raise NotSavedError(first.stderr)
-    assert healthy.steps(run) == [1, 2, 3]
+    assert healthy.steps(run) == [1, 2, 3], first.stderr
 
 
 _EVALUATES_ON_A_THREAD = """

@@ -22,6 +22,8 @@ def test_a_rewind_before_the_first_commit_returns_and_discards_the_snapshot(
 ) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         async def rewind(self: Worker, state: Any, step: int | None, _: bool) -> int | None:
+            if self.protocol.has_taken_snapshots:
+                history.note_rewind(job.launch, 0, 0, cluster.loop.now)
             return await restore(self, state, step, self.protocol.has_taken_snapshots)
 
         restore = Worker.restore

@@ -9,7 +9,7 @@ import pytest
 from shardline.agent.server import Conversation
 from shardline.agent.worker_channel import Messages
 from shardline.coordinator.records import rules
-from shardline.errors import NotSavedError, UnavailableError
+from shardline.errors import UnavailableError
 from shardline.protocol import agent_api as api
 from simulation.cases.test_cases import finish
 from simulation.cases.test_outages import change_leader, cut_off, restart, step_of
@@ -92,7 +92,7 @@ def test_nor_does_one_that_raises_later_if_the_worker_could_not_say_that_it_hung
     play(script, SHAPE)
 
 
-def test_a_job_that_is_killed_in_its_rollback_has_gone_back(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_job_that_is_killed_in_its_rollback_keeps_its_snapshot(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
         await outcomes(job := Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True)), 2)
@@ -100,14 +100,13 @@ def test_a_job_that_is_killed_in_its_rollback_has_gone_back(monkeypatch: pytest.
             hang_up_before_reading(patch, 30, says_so=False)
             await asyncio.sleep(1.5)
             job.kill()
-        assert await step_of(restart(cluster, history), history, 5) == 1
+        assert await step_of(restart(cluster, history), history, 5) == 2
         await asyncio.sleep(5)
-        assert not launches_on(cluster, "host0") and len(history.commits) == 1
+        assert not launches_on(cluster, "host0") and len(history.commits) == 2
 
     play(script, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="It looks as if it was killed in its rollback.")
 def test_a_snapshot_outlasts_a_worker_that_can_neither_say_that_it_hangs_up_nor_call_again(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -117,8 +116,7 @@ def test_a_snapshot_outlasts_a_worker_that_can_neither_say_that_it_hangs_up_nor_
         with monkeypatch.context() as patch:
             hang_up_before_reading(patch, 3, then_raises=True, says_so=False)
             assert await job.changed.until(lambda: job.errors, 20)
-        if (step := await step_of(restart(cluster, history), history, 20)) != 2:
-            raise NotSavedError(f"The restart has resumed from step {step}.")
+        assert await step_of(restart(cluster, history), history, 20) == 2
 
     play(script, SHAPE)
 
@@ -146,7 +144,7 @@ def test_saves_that_fail_meanwhile_are_not_blamed_on_the_program(verb: Any, monk
     play(script, SHAPE)
 
 
-def test_a_rollback_that_goes_on_afterwards_discards_it(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_rollback_that_goes_on_afterwards_keeps_it_too(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
         await outcomes(job := Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True)), 2)
@@ -155,13 +153,13 @@ def test_a_rollback_that_goes_on_afterwards_discards_it(monkeypatch: pytest.Monk
             await asyncio.sleep(40)
         assert not job.errors and [each.ended < cluster.loop.now for each in history.restores] == [True, True]
         job.kill()
-        assert await step_of(restart(cluster, history), history, 5) == 1
+        assert await step_of(restart(cluster, history), history, 5) == 2
 
     play(script, SHAPE)
 
 
 @pytest.mark.parametrize("seconds_to_restart", [1, 70, 900])
-def test_a_rollback_stands_if_its_worker_hangs_up_in_place_of_saying_so_and_dies(
+def test_so_does_one_whose_worker_hangs_up_as_it_returns_and_dies(
     seconds_to_restart: float, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def script(cluster: Cluster, history: History) -> None:
@@ -177,7 +175,7 @@ def test_a_rollback_stands_if_its_worker_hangs_up_in_place_of_saying_so_and_dies
         assert not job.errors and [each.ended < cluster.loop.now for each in history.restores] == [True, True]
         job.kill()
         await asyncio.sleep(seconds_to_restart)
-        assert await step_of(restart(cluster, history), history, 20) == 1
+        assert await step_of(restart(cluster, history), history, 20) == 2
 
     play(script, SHAPE)
 

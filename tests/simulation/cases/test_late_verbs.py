@@ -89,7 +89,6 @@ def test_a_rewind_that_is_tried_again_after_the_restart_s_commits_happens_once(c
     play(script, Shape(domains=3))
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="A second command is a second rewind.")
 def test_a_rewind_that_an_operator_asks_for_again_spares_the_restarted_job() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await keep(cluster, history, 3)
@@ -103,8 +102,7 @@ def test_a_rewind_that_an_operator_asks_for_again_spares_the_restarted_job() -> 
                 Job(cluster, history, MODEL, Program(actions, 1))
                 await asyncio.sleep(30)
         await asyncio.sleep(90)
-        if (await call(cluster, Find("main", None), Found)).checkpoint.step == 1:
-            raise LookupError("The restarted job was fenced.")
+        assert (await call(cluster, Find("main", None), Found)).checkpoint.step > 1, "the restarted job was fenced"
 
     play(script, Shape(domains=3))
 

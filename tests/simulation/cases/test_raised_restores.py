@@ -1,20 +1,15 @@
-"""A job's own restore discards its snapshots by returning, and the store knows of that before it does."""
+"""A job's own restore only reads. However it ends, the held snapshot stays, and only timers pass it over."""
 
 import asyncio
-import copy
 from collections.abc import Callable
 from typing import Any
 
 import pytest
 
-from shardline.agent import calls
-from shardline.agent.launch import HostLaunch, Worker
+from shardline.agent.save.upload import Uploader
 from shardline.agent.server import Conversation
-from shardline.agent.worker_channel import Call
-from shardline.errors import NotSavedError, UnavailableError
+from shardline.errors import UnavailableError
 from shardline.protocol import agent_api as api
-from shardline.protocol.coordinator_api import HostStatusReply
-from simulation.cases.test_kept import call
 from simulation.cases.test_outages import change_leader, cut_off, flush, restart, step_of, warnings_of
 from simulation.cases.test_serving import heal, raise_in_a_restore_unheard
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
@@ -23,7 +18,6 @@ from simulation.history import History
 from simulation.outages import begin_outage, end_outage
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
-from simulation.snapshot_checks import launches_on
 from simulation.worker import Worker as SimulatedWorker
 
 SHAPE = Shape(domains=3, hosts=2, is_warm=False)
@@ -99,7 +93,7 @@ def test_it_outlasts_one_of_the_nodes_in_which_the_restore_raises_and_the_job_en
     play(script, SHAPE)
 
 
-def test_a_restore_that_returned_only_on_the_lost_host_has_discarded_the_snapshot() -> None:
+def test_a_restore_that_returned_only_on_the_lost_host_keeps_the_snapshot() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         job = await roll_back_soon(cluster, history)
         cluster.network.cuts.append(({"host0"}, {*cluster.nodes.values(), "host1"}))
@@ -109,153 +103,113 @@ def test_a_restore_that_returned_only_on_the_lost_host_has_discarded_the_snapsho
         cluster.power_off("host1")
         assert await job.changed.until(lambda: bool(job.errors), 10)
         await lose_host_1(cluster, job)
-        assert await step_of(restart(cluster, history), history, 20) == 1
-
-    play(script, SHAPE)
-
-
-def test_a_restore_that_the_store_cannot_record_raises_and_discards_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
-    async def script(cluster: Cluster, history: History) -> None:
-        async def ask_in_an_outage(launch: HostLaunch, worker: Worker, call: Call) -> None:
-            cut_off(cluster, cluster.hosts)
-            await may_return(launch, worker, call)
-
-        job, may_return = await roll_back_soon(cluster, history), calls.may_return
-        with monkeypatch.context() as patch:
-            patch.setattr(calls, "may_return", ask_in_an_outage)
-            assert await job.changed.until(lambda: len(job.errors) == 2, 20)
-        await asyncio.sleep(10)
-        await lose_host_1(cluster, job)
         assert await step_of(restart(cluster, history), history, 20) == 2
 
     play(script, SHAPE)
 
 
-@pytest.mark.parametrize("waits", ["before its call", "for its pin", "for its bytes", "to return"])
-def test_a_restore_raises_on_a_slow_rank_once_the_snapshot_was_committed_after_all(
-    waits: str, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("message", [api.Resolve, api.Read, api.Copied, api.RestoreDone])
+def test_it_outlasts_an_outage_at_any_moment_of_the_restore_and_then_a_lost_host(
+    message: type, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        async def until_committed() -> None:
-            while not any(each.attempt.is_snapshot for each in history.commits):
-                await asyncio.sleep(0.1)
-            await asyncio.sleep(1)  # the rank hears of that commit
+        def hear_in_an_outage(self: Conversation, heard: api.FromWorker, memory: None) -> None:
+            if isinstance(heard, message):
+                cut_off(cluster, cluster.hosts)
+            hear(self, heard, memory)
 
-        async def restore_late(self: SimulatedWorker, *arguments: Any, **options: Any) -> int | None:
-            if waits == "before its call" and is_slow(self):
-                await until_committed()
-            return await restore(self, *arguments, **options)
+        job, hear = await roll_back_soon(cluster, history), Conversation.hear
+        with monkeypatch.context() as patch:
+            patch.setattr(Conversation, "hear", hear_in_an_outage)
+            await asyncio.sleep(20)
+        assert cluster.network.cuts
+        await lose_host_1(cluster, job)
+        assert await step_of(new := restart(cluster, history), history, 20) == 2 and not warnings_of(cluster, new)
 
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("late", [api.Resolve, api.Read])
+def test_a_slow_rank_gets_the_pinned_step_though_the_snapshot_is_committed_meanwhile(
+    late: type, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
         async def ask_late(self: SimulatedWorker, make: Callable[[int], api.Ask], *arguments: Any) -> Any:
-            if isinstance(make(0), api.Read) and self.protocol.member.rank == 0 and not has_raised:
-                has_raised.append(True)
+            if isinstance(make(0), api.Read) and self.protocol.member.rank == 0:
                 raise UnavailableError("This rank's restore fails.")
-            late = {"for its pin": api.Resolve, "for its bytes": api.Read, "to return": api.MayReturn}.get(waits)
-            if type(make(0)) is late and is_slow(self):
-                await until_committed()
+            while isinstance(make(0), late) and self.protocol.member.rank == 1 and len(history.commits) < 2:
+                await asyncio.sleep(1)
             return await ask(self, make, *arguments)
 
-        def is_slow(worker: SimulatedWorker) -> bool:
-            return worker.protocol.member.rank == 1 and worker.protocol.has_taken_snapshots
-
-        has_raised: list[bool] = []
-        job, restore, ask = await roll_back_soon(cluster, history), SimulatedWorker.restore, SimulatedWorker._ask
-        monkeypatch.setattr(SimulatedWorker, "restore", restore_late)
-        monkeypatch.setattr(SimulatedWorker, "_ask", ask_late)
-        assert await job.changed.until(lambda: bool(job.errors), 10)
-        assert await step_of(restart(cluster, history), history, 40) == 2
-        assert await job.changed.until(lambda: len(job.errors) == 2, 10), "the restore has returned on rank 1"
-        assert job.errors[1].startswith("LaunchError") and "nothing was rolled back" in job.errors[1]
-
-    play(script, SHAPE)
-
-
-def test_a_late_request_to_return_does_not_discard_a_snapshot_that_was_given_back() -> None:
-    async def script(cluster: Cluster, history: History) -> None:
-        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
-        job = Job(cluster, history, MODEL, Program(actions, 2, timeout=4, ignores_errors=True, uses_all_hosts=True))
-        await outcomes(job, 2)
-        begin_outage(cluster, "hosts cut off from the nodes")
-        await asyncio.sleep(2)
-        late = copy.deepcopy(launches_on(cluster, "host0")[0]._describe())
-        late.members[0].is_returning = True
-        await asyncio.sleep(5)
-        heal(cluster)
-        await call(cluster, late, HostStatusReply)
-        await asyncio.sleep(1)
-        job.kill()
+        job, ask = await roll_back_soon(cluster, history), SimulatedWorker._ask
+        with monkeypatch.context() as patch:
+            patch.setattr(SimulatedWorker, "_ask", ask_late)
+            await asyncio.sleep(10)
+        assert len(job.errors) == 1 and [each.version.step for each in history.restores if each.version] == [1]
         assert await step_of(restart(cluster, history), history, 20) == 2
 
     play(script, SHAPE)
 
 
-async def miss_the_answer_and_lose_a_host(cluster: Cluster, history: History, monkeypatch: pytest.MonkeyPatch) -> Job:
-    """The store lets the restore return, and no rank hears that. Return the restart."""
-
-    async def ask_unanswered(launch: HostLaunch, worker: Worker, call: Call) -> None:
-        worker.member.is_returning = True
-        launch.report_status(urgently=True)
-        await asyncio.sleep(1)
-        cut_off(cluster, cluster.hosts)
-
-    job = await roll_back_soon(cluster, history)
-    with monkeypatch.context() as patch:
-        patch.setattr(calls, "may_return", ask_unanswered)
-        assert await job.changed.until(lambda: len(job.errors) == 2, 20)
-    await lose_host_1(cluster, job)
-    return restart(cluster, history)
+def committed_steps(history: History) -> list[int]:
+    return [each.attempt.step for each in history.commits]
 
 
-def test_a_restart_is_warned_if_the_restore_may_have_returned_on_the_lost_host(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("cause", ["death", "close", "flush", "a lost mirror"])
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_no_timer_commits_it_after_the_restore_but(cause: str, changes_leader: bool) -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        await step_of(new := await miss_the_answer_and_lose_a_host(cluster, history, monkeypatch), history, 20)
-        assert ["snapshot of step 2" in each for each in warnings_of(cluster, new)] == [True, True]
-
-    play(script, SHAPE)
-
-
-@pytest.mark.parametrize("then", ["another restore raises and a host is lost", "the pin expires"])
-def test_a_leave_to_return_that_no_rank_has_used_costs_no_snapshot_later(
-    then: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    async def script(cluster: Cluster, history: History) -> None:
-        async def ask_unanswered(launch: HostLaunch, worker: Worker, call: Call) -> None:
-            worker.member.is_returning = True
-            launch.report_status(urgently=True)
-            if then == "the pin expires":
-                await asyncio.sleep(1)
-                cut_off(cluster, cluster.hosts)
-
-        def count_raised() -> int:
-            return sum(each.has_raised for each in history.restores)
-
-        again = [Action("restore", after_seconds=5)] * (then != "the pin expires")
-        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), *again, FOR_GOOD]
-        job = Job(cluster, history, MODEL, Program(actions, 2, timeout=4, ignores_errors=True, uses_all_hosts=True))
-        with monkeypatch.context() as patch:
-            patch.setattr(calls, "may_return", ask_unanswered)
-            assert await job.changed.until(lambda: count_raised() == 2, 20)
-        if again:
-            await asyncio.sleep(4)
-            begin_outage(cluster, "hosts cut off from the nodes")
-            await asyncio.sleep(2)
-            cut_off(cluster, cluster.hosts)
-            assert await job.changed.until(lambda: count_raised() == 4, 20)
-            await lose_host_1(cluster, job)
-        else:
+        last = Action("restore", after_seconds=100) if cause == "close" else FOR_GOOD
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), last]
+        job = Job(cluster, history, MODEL, Program(actions, 2, keep_last=1, commit_every=10, uses_all_hosts=True))
+        await asyncio.sleep(5)
+        if changes_leader:
+            change_leader(cluster)
+        await asyncio.sleep(90)
+        assert committed_steps(history) == [1]
+        if cause == "death":
             job.kill()
-            await asyncio.sleep(700)
-            heal(cluster)
-        assert await step_of(restart(cluster, history), history, 40) == 2
+        elif cause == "flush":
+            assert await flush(cluster) == 2
+        elif cause == "a lost mirror":
+            cluster.kill("agent@host1")
+        await asyncio.sleep(30)
+        assert committed_steps(history) == [1, 2] and not job.close_errors
+        reader = Job(cluster, history, MODEL, Program([Action("restore", step=1)], 1, read_only=True))
+        assert await step_of(reader, history, 20) == 1, "it has retired the step that the job went back to"
 
     play(script, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Nobody can know whether the last answer has arrived.")
-def test_the_snapshot_is_committed_if_no_rank_heard_that_it_may_return(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("commit_every", [10, 1200])
+def test_a_restore_ends_the_commit_that_a_timer_has_begun(commit_every: float, monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        if await step_of(await miss_the_answer_and_lose_a_host(cluster, history, monkeypatch), history, 20) != 2:
-            raise NotSavedError("The restart has resumed from the last commit.")
+        async def upload_slowly(*arguments: Any) -> Any:
+            begun.append(cluster.loop.now)
+            await asyncio.sleep(40)
+            return await upload(*arguments)
+
+        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=35), FOR_GOOD]
+        await outcomes(Job(cluster, history, MODEL, Program(actions, 2, commit_every=commit_every)), 2)
+        upload, begun = Uploader.upload, list[float]()
+        with monkeypatch.context() as patch:
+            patch.setattr(Uploader, "upload", upload_slowly)
+            await asyncio.sleep(200)
+        assert begun and max(begun) < history.restores[0].began and committed_steps(history) == [1]
+        assert await flush(cluster) == 2
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize(("then", "step"), [("snapshot", 2), ("save", 2), ("rewind", 1), ("a failed snapshot", 3)])
+def test_only_a_later_step_or_a_rewind_takes_its_place(then: Any, step: int) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        later = Action("snapshot", overrun_by=0) if then == "a failed snapshot" else Action(then)
+        actions = [Action("save"), Action("snapshot"), Action("snapshot"), Action("restore"), later, FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True))
+        await asyncio.sleep(10)
+        job.kill()
+        assert await step_of(restart(cluster, history), history, 20) == step
 
     play(script, SHAPE)
 
@@ -267,94 +221,5 @@ def test_a_rollback_returns_on_full_disks() -> None:
         await asyncio.sleep(4.5)
         assert not job.errors and [each.ended < cluster.loop.now for each in history.restores] == [True, True]
         heal(cluster)
-
-    play(script, SHAPE)
-
-
-def test_a_restore_that_returns_while_its_worker_has_hung_up_discards_the_snapshot(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    async def script(cluster: Cluster, history: History) -> None:
-        async def raise_on_rank_0(self: SimulatedWorker, make: Callable[[int], api.Ask], *arguments: Any) -> Any:
-            if isinstance(make(0), api.Read) and self.protocol.member.rank == 0:
-                raise UnavailableError("This rank's restore fails.")
-            return await ask(self, make, *arguments)
-
-        def hang_up(self: Conversation, message: api.FromWorker, memory: None) -> None:
-            """The agent sees the socket close in place of the news, and hears that from the next connection."""
-
-            def call_again() -> None:
-                self._worker.member.left = False
-                hear(self, message, memory)
-
-            if not (isinstance(message, api.RestoreDone) and message.rolled_back):
-                hear(self, message, memory)
-                return
-            begin_outage(cluster, "hosts cut off from the nodes")
-            self._worker.member.left = True
-            self._launch.report_status(urgently=True)
-            asyncio.get_running_loop().call_later(1, call_again)
-
-        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
-        job = Job(cluster, history, MODEL, Program(actions, 2, ignores_errors=True, uses_all_hosts=True))
-        await outcomes(job, 2)
-        ask, hear = SimulatedWorker._ask, Conversation.hear
-        monkeypatch.setattr(SimulatedWorker, "_ask", raise_on_rank_0)
-        monkeypatch.setattr(Conversation, "hear", hang_up)
-        await asyncio.sleep(5)
-        assert sorted(each.has_raised for each in history.restores) == [False, True]
-        heal(cluster)
-        job.kill()
-        await asyncio.sleep(60)
-        if any(each.attempt.is_snapshot for each in history.commits):
-            raise LookupError("The snapshot is committed, though the restore has returned on rank 1.")
-
-    play(script, SHAPE)
-
-
-@pytest.mark.parametrize("is_cut_off", [False, True])
-@pytest.mark.parametrize("away_seconds", [0, 1, 30])
-def test_a_worker_that_cannot_send_its_news_never_returns_from_a_restore_whose_snapshot_commits(
-    away_seconds: float, is_cut_off: bool, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """With `is_cut_off`, its agent tells the leader that it has left, and then hears no more."""
-
-    async def script(cluster: Cluster, history: History) -> None:
-        async def raise_on_rank_0(self: SimulatedWorker, make: Callable[[int], api.Ask], *arguments: Any) -> Any:
-            if isinstance(make(0), api.Read) and self.protocol.member.rank == 0:
-                raise UnavailableError("This rank's restore fails.")
-            return await ask(self, make, *arguments)
-
-        def send_or_hang_up(self: SimulatedWorker, message: Any, memory: Any) -> bool:
-            if isinstance(message, api.RestoreDone) and message.rolled_back and self._link and not has_failed:
-                has_failed.append(True)
-                link, self._link, self.away_seconds = self._link, None, away_seconds
-                link.to_agent.put_nowait(None)
-            return send(self, message, memory)
-
-        def take_news(self: HostLaunch, old: Any, view: Any) -> None:
-            if is_cut_off and has_failed and any(each.member.rank == 1 for each in self.workers.values()):
-                cluster.network.cuts.append(({"host1"}, set(cluster.coordinators)))
-                self.view = old
-            else:
-                take(self, old, view)
-
-        has_failed: list[bool] = []
-        ask, send, take = SimulatedWorker._ask, SimulatedWorker._send, HostLaunch._take_news
-        monkeypatch.setattr(SimulatedWorker, "_send", send_or_hang_up)
-        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
-        job = Job(cluster, history, MODEL, Program(actions, 2, timeout=90, ignores_errors=True, uses_all_hosts=True))
-        await outcomes(job, 2)
-        monkeypatch.setattr(SimulatedWorker, "_ask", raise_on_rank_0)
-        with monkeypatch.context() as patch:
-            patch.setattr(HostLaunch, "_take_news", take_news)
-            await asyncio.sleep(60)
-        heal(cluster)
-        await asyncio.sleep(20)
-        assert has_failed and all(each.has_raised or each.ended < cluster.loop.now for each in history.restores)
-        job.kill()
-        await asyncio.sleep(60)
-        has_returned = not all(each.has_raised for each in history.restores)
-        assert has_returned != any(each.attempt.is_snapshot for each in history.commits)
 
     play(script, SHAPE)

@@ -1,9 +1,9 @@
-"""A job rolls back without the store, and only the steps of its calls show that."""
+"""A job rolls back without the store, and only the generation or the steps of its calls show that."""
 
 import pytest
 
 from simulation.cases.test_outages import SHAPE
-from simulation.cases.test_tries_after_a_failover import TwoRanks
+from simulation.cases.test_two_tries import TwoRanks
 from simulation.cluster import Cluster
 from simulation.history import History
 from simulation.scenario import play
@@ -48,7 +48,25 @@ def test_a_call_that_only_one_rank_has_repeated_costs_no_later_save() -> None:
         for rank in (0, 0, 1):
             await job.begin(rank, 9, pause=3)
         for step in (10, 11):
-            assert await job.save(step, reads_between=(0,))
-            await job.read_alone(1)
+            assert await job.save(step)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("next_step", [6, 10, 11])
+@pytest.mark.parametrize("changes_the_leader", [False, True])
+@pytest.mark.parametrize("is_snapshot", [False, True])
+def test_a_higher_generation_ends_the_try_that_a_rank_has_left_out(
+    is_snapshot: bool, changes_the_leader: bool, next_step: int
+) -> None:
+    async def script(cluster: Cluster, _: History) -> None:
+        await (job := TwoRanks(cluster, is_snapshot)).join()
+        first_try = await job.begin(0, 10)
+        if changes_the_leader:
+            await job.change_the_leader()
+        await job.begin(1, next_step, generation=1)
+        assert first_try.wait(0).status == "failed" and "generation=1" in first_try.wait(0).reason
+        assert await job.has_succeeded(await job.begin(0, next_step, generation=1))
+        assert await job.save(10, generation=1) and await job.save(12), "ranks need only agree"
 
     play(script, SHAPE)

@@ -95,22 +95,12 @@ def test_a_job_that_hangs_has_its_last_snapshot_rescued_and_keeps_its_ordinary_c
     play(script, SHAPE)
 
 
-def test_a_launch_s_own_restore_discards_its_snapshots() -> None:
-    async def script(cluster: Cluster, history: History) -> None:
-        job = start(cluster, history, [Action("save"), Action("snapshot"), Action("restore"), FOR_GOOD])
-        await job.changed.until(lambda: job.action == 3, None)
-        job.kill()
-        assert await restored_step(cluster, history) == 1
-
-    play(script, SHAPE)
-
-
 @pytest.mark.parametrize(("before", "after", "step"), [(0, 0, 2), (1, 0, 1), (0, 1, 1)])
 def test_a_restore_of_a_step_that_is_not_there_discards_no_snapshot(before: int, after: int, step: int) -> None:
-    """Nor does it bring back one that another restore has discarded, or protect one from the next."""
+    """Nor does it bring back one that a rewind has discarded, or protect one from the next."""
 
     async def script(cluster: Cluster, history: History) -> None:
-        restores = [*[Action("restore")] * before, Action("restore", step=99), *[Action("restore")] * after]
+        restores = [*[Action("rewind")] * before, Action("restore", step=99), *[Action("rewind")] * after]
         job = start(cluster, history, [Action("save"), Action("snapshot"), *restores, FOR_GOOD])
         await job.changed.until(lambda: job.action == 2 + len(restores), None)
         job.kill()

@@ -13,11 +13,11 @@ from shardline.agent.save.memory import require_room_for_snapshots
 from shardline.agent.save.state import HostSaveState, Staging, StateOnHost
 from shardline.agent.save.upload import Uploader, fingerprints
 from shardline.errors import DataLossError, ShardlineError, StagingError
-from shardline.format.records import Attempt, OtherRestores, SaveId, SaveOutcome, Status
+from shardline.format.records import Attempt, SaveId, SaveOutcome, Status
 from shardline.format.timeline import HostTrace
 from shardline.limits import ARENAS, JOB_REQUEST_BYTES_MAX, MIB
 from shardline.plan.ranks import name_ranks
-from shardline.protocol.agent_api import Decided
+from shardline.protocol.agent_api import Decided, Uploading
 from shardline.protocol.coordinator_api import (
     HostSave,
     LaunchId,
@@ -28,6 +28,7 @@ from shardline.protocol.coordinator_api import (
     PartFailure,
     PutTrace,
     UploadGrant,
+    Withdrawal,
 )
 from shardline.protocol.messages import as_shardline_error
 from shardline.runtime.tasks import TaskScope
@@ -102,11 +103,10 @@ class HostSaves:
                 self._give_up(other, _TAKEN, "skipped")
         self._report_status(self._has_everyone(part))
 
-    def note_restored_since(self, rank: int, attempt: Attempt, other_restores: OtherRestores | None) -> None:
-        """Once the leader has all ranks of a save, no later try can join it."""
-        part = self.own.get(attempt)
-        if part and rank in part.stagings and not (part.upload or part.status):
-            part.stagings[rank].staged.other_restores = other_restores
+    def withdraw(self, attempt: Attempt, withdrawal: Withdrawal) -> None:
+        """Once the leader has all ranks of a save, no later try can join it, and so it stays."""
+        if (part := self.own.get(attempt)) and not (part.upload or part.status):
+            part.withdrawal = withdrawal
             self._report_status(True)
 
     def refuse(self, outcome: SaveOutcome) -> None:
@@ -223,6 +223,8 @@ class HostSaves:
         part.move(StateOnHost.UPLOADING)
         part.bytes_before_upload = part.span_recorder.stats.total_bytes
         part.upload, part.uploading = upload, self._background.spawn(run())
+        if not part.attempt.is_snapshot:
+            part.tell_workers(Uploading(part.attempt))
 
     def _follow_mirror(self, part: HostSaveState, view: LaunchView, partner: str) -> None:
         async def run() -> None:
@@ -306,9 +308,7 @@ class HostSaves:
         part.move(StateOnHost.DONE)
         if report and outcome.status == "failed":
             self._context.warm_cache.settle(SaveId(self._launch.run, report.upload.serial), outcome)
-        for staging in part.stagings.values():
-            if staging.channel:
-                staging.channel.send(Decided(outcome))
+        part.tell_workers(Decided(outcome))
         if outcome.status not in ("held", "staged"):
             log.info("Step %d of %r: %s. %s", attempt.step, self._launch.run, outcome.status, outcome.reason)
         if outcome.status == "failed" and (host_trace := self._host_trace(part)):

@@ -9,7 +9,7 @@ from shardline.agent.tracing import SpanRecorder
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.format.records import Attempt
 from shardline.format.timeline import HostTrace
-from shardline.protocol.agent_api import Staged, Whole
+from shardline.protocol.agent_api import News, Staged, Whole
 from shardline.protocol.coordinator_api import (
     Fingerprints,
     HostSave,
@@ -17,6 +17,7 @@ from shardline.protocol.coordinator_api import (
     SnapshotStatus,
     UploadGrant,
     UploadResult,
+    Withdrawal,
 )
 from shardline.rpc.host_channel import Arena
 from shardline.runtime import clock
@@ -74,6 +75,7 @@ class HostSaveState:
         self.uploading: asyncio.Task[None] | None = None
         self.report: UploadResult | None = None
         self.failure: PartFailure | None = None
+        self.withdrawal: Withdrawal | None = None
         self.span_recorder = SpanRecorder()
         self.may_have_reported = False
         """Until an agent reports the upload, the save cannot commit, so this host may fail it without the leader."""
@@ -152,9 +154,12 @@ class HostSaveState:
         """Tell the workers the status before the part is copied anywhere, so that they can repeat it to a new agent."""
         if self.status is None or (status.outcome and not self.status.outcome):
             self.status = status
-            for staging in self.stagings.values():
-                if staging.channel:
-                    staging.channel.send(Whole(status))
+            self.tell_workers(Whole(status))
+
+    def tell_workers(self, news: News) -> None:
+        for staging in self.stagings.values():
+            if staging.channel:
+                staging.channel.send(news)
 
     def host_trace(self, host: str, ranks: set[int]) -> HostTrace | None:
         """Return this host's trace of the save. `ranks` are all of its ranks, whether or not they have staged."""
@@ -184,8 +189,7 @@ class HostSaveState:
             has_mirror_failed=self.has_mirror_failed,
             is_urgent=is_urgent,
             stall_seconds=max(each.stall_seconds for each in everyone),
-            other_restores={
-                rank: others for rank, each in self.stagings.items() if (others := each.staged.other_restores)
-            },
+            withdrawal=self.withdrawal,
+            previous=[] if self.is_mirror else list(dict.fromkeys(each.previous for each in everyone)),
             fingerprints=None if self.status else self.fingerprints,
         )

@@ -9,9 +9,8 @@ from typing import NamedTuple
 import msgspec
 
 from shardline.coordinator.launch.membership import Membership
-from shardline.coordinator.launch.tries import CompleteSave, Tries
 from shardline.coordinator.status.traces import TraceBuilder
-from shardline.format.records import Attempt, OtherRestores, ResumePoint, SaveOutcome
+from shardline.format.records import Attempt, ResumePoint, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_absent, name_ranks
 from shardline.protocol.coordinator_api import (
@@ -19,9 +18,9 @@ from shardline.protocol.coordinator_api import (
     HostSave,
     PartFailure,
     SlowHost,
-    SnapshotOutcome,
     UploadGrant,
     UploadResult,
+    Withdrawal,
 )
 
 _LATE_SECONDS = 10.0
@@ -72,8 +71,9 @@ class SaveBarrier:
         self._restored_until: float | None = None
         self._unequal_until: float | None = None
         self._staged: set[int] = set()
-        self._other_restores: dict[int, OtherRestores] = {}
-        self._among_tries: CompleteSave | None = None
+        self._withdrawals: dict[Withdrawal, list[int]] = {}
+        """With the ranks of the first host that has reported each."""
+        self._previous: set[Attempt | None] = set()
         self._part_of: dict[int, bytes] = {}
         self._plan_digest: bytes | None = None
 
@@ -86,7 +86,9 @@ class SaveBarrier:
         self.has_latecomers |= save.latecomers > 0
         self.stall_seconds = max(self.stall_seconds, save.stall_seconds)
         self.resumed.update(save.resumed)
-        self._other_restores.update(save.other_restores)
+        self._previous.update(save.previous)
+        if save.withdrawal:
+            self._withdrawals.setdefault(save.withdrawal, save.ranks)
         if save.latecomers < len(save.ranks):
             self._late_until = None
         holder = PartHolder(agent, save.is_mirror)
@@ -116,17 +118,19 @@ class SaveBarrier:
     def unstaged_ranks(self) -> set[int]:
         return set(range(self._world_size)) - self._staged
 
-    def require_one_try(self, tries: Tries, outcome: SnapshotOutcome | None = None) -> None:
-        """Raise if some ranks have staged this step before a rollback that its launch has not made, and some after.
-
-        A snapshot that has an `outcome` when it first comes here is an earlier leader's, and may be older than those in
-        `tries`. If that leader has held it, it has had every rank's word, and knew better from where to count.
-        """
-        if self._among_tries is None:
-            if outcome == "held":
-                return
-            self._among_tries = (Tries() if outcome else tries).add(self._staged, self._other_restores)
-        self._among_tries.require_one_try(self.attempt.step)
+    @property
+    def why_withdrawn(self) -> str:
+        """Say why this save could mix two tries at its step, if so. See `Withdrawal`."""
+        if ranks := self._withdrawals.get("restore"):
+            rollback = "a restore through another Checkpointer or a StorageReader"
+        elif (ranks := self._withdrawals.get("earlier step")) and len(self._previous) > 1:
+            rollback = "a return to an earlier step"
+        else:
+            return ""
+        return (
+            f"Step {self.attempt.step} was saved by {name_ranks(ranks)} before {rollback}, while other ranks had yet "
+            "to save it. That could mix two tries at the step. All ranks must save alike."
+        )
 
     def layout_digests(self) -> list[bytes]:
         return sorted(self.parts, key=lambda digest: min(self.parts[digest].ranks))
@@ -223,6 +227,8 @@ class SaveBarrier:
         for other in others:
             if ahead := self._ranks_gone_on_to(other):
                 reason = f"Step {step} lacks {name_ranks(ahead)}, which went on to step {other.attempt.step}."
+                if (theirs := other.attempt.generation) != (ours := self.attempt.generation):
+                    reason += f" That call had generation={theirs} and this one {ours}. All ranks must pass the same."
                 return SaveOutcome(self.attempt, "failed", reason, overdue=True, is_invalid=True)
         return None
 
@@ -232,12 +238,16 @@ class SaveBarrier:
         step = self.attempt.step
         if absent := name_absent(self._staged, self._world_size):
             reason = f"Step {step} passed its deadline without a word from {absent}."
-            # A rank that is paused or cut off is no fault of the program's. One that is in touch has not called `save`.
-            is_left_out = len(self._membership.heard_ranks(now - LOST_HOST_SECONDS) | self._staged) >= self._world_size
-            return SaveOutcome(self.attempt, "failed", reason, overdue=True, is_invalid=is_left_out)
+            return self.without_absent_ranks(reason, now)
         slow = self._awaited(upload)
         waiting = f" while waiting for the upload of {name_ranks(slow)}" if slow else ""
         return SaveOutcome(self.attempt, "failed", f"Step {step} passed its deadline{waiting}.", overdue=True)
+
+    def without_absent_ranks(self, reason: str, now: float) -> SaveOutcome:
+        """A rank that is paused or cut off is no fault of the program's. One that is in touch has not called `save`."""
+        in_touch = self._membership.heard_ranks(now - LOST_HOST_SECONDS)
+        is_left_out = bool(absent := self.unstaged_ranks) and absent <= in_touch
+        return SaveOutcome(self.attempt, "failed", reason, overdue=True, is_invalid=is_left_out)
 
     def slowest_hosts(self, upload: UploadGrant | None, seconds: float) -> list[SlowHost]:
         """Some of the hosts that the save has been waiting for that long, with the ranks that it lacks of each."""
@@ -296,7 +306,7 @@ class SaveBarrier:
         mine, theirs = self.attempt, other.attempt
         if theirs.restores != mine.restores or other is self:
             return set()
-        if theirs.step > mine.step and not self._staged <= other._staged:
+        if (theirs.generation, theirs.step) > (mine.generation, mine.step) and not self._staged <= other._staged:
             # Each save waits for ranks that are in the other, so the ranks have not made the same calls. A mirror
             # proves no such thing, since the ranks' own host may not yet have reported its save to a new leader.
             is_mirrored = any(each.is_mirror for part in other.parts.values() for each in part.holders)

@@ -6,13 +6,13 @@ from dataclasses import dataclass
 
 from shardline.coordinator.records.rules import Intent
 from shardline.format.records import GivenPin, Launch, ResumePoint, RetentionChange
-from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, SILENT_WORKER_SECONDS
+from shardline.limits import CONTROL_SECONDS, SILENT_WORKER_SECONDS
 from shardline.plan.ranks import name_absent
 from shardline.protocol.coordinator_api import LaunchMember, Watch
 
 _STALL_SECONDS = 1.0
 _HUNG_UP_SECONDS = 60.0
-"""A worker that has hung up in a restore, and has not called again for this long, is taken to have ended it."""
+"""How long the pin of a worker stays, if its connection fails in a restore and it does not call again."""
 _MARK_BYTES = 4
 _MARKED_RANKS_MAX = 16384
 """The marks of a larger launch would take too much of the run's record."""
@@ -46,10 +46,8 @@ class Membership:
         """A digest of the members' nonces, set once every rank has joined. No member is removed after that."""
         self.closing: set[int] = set()
         self.closed: set[int] = set()
-        self.restores_done = self.rolled_back = 0
+        self.restores_done = 0
         """The highest that any member has reported."""
-        self.returning: dict[int, int] = {}
-        """For each rank that waits for it, the value that `Launch.returning` must have."""
         self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
         self._agents: dict[int, _Agent] = {}
         self._agent_of: dict[int, int] = {}
@@ -80,13 +78,8 @@ class Membership:
             self.save_deadline = max(self.save_deadline, member.save_deadline)
             self.wants_mirror &= member.mirror
         self.restores_done = max(self.restores_done, member.restores_done)
-        self.rolled_back = max(self.rolled_back, member.rolled_back)
-        if member.has_hung_up:  # its restore may raise for that very trouble, and it cannot say so
-            self.restores_done, self._hung_up_at[member.rank] = max(self.restores_done, _restores_begun(member)), now
-        if member.is_returning and not member.left:
-            self.returning[member.rank] = member.restores_done + 1
-        else:
-            self.returning.pop(member.rank, None)
+        if member.has_hung_up:
+            self._hung_up_at[member.rank] = now
         if member.is_closing:
             self.closing.add(member.rank)
         if member.has_closed and member.epoch:
@@ -227,10 +220,6 @@ class Membership:
         are_done = all(self._is_gone(each) or each.is_closing or each.restores_done > number for each in everyone)
         return len(everyone) == launch.world_size and are_done
 
-    def has_hung_up_in_a_restore(self) -> bool:
-        """Whether some rank could not say how its restore has ended. It may have used a leave to return."""
-        return any(each.has_hung_up and _restores_begun(each) > each.restores_done for each in self.members.values())
-
     def _is_gone(self, member: LaunchMember) -> bool:
         if member.has_hung_up:
             return (self._last_look or 0) - self._hung_up_at[member.rank] > _HUNG_UP_SECONDS
@@ -238,11 +227,6 @@ class Membership:
 
     def have_all_left_for_good(self, world_size: int) -> bool:
         return len(self.departed) == world_size and not any(each.has_hung_up for each in self.members.values())
-
-    def has_lost_a_host(self, now: float) -> bool:
-        """Whether the job has ended, and the host of some rank that never said so is silent."""
-        agents = {self._agent_of.get(rank, 0) for rank in self.members.keys() - self.departed} if self.departed else ()
-        return any(self.silence(agent, now) > LOST_HOST_SECONDS for agent in agents)
 
     def given_pins(self) -> list[GivenPin]:
         """The last pin that each rank has been given, oldest first."""
@@ -262,10 +246,6 @@ class Membership:
             _agree(max, (each.keep_daily for each in everyone)),
         )
         return Intent(resumed, self.may_overwrite(), any(each.is_import for each in everyone), retention)
-
-
-def _restores_begun(member: LaunchMember) -> int:
-    return max(member.restores_begun, member.last_pin.number + 1 if member.last_pin else 0)
 
 
 def _mark(member: LaunchMember) -> bytes:

@@ -106,7 +106,7 @@ class _Wait:
 
     def warning(self) -> str:
         saves = self.saves
-        lost, record = self._given_up or saves.lost_snapshot() or saves.snapshot_in_doubt(), saves.record
+        lost, record = self._given_up or saves.lost_snapshot(), saves.record
         if lost is None or (lost.step is not None and self.step not in (None, lost.step)):
             return ""
         what = "any snapshot" if lost.step is None else f"the snapshot of step {lost.step}"
@@ -125,8 +125,6 @@ class _Wait:
         saves = self.saves
         if not (saves.may_hide_work(now) or saves.may_hide_a_save(self._began)):
             return False
-        if self._streak.is_long(now) and saves.hasten_giving_back(is_restart=not self.is_read_only):
-            return True
         if self._streak.is_long(now) and not self.is_read_only:
             saves.give_up_hidden_work()
         if self._streak.is_long(now) and saves.are_holders_unheard and not saves.uncommitted_snapshots():
@@ -253,9 +251,9 @@ def _why_too_early(run: Run, saves: Saves, wait: Flushing, now: float) -> str:
     """Say why a flush cannot tell yet what this launch has staged, if so."""
     has_waited, token = wait.is_long(now), saves.record.token
     if saves.may_hide_work(now):
-        if not has_waited or saves.hasten_giving_back(is_restart=False):
+        if not has_waited:
             return f"The hosts of launch {token!r} have not told this leader what they hold. {_IF_GONE}"
-        if saves.are_holders_unheard or saves.snapshot_in_doubt():
+        if saves.are_holders_unheard:
             raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer. {_IF_GONE}")
     partial = (each.barrier for each in saves.in_flight() if not each.is_whole)
     is_untold = any(saves.membership.may_have_untold_news(each.unstaged_ranks, wait.began) for each in partial)
@@ -283,5 +281,5 @@ def _choose_target(launches: Mapping[str, Saves], now: float) -> tuple[str, int]
 
 
 def _not_saved(run: Run, cause: str) -> NotSavedError:
-    cause = cause or "The job has rolled it back, or its hosts do not answer."
+    cause = cause or "The job has rewound the run, or its hosts do not answer."
     return NotSavedError(f"The newest snapshot or save of run {run.name!r} cannot be committed. {cause}")

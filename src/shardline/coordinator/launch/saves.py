@@ -18,7 +18,6 @@ from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.patience import Flushing, Patience, Streak
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
-from shardline.coordinator.launch.tries import RestoredApartError, Tries
 from shardline.coordinator.records import rules
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveId, SaveOutcome, Unsaved
@@ -56,7 +55,6 @@ _NEWS_KEPT = 32
 _STALLED_SECONDS = 60.0
 _REFUSALS_SECONDS = 1.0
 """A host repeats its old refusals in the status that follows its first."""
-_IN_DOUBT = "Its job's own restore raised on some ranks, but may have returned on others."
 
 
 class Saves:
@@ -85,15 +83,12 @@ class Saves:
         self._hosts_due: float | None = None
         """None unless the launch began under another leader. With snapshots, it is infinite until a host calls."""
         self._keeps_all_snapshots = self._are_hosts_given_up = False
-        self._hastened = 0
-        """The count of the launch's restores when somebody last gave up waiting for the end of one."""
         self._launch = launch
         self._context = context
         self._records = context.records
         self._figures = context.figures[launch.run]
         self.wake = wake
         self._planner = Planner()
-        self._tries = Tries()
         self._is_accepted = False
         self._forgotten_until, self._refusals_due = (-1, 0), -math.inf
         self._endings: dict[Attempt, SaveOutcome] = {}
@@ -169,8 +164,6 @@ class Saves:
         """Like `awaits_hosts`, but it never gives up hosts that may have the rest of a snapshot, or a later one."""
         is_unheard = self._hosts_due is not None and self.membership.digest != self.record.roster
         is_fenced = rules.why_fenced(self._records.run(self._launch.run), self.record)
-        if not is_fenced and self._snapshots_in_doubt():
-            return True  # the other ranks have yet to say whether their restores have raised too
         return is_unheard and not is_fenced and (self.awaits_hosts(now) or bool(self.uncommitted_snapshots()))
 
     def summon_hosts(self, now: float) -> None:
@@ -203,16 +196,6 @@ class Saves:
     def give_up_hidden_work(self) -> None:
         """A restart goes on without word from the hosts. Others need not wait either, until some host calls."""
         self._are_hosts_given_up = True
-        self.give_up(self._snapshots_in_doubt(), _IN_DOUBT)
-
-    def hasten_giving_back(self, is_restart: bool) -> bool:
-        """Stop waiting for the ranks that are still in a restore. Return whether some snapshot will be given back.
-
-        Only a restart may do this to a job that has lost no rank.
-        """
-        if is_due := bool(is_restart or self.membership.departed) and any(map(self._is_due_back, self.snapshots())):
-            self._hastened = self.record.restores
-        return is_due and not rules.why_fenced(self._records.run(self._launch.run), self.record)
 
     @property
     def are_holders_unheard(self) -> bool:
@@ -245,7 +228,7 @@ class Saves:
         rescued = newest[0].sequence if newest and self.schedule.is_rescue else 0
         subject = self.record.committed_sequence, self.schedule.is_requested, rescued
         self._patience.look(subject, opened.mark if opened else 0, is_readable and is_due, now)
-        self.is_stranded = not all(self._can_be_tried(each, now) for each in self._snapshots_kept())
+        self.is_stranded = not all(self._can_be_tried(each, now) for each in self.uncommitted_snapshots())
         is_advancing = opened and self._patience.is_advancing
         self.time_counts = is_readable and not (is_awaited or is_advancing or self.is_stranded)
 
@@ -297,10 +280,6 @@ class Saves:
             self._unsaved, self._hosts_due = lost, None
         return lost
 
-    def snapshot_in_doubt(self) -> Unsaved | None:
-        newest = self._snapshots_in_doubt()[-1:]
-        return Unsaved(newest[0].attempt.step, newest[0].sequence, _IN_DOUBT) if newest else None
-
     def lost_snapshot(self) -> Unsaved | None:
         """The launch's newest snapshot, if that can never commit, and nothing later has taken its place."""
         lost, record = self._unsaved, self.record
@@ -311,7 +290,7 @@ class Saves:
 
     def unsaved(self) -> Unsaved | None:
         """What a restart must still know of this launch once the leader has dropped the rest."""
-        if self._snapshots_kept() or self.are_holders_unheard:
+        if self.uncommitted_snapshots() or self.are_holders_unheard:
             return self._what_silent_hosts_have()
         return self.lost_snapshot()
 
@@ -334,12 +313,8 @@ class Saves:
 
     def uncommitted_snapshots(self) -> list[LeaderSave]:
         record = self.record
-        return [each for each in self._snapshots_kept() if not rules.why_undone(record, each.attempt)]
-
-    def _snapshots_kept(self) -> list[LeaderSave]:
-        """The uncommitted ones, and those that a restore has barred but may yet give back."""
-        committed = self.record.committed_sequence
-        return [each for each in self.snapshots() if each.sequence > committed and not each.is_given_up]
+        later = (each for each in self.snapshots() if each.sequence > record.committed_sequence)
+        return [each for each in later if not (each.is_given_up or rules.why_undone(record, each.attempt))]
 
     def barred_sequence(self) -> int:
         """The newest snapshot's sequence, if its commit has failed and will fail until an operator acts. Else 0."""
@@ -382,9 +357,6 @@ class Saves:
         )
 
     async def advance(self, fenced: str) -> None:
-        if not fenced and any(map(self._is_due_back, self.snapshots())) and self._is_restore_over():
-            token, rolled_back, has_ended = self._launch.token, self.membership.rolled_back, self._has_restore_ended()
-            await self.update(lambda run: rules.give_back(run, token, rolled_back, has_ended))
         for save in list(self.live.values()):
             self._advancing = save
             await self._step(save, fenced)
@@ -424,6 +396,9 @@ class Saves:
                 save.move(StateOnLeader.STAGED)
                 self.schedule.note_snapshot(now)
             save.outcome = "held" if host_save.status.outcome == "held" else save.outcome or host_save.status.outcome
+        # A snapshot that is held had all its ranks before the withdrawal, and the hosts have dropped the last one.
+        if save.outcome != "held" and (reason := save.barrier.why_withdrawn):
+            save.refusal = save.refusal or save.barrier.without_absent_ranks(reason, now)
 
     async def _step(self, save: LeaderSave, fenced: str = "", opens: bool = False) -> None:
         """Take one save as far as it can go now. Whatever goes wrong on the way fails that save alone."""
@@ -444,15 +419,12 @@ class Saves:
                 return failure
         if (save.state is StateOnLeader.RECORDING and save.committing) or save.attempt not in self.live:
             return None
-        # If only some ranks have restored, the others' snapshots look rolled back. Let the barrier diagnose that case.
-        lacks_ranks = save.is_snapshot and save.state is StateOnLeader.COLLECTING and not save.barrier.is_complete
-        undone = "" if lacks_ranks else rules.why_undone(self.record, save.attempt)
-        if reason := fenced or ("" if undone and self._may_be_given_back(save) else undone):
+        # If only some ranks have rewound, the others' snapshots look undone. Let the barrier diagnose that case.
+        lacks_ranks = save.is_snapshot and not save.is_whole
+        if reason := fenced or ("" if lacks_ranks else rules.why_undone(self.record, save.attempt)):
             if not (fenced or save.is_snapshot):
                 return SaveOutcome(save.attempt, "failed", reason)
-            if not fenced and self._is_in_doubt(save):
-                self._note_loss(save, _IN_DOUBT)
-            # the fence or restore has closed it in the catalog
+            # the fence or the rewind has closed it in the catalog
             self._end(save, SaveOutcome(save.attempt, "failed", reason))
         elif outcome := save.why_not_to_wait(self.membership, clock.now()):
             return outcome
@@ -464,8 +436,6 @@ class Saves:
             return self._why_upload_fails(save) or await self._open(save)
         elif save.state is StateOnLeader.UPLOADING:
             return await self._follow_upload(save)
-        elif save.state is StateOnLeader.STAGED and save.barrier.is_complete and not save.outcome:
-            save.barrier.require_one_try(self._tries)  # once it is held, the hosts drop the one before it
         return None
 
     async def _collect(self, save: LeaderSave) -> SaveOutcome | None:
@@ -479,7 +449,6 @@ class Saves:
                 # The ranks that are missing may have skipped it in an outage, which is no fault of the program's.
                 return msgspec.structs.replace(outcome, is_invalid=False)
             return outcome
-        barrier.require_one_try(self._tries)
         if save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
             if plan.digest != barrier.plan_digest() or barrier.failure:  # a host has spoken during the planning
                 return None
@@ -530,8 +499,6 @@ class Saves:
             save.move(StateOnLeader.STAGED)
             return await self._open(save)
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
-            # A host's word of a restore may have been slower than the last rank's save, but not than its report.
-            save.barrier.require_one_try(self._tries, save.outcome)
             self._begin_commit(save, reports)
             return None
         save.note_pace(clock.now())
@@ -552,7 +519,8 @@ class Saves:
 
     def _begin_commit(self, save: LeaderSave, reports: list[UploadResult]) -> None:
         token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
-        is_rescue = save.is_snapshot and self.schedule.is_rescue
+        # A snapshot that the job may have gone back from must not retire the checkpoint that it went back to.
+        is_rescue = save.is_snapshot and (self.schedule.is_rescue or save.attempt.restores < self.record.restores)
 
         def rule(run: Run, checkpoint: Checkpoint, warnings: tuple[str, ...]) -> None:
             rules.commit_save(run, token, msgspec.structs.replace(checkpoint, is_rescue=is_rescue), warnings, intent)
@@ -603,6 +571,7 @@ class Saves:
         is_saving = any(
             not each.is_snapshot and each.state is not StateOnLeader.COLLECTING for each in self.live.values()
         )
+        self.schedule.restores = self.record.restores
         chosen = self.schedule.choose(self.uncommitted_snapshots(), None if is_saving else opened, now)
         # A snapshot whose commit was superseded in this round cannot be opened again before the next one.
         if chosen and chosen.state is StateOnLeader.STAGED and not is_saving:
@@ -619,7 +588,7 @@ class Saves:
         save.failed_uploads += save.state is StateOnLeader.UPLOADING
         if save.state is StateOnLeader.COMMITTING:  # cancel the commit, or it could succeed while we record the abort
             save.move(StateOnLeader.STAGED)
-        if self._is_open(save) or not (save.is_snapshot or save.refusal):
+        if self._is_open(save) or not (save.is_snapshot or (save.refusal and not save.barrier.why_withdrawn)):
             # If the commit's write may have succeeded, we no longer lead and this raises. So no host hears "failed".
             await self.update(lambda run: rules.abort_save(run, self._launch.token, outcome))
         if not save.is_snapshot or save.state is StateOnLeader.COLLECTING:
@@ -658,7 +627,7 @@ class Saves:
             self._unsaved = Unsaved(save.attempt.step, save.sequence, reason or "A part of it has been lost.")
 
     def _what_silent_hosts_have(self) -> Unsaved:
-        if kept := self._snapshots_kept():
+        if kept := self.uncommitted_snapshots():
             return Unsaved(kept[-1].attempt.step, kept[-1].sequence)
         return self._unsaved or Unsaved(None, self.record.committed_sequence + 1)
 
@@ -668,54 +637,6 @@ class Saves:
         save.barrier.trace_builder.fail(outcome.reason, self.membership.hosts, clock.now())
         operation = OperationId(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
         self._context.recent_traces.keep(operation, save.barrier.trace_builder)
-
-    def _may_be_given_back(self, save: LeaderSave) -> bool:
-        """The hosts keep a snapshot that a restore has discarded until that restore returns, since it may raise."""
-        if save.state is StateOnLeader.COLLECTING or save.is_given_up:
-            return False
-        record, attempt = self.record, save.attempt
-        if not rules.may_be_given_back(record, attempt, self.membership.rolled_back):
-            return False
-        if self._is_due_back(save):
-            return True
-        if not any(pin.number >= attempt.restores and not pin.is_fruitless for pin in record.pins):
-            return not self._is_restore_over()  # the pin may have expired
-        if self._is_in_doubt(save) and not save.has_held_up_a_stop(clock.now()):
-            return True  # only somebody who waits may give a silent host up
-        return not self._has_lost_a_host()
-
-    def _is_due_back(self, save: LeaderSave) -> bool:
-        """Whether the restore that bars this snapshot has raised on some rank, and cannot have returned on any."""
-        if save.is_given_up or not self._is_in_doubt(save):
-            return False
-        record = self.record
-        is_known = record.returning <= save.attempt.restores or self._has_restore_ended()
-        return self.membership.restores_done >= record.restores and is_known
-
-    def _has_restore_ended(self) -> bool:
-        return self._have_ranks_finished() and not self.membership.has_hung_up_in_a_restore()
-
-    def _have_ranks_finished(self) -> bool:
-        return self.membership.have_finished_restore(self.record.restores - 1, self.record)
-
-    def _is_restore_over(self) -> bool:
-        """Whether to wait no longer for any rank to say how the launch's last restore has ended."""
-        return self._have_ranks_finished() or self._hastened == self.record.restores or self._has_lost_a_host()
-
-    def _has_lost_a_host(self) -> bool:
-        """A new leader knows nothing of the ranks whose host was lost before it came."""
-        membership, now = self.membership, clock.now()
-        lacks_a_host = bool(membership.departed) and membership.digest is None and not self.awaits_hosts(now)
-        return lacks_a_host or membership.has_lost_a_host(now)
-
-    def _is_in_doubt(self, save: LeaderSave) -> bool:
-        """Whether a restore has discarded this snapshot, and has raised on every rank that has said how it ended."""
-        membership, attempt, record = self.membership, save.attempt, self.record
-        has_raised = membership.restores_done > attempt.restores >= max(membership.rolled_back, record.rewound)
-        return has_raised and attempt.is_snapshot and bool(rules.why_undone(record, attempt))
-
-    def _snapshots_in_doubt(self) -> list[LeaderSave]:
-        return [each for each in self.snapshots() if self._is_in_doubt(each) and not each.is_given_up]
 
     def _is_open(self, save: LeaderSave) -> bool:
         return self.opened() is save
@@ -749,7 +670,4 @@ def _outcome_of(attempt: Attempt, error: Exception) -> SaveOutcome:
     is_refused = isinstance(error, rules.NotContinuingError)
     is_invalid = isinstance(error, InvalidInputError) and not is_refused
     reason = str(as_shardline_error(error, "coordinator"))
-    may_be_sound = isinstance(error, RestoredApartError)
-    return SaveOutcome(
-        attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused, may_be_sound=may_be_sound
-    )
+    return SaveOutcome(attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused)

@@ -49,7 +49,7 @@ class Mirroring:
 
     def _outcome(self, snapshot: LeaderSave, now: float) -> SnapshotOutcome | None:
         barrier, membership = snapshot.barrier, self._membership
-        if not membership.wants_mirror:
+        if not membership.wants_mirror or barrier.why_withdrawn:
             return "staged"
         if not barrier.is_complete:  # the hosts have yet to tell a new leader of it
             return "staged" if barrier.seconds_awaited(now) > LOST_HOST_SECONDS else None
@@ -80,15 +80,23 @@ class Mirroring:
 
 
 class Schedule:
-    """Says when a snapshot is committed, and which."""
+    """Says when a snapshot is committed, and which.
+
+    The two timers, of `commit_every` and for a job that hangs, pass over the snapshots from before the launch's last
+    restore, since the job may have gone back from those. Only a `request` or the loss of a mirror commits one of them.
+    """
 
     def __init__(self, membership: Membership, now: float) -> None:
         self.last_commit = now
         """When the launch's last commit began its upload. Before the first, when the launch began."""
         self.is_rescue = False
         """Whether the requested commit follows a failure. The step that it saves may have caused that failure."""
+        self.restores = 0
+        """How many the launch has made."""
         self._membership = membership
         self._requested = 0
+        self._is_only_hung = False
+        """Whether nothing but the job's silence has requested that commit."""
         self._failures_in_a_row = 0
         self._retry_at = now
         self._last_snapshot: float | None = None
@@ -120,7 +128,7 @@ class Schedule:
     def request(self, sequence: int, is_rescue: bool, now: float) -> None:
         """Have this snapshot or a later one committed at once, even if earlier commits have failed."""
         self._requested, self.is_rescue = max(self._requested, sequence), self.is_rescue or is_rescue
-        self._retry_at, self._failures_in_a_row = now, 0
+        self._retry_at, self._failures_in_a_row, self._is_only_hung = now, 0, False
 
     def choose(self, uncommitted: Sequence[LeaderSave], opened: LeaderSave | None, now: float) -> LeaderSave | None:
         """Return the snapshot whose upload should begin now. `opened` is the one that is open in the catalog.
@@ -128,27 +136,35 @@ class Schedule:
         Nobody knows how much time the hosts have left, so an upload that goes well is never dropped for a newer one.
         """
         self._notice_trouble(uncommitted, now)
+        held = [each for each in uncommitted if each.outcome == "held"]
+        is_exposed = bool(held) and has_lost_a_mirror(held[-1], self._membership)
+        if not is_exposed and (self._is_only_hung or not self._requested):
+            uncommitted = [each for each in uncommitted if each.attempt.restores >= self.restores]
         if opened:
             is_awaited = self._requested and opened.state is StateOnLeader.UPLOADING
             return _surer_than(opened, uncommitted, now) if is_awaited else None
-        held = [each for each in uncommitted if each.outcome == "held"]
         is_due = self._requested or now >= self.last_commit + self._membership.commit_every
-        if now < self._retry_at or not (is_due or (held and has_lost_a_mirror(held[-1], self._membership))):
+        if now < self._retry_at or not (is_due or is_exposed):
             return None
         # When they are the last, they take turns, so that one which cannot commit does not cost the one before it.
         at_hand = [each for each in reversed(uncommitted) if is_at_hand(each, now)]
         return min(at_hand, key=lambda each: each.failed_uploads if self._requested else 0, default=None)
 
     def _notice_trouble(self, uncommitted: Sequence[LeaderSave], now: float) -> None:
-        if not uncommitted:
+        has_restored_since = bool(uncommitted) and uncommitted[-1].attempt.restores < self.restores
+        if not uncommitted or (has_restored_since and self._is_only_hung):
             self._requested, self.is_rescue = 0, False
+        if not uncommitted:
             return
         membership, newest = self._membership, uncommitted[-1].sequence
         patience = max(_HUNG_SECONDS_MIN, _HUNG_GAPS * max(self._gaps, default=0))
-        is_hung = self._last_snapshot is not None and now - self._last_snapshot > patience
-        is_failing = is_hung or bool(membership.departed - membership.closing or uncommitted[-1].stopping_agents)
-        if (is_failing or membership.closing) and self._requested < newest:
-            self.request(newest, is_failing, now)
+        is_hung = not has_restored_since and self._last_snapshot is not None and now - self._last_snapshot > patience
+        has_died = bool(membership.departed - membership.closing or uncommitted[-1].stopping_agents)
+        is_ending = has_died or bool(membership.closing)
+        is_wanted = is_ending or (self.is_requested and not self._is_only_hung)
+        if (is_hung or is_ending) and self._requested < newest:
+            self.request(newest, is_hung or has_died, now)
+        self._is_only_hung = self.is_requested and not is_wanted
 
 
 def _surer_than(opened: LeaderSave, uncommitted: Sequence[LeaderSave], now: float) -> LeaderSave | None:

@@ -195,7 +195,6 @@ class LaunchState:
             self._membership.stalled_seconds(clock.now())
             await self._finish_joining()
             await self._settle_pins()
-            await self._let_restores_return()
             if self._has_workers():
                 await self._set_ended(False)
             await self.saves.advance(self._why_fenced())
@@ -295,18 +294,8 @@ class LaunchState:
                 number: self._owner_assignments[number] for number in self._owner_assignments.keys() & numbers
             }
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
-                # A job that was killed in the middle of a rollback has gone back. One whose restore raised has not.
-                has_ended = not are_gone and self._membership.restores_done > max(spent)
-                is_known = has_ended and not self._membership.has_hung_up_in_a_restore()
-                rolled_back = self._membership.rolled_back if is_known else None
-                await self.saves.update(lambda run: rules.release_pins(run, token, spent, rolled_back))
-
-    async def _let_restores_return(self) -> None:
-        launch, wanted = self._launch, max(self._membership.returning.values(), default=0)
-        if any(each.attempt.restores < self._membership.rolled_back for each in self.saves.uncommitted_snapshots()):
-            wanted = max(wanted, self._membership.rolled_back)  # it was given back while that rank seemed to be gone
-        if launch and wanted > max(launch.returning, launch.overtaken):
-            await self.saves.update(partial(rules.let_return, token=launch.token, restores=wanted))
+                have_ended = not are_gone and self._membership.restores_done > max(spent)
+                await self.saves.update(lambda run: rules.release_pins(run, token, spent, have_ended))
 
     def _pin(self, number: int, warning: str, refusal: str, run: Run) -> None:
         token, asked = self._id.token, self._asked_restores[number]
@@ -377,7 +366,5 @@ class LaunchState:
             is_forgotten=bool(fenced) and self._launch is None,
             barred_sequence=self.saves.unawaited_sequence(clock.now()),
             summons=self.saves.summons,
-            returning=launch.returning,
-            overtaken=launch.overtaken,
             hindrance=no_majority or (self._rescue.hindrance if self._rescue else ""),
         )

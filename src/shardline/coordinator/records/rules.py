@@ -88,21 +88,10 @@ def why_fenced(run: Run, launch: Launch | None) -> str:
 
 
 def why_undone(launch: Launch, attempt: Attempt) -> str:
-    """Say why a restore by the same launch has cancelled this attempt, or return "".
-
-    A restore discards the launch's earlier snapshots, unless it failed before it had chosen a checkpoint. A rewind
-    aborts the launch's earlier saves too. If the restore then raises on all ranks, `release_pins` undoes the former.
-    """
+    """A rewind aborts its launch's earlier saves and snapshots. Any other restore only reads."""
     if attempt.restores < launch.rewound:
         return f"The launch rewound the run before step {attempt.step} had committed."
-    if attempt.is_snapshot and attempt.restores < launch.restores - launch.fruitless:
-        return f"The launch restored, which discards its snapshot of step {attempt.step}."
     return ""
-
-
-def may_be_given_back(launch: Launch, attempt: Attempt, rolled_back: int) -> bool:
-    """Whether no restore since this snapshot is known to have returned. See `LaunchMember.rolled_back`."""
-    return attempt.is_snapshot and attempt.restores >= max(launch.rewound, rolled_back)
 
 
 def may_have_staged_work(run: Run, launch: Launch) -> bool:
@@ -228,8 +217,6 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
     outcome = SaveOutcome(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
     if outcome.attempt.is_snapshot:
         launch.last_snapshot_commit = outcome
-        if outcome.attempt.restores < launch.restores:
-            launch.overtaken = launch.restores
     else:
         launch.last_commit, launch.last_snapshot_commit = outcome, None
     launch.committed_sequence, launch.open = launch.open.sequence, None
@@ -401,11 +388,9 @@ def pin_restore(
     _add_pin(run, launch, pin)
     unasked = [*launch.unasked, *range(launch.restores, number)[-_UNASKED_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_UNASKED_MAX:]
-    discarding = max(launch.restores - launch.fruitless, 0 if pin.is_fruitless else number + 1)
     launch.restores = max(launch.restores, number + 1)
-    launch.fruitless = launch.restores - discarding
-    if launch.open and launch.open.attempt.is_snapshot and why_undone(launch, launch.open.attempt):
-        launch.open = None
+    if launch.open and launch.open.attempt.is_snapshot and launch.open.attempt.restores <= number:
+        launch.open = None  # The snapshot stays, and is opened again unless it was a timer that began this commit.
 
 
 def put_back_pins(run: Run, token: str, given: Iterable[GivenPin]) -> None:
@@ -424,8 +409,7 @@ def put_back_pins(run: Run, token: str, given: Iterable[GivenPin]) -> None:
             again = Pin(pin.number, pin.asked_step, checkpoint, pin.is_rewind, "", pin.point)
             _add_pin(run, launch, again)
         launch.unasked = [each for each in launch.unasked if each != pin.number]
-        added = max(pin.number + 1 - launch.restores, 0)
-        launch.restores, launch.fruitless = launch.restores + added, launch.fruitless + added
+        launch.restores = max(launch.restores, pin.number + 1)
 
 
 def note_muster(run: Run, token: str, term: int) -> None:
@@ -470,7 +454,13 @@ def expire_restore(run: Run, token: str, number: int) -> None:
 
 def rewind(run: Run, step: int, overwrite: bool) -> None:
     """An operator's rewind. It takes an epoch of its own, which fences every launch so far."""
-    _make_latest(run, require_step(run, step), run.next_epoch, overwrite)
+    checkpoint = require_step(run, step)
+    if not overwrite and (launch := _started_since_the_same_rewind(run, checkpoint)):
+        raise RefusedError(
+            f"Run {run.name!r} has been rewound to step {step} already, and launch {launch.token!r} has started since. "
+            "To fence that launch too, and discard its snapshots, pass --overwrite."
+        )
+    _make_latest(run, checkpoint, run.next_epoch, overwrite)
     _take_over(run, 0, run.next_epoch)
     run.next_epoch += 1
 
@@ -487,34 +477,12 @@ def is_fenced_by_a_rewind(before: Run, run: Run) -> bool:
     )
 
 
-def release_pins(run: Run, token: str, numbers: Collection[int], rolled_back: int | None = None) -> None:
-    """`rolled_back` is given if these restores have ended on every rank. Later snapshots then stay after all."""
+def release_pins(run: Run, token: str, numbers: Collection[int], have_ended: bool = False) -> None:
+    """`have_ended` says that these restores have ended on every rank, so that all know that they are admitted."""
     if launch := find_launch(run, token):
         launch.pins = [pin for pin in launch.pins if pin.number not in numbers]
-        if rolled_back is not None:
+        if have_ended:
             launch.marks = b""
-        if rolled_back is not None and all(pin.is_fruitless for pin in launch.pins):
-            give_back(run, token, rolled_back, has_ended=True)
-
-
-def let_return(run: Run, token: str, restores: int) -> None:
-    """Let that restore of the launch return, counted from 1. It bars again any snapshot that was given back."""
-    if (launch := find_launch(run, token)) and restores > launch.overtaken:
-        launch.returning = max(launch.returning, restores)
-        launch.fruitless = min(launch.fruitless, max(launch.restores - restores, 0))
-        if launch.open and launch.open.attempt.is_snapshot and why_undone(launch, launch.open.attempt):
-            launch.open = None
-
-
-def give_back(run: Run, token: str, rolled_back: int, has_ended: bool) -> None:
-    """Let the snapshots commit again that no restore has discarded by returning, whatever silent ranks have done.
-
-    `has_ended` says that no rank is silent or still restores, so a leave to return that none has used is void.
-    """
-    if launch := find_launch(run, token):
-        if has_ended:
-            launch.returning = min(launch.returning, rolled_back)
-        launch.fruitless = max(launch.fruitless, launch.restores - max(rolled_back, launch.rewound, launch.returning))
 
 
 def readable(run: Run) -> dict[int, Checkpoint]:
@@ -569,6 +537,14 @@ def _rewind_launch(run: Run, launch: Launch, number: int, step: int | None, over
     if checkpoint or step is None:  # in a run with no checkpoint, it goes back to the start
         _take_over(run, launch.job, launch.epoch)
     return ""
+
+
+def _started_since_the_same_rewind(run: Run, checkpoint: Checkpoint) -> Launch | None:
+    """An operator who has missed a rewind's answer asks again, and does not mean the job that has restarted since."""
+    last = _turns(run)[-1]
+    if last.serial != checkpoint.serial or last.rewound_by in (0, *map(_job_of, run.launches)):
+        return None
+    return next((each for each in run.launches if may_have_staged_work(run, each) or has_left_unsaved(run, each)), None)
 
 
 def _make_latest(run: Run, checkpoint: Checkpoint, job: int, overwrite: bool) -> None:
