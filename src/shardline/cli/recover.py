@@ -66,7 +66,7 @@ def _describe(plan: Recovered) -> Iterator[str]:
     else:
         yield "Serving." if plan.is_done else "Would change the record of no run."
     for node in plan.left_out:
-        yield f"Ignoring {node}: its record copies come from a clone of this store, or from a term that never served."
+        yield f"Ignoring {node}: it is refused, or has the records of another store, a clone or a lost term."
     for each in plan.deletions:
         yield f"{'Deleted' if plan.is_done else 'Would delete'} step {each.step} of {each.run}."
     if plan.was_forced:

@@ -246,6 +246,7 @@ def test_a_save_that_waits_for_most_disks_commits_once_the_operator_gives_them_u
         assert "no word from node-3" in shardline(cluster, "recover", "--timeout", 4, exits=3)
         shardline(cluster, "recover", "--force")
         assert outcome_of(saves).status == "committed"
+        job.commit(3)
         assert max(cluster.stored_serials("run")) >= 1 << 32
         cluster.assert_restores("run", 1, named=True)
 

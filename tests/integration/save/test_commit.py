@@ -42,13 +42,15 @@ def test_a_commit_while_one_node_is_down_survives_the_loss_of_any_other(tmp_path
     whole = tensor_of(1, (4096, 2500))
     with Cluster(tmp_path, nodes=nodes) as cluster:
         down, *others = (node.name for node in cluster.processes("node"))
-        cluster.local.kill(down)
         with cluster.launch("run", 2) as job:
-            job.commit(1, whole)
-        for name in others:
-            cluster.local.kill(name)
-            cluster.assert_restores("run", 1, whole)
-            cluster.local.start(name)
+            for step, name in enumerate(others):
+                cluster.local.kill(down)
+                job.commit(step, whole)
+                cluster.local.kill(name)
+                cluster.local.start(down)  # it has no fragment of this step, but a small store needs its vote
+                cluster.assert_restores("run", step, whole)
+                cluster.local.start(name)
+                cluster.until_nodes_are_up()
 
 
 def test_a_commit_whose_reply_from_the_catalog_is_lost_is_reported_committed(tmp_path: Path) -> None:

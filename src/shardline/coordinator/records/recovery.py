@@ -82,7 +82,8 @@ def from_elsewhere(catalog: Copies, holders: Holders, addresses: dict[str, str])
     if STORE_KEY in catalog and store_in(catalog[STORE_KEY]).nodes.items() & addresses.items():
         local.append(catalog[STORE_KEY])
     foreign = [each for each in found if local and not any(_has(ours.lineage, each) for ours in local)]
-    return [name for name, each in holders.items() if each.get(STORE_KEY) in foreign]
+    names = [name for name, each in holders.items() if each.get(STORE_KEY) in foreign]
+    return names if len(names) < majority.majority_of(len(holders)) else []  # otherwise that store has moved here
 
 
 def _newest_first(sources: Sequence[Copies]) -> list[RecordCopy]:

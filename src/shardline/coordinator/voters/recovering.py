@@ -46,6 +46,7 @@ class Recovering:
                 deletions.update(retired)
         used = {each.node for each in replicas if each.node.name not in plan.left_out}
         left_out = [f"{node.name} at {node.address}" for node in self._registry.up() if node not in used]
+        left_out += [f"{each.name} at {each.address}" for each in self._registry.admission.refused()]
         if self._request.is_dry_run or not deletions <= set(self._request.consent):
             return Recovered(plan.runs, False, sorted(deletions), left_out)
 

@@ -1,0 +1,112 @@
+"""What a node does with terms and records, whoever sends them."""
+
+from pathlib import Path
+
+import pytest
+from leading import TERM, keep, lead
+from msgspec.structs import replace
+from simulation.disk import Drive, Mount
+
+from shardline.errors import DiskError, RefusedError
+from shardline.format.records import SaveId
+from shardline.format.store import TERM_SHIFT, RecordCopy, Serials, Term
+from shardline.node.disk import Disk
+from unit.test_index import Files, add_save
+
+LATER = Term(2, 22)
+RUN = RecordCopy("store", "run.run", 1 << TERM_SHIFT, b"", 3, (1, 2), (1, 2), term_id=TERM.id)
+STORE = RecordCopy("store", "store", 1 << TERM_SHIFT, b"", term_id=TERM.id)
+
+
+def caught_up(folder):
+    taken = lead(disk := Disk(folder, Files()))
+    for each in (RUN, STORE):
+        disk.records.keep(taken, each)
+    assert disk.records.origin().caught_up_in == TERM
+    return disk, taken
+
+
+def test_it_refuses_older_terms_and_an_equal_one_also_after_a_restart(tmp_path):
+    disk, old = caught_up(tmp_path)
+    lead(disk, LATER)
+    with pytest.raises(RefusedError):
+        disk.records.keep(old, replace(RUN, version=RUN.version + 1))
+    disk = Disk(tmp_path, Files())
+    for term in (TERM, Term(2, 11), Term(2, 33)):
+        with pytest.raises(RefusedError, match="another leader"):
+            lead(disk, term)
+    lead(disk, LATER)
+
+
+@pytest.mark.parametrize("name", ["shardline-term", "notes/run.run"])
+@pytest.mark.parametrize("fate", ["rots", "is removed"])
+def test_a_lost_file_costs_the_vote_until_the_store_s_record_comes_again(tmp_path, name, fate):
+    disk, old = caught_up(tmp_path)
+    if fate == "rots":
+        (tmp_path / name).write_bytes(b"rotten")
+        disk = Disk(tmp_path, Files())
+    else:
+        (tmp_path / name).unlink()
+        disk.records.check_files()
+    with pytest.raises(RefusedError, match="lost files"):
+        disk.records.keep(old, STORE)
+    lead(disk)
+    assert disk.records.origin().caught_up_in is Disk(tmp_path, Files()).records.origin().caught_up_in is None
+    caught_up(tmp_path)
+
+
+def test_rot_is_mended_before_a_restart_meets_it(tmp_path):
+    disk, _ = caught_up(tmp_path)
+    for path in disk.records.files():
+        path.write_bytes(b"rotten")
+        disk.records.mend(path)
+    assert Disk(tmp_path, Files()).records.origin().caught_up_in == TERM
+
+
+def test_a_record_deletes_nothing_until_a_majority_has_it(tmp_path):
+    (disk, taken), path = caught_up(tmp_path), add_save(tmp_path, SaveId("run", 1))
+    disk.records.keep(taken, retiring := replace(RUN, version=RUN.version + 1, live_serials=(2,)))
+    disk.sweep()
+    (disk := Disk(tmp_path, Files())).sweep()
+    assert path.exists()
+    disk.delete_dead(TERM, {"run": retiring.serials})
+    assert not path.exists()
+
+
+def test_the_checkpoints_of_a_record_that_is_set_aside_stay_until_its_file_is_removed(tmp_path):
+    (disk, _), path = caught_up(tmp_path), add_save(tmp_path, SaveId("run", 2))
+    disk.records.set_aside(lead(disk, LATER), RUN.key, RUN.stamp, is_replaced=True)
+    (disk := Disk(tmp_path, Files())).delete_dead(LATER, {"run": Serials(9, (), ())})
+    assert disk.discard_all() == [SaveId("run", 2)] and path.exists()
+    (tmp_path / "aside" / disk.records.all_set_aside()[0].file).unlink()
+    disk.records.check_files()
+    disk.sweep()
+    assert not path.exists()
+
+
+def test_what_a_forced_recovery_has_skipped_is_not_dead():
+    serials = Serials(12, (11,), ((2, 3), (4, 10)))
+    assert list(filter(serials.declares_dead, range(1, 14))) == [1, 3, 10]
+
+
+def test_after_a_forced_recovery_no_term_of_the_former_id_is_taken(tmp_path):
+    disk, _ = caught_up(tmp_path)
+    lead(disk, Term(7, 77))
+    lead(disk, LATER, "store+new", ("store",))
+    disk = Disk(tmp_path, Files())
+    assert disk.records.origin().caught_up_in is None
+    with pytest.raises(RefusedError, match="another store"):
+        lead(disk, Term(9, 99))
+
+
+def test_records_are_stored_on_a_full_disk_though_somebody_takes_all_that_is_freed():
+    disk = Disk(Path("/data"), Mount(drive := Drive()))
+    for version in range(1, 20):
+        drive.capacity = drive.root.size()
+        with pytest.raises(DiskError):
+            disk.probe()
+        keep(disk, newest := replace(RUN, version=version, body=bytes(4000)))
+    assert disk.records.of_run("run") == newest
+    drive.capacity, spent = None, disk.records.reserved_bytes
+    disk.sweep()
+    assert disk.records.reserved_bytes > spent
