@@ -18,19 +18,17 @@ class NodeFolder:
         self._lock = clock.lock()
         self._unsynced: set[Path] = set()
         """The folders whose own names may not be durable."""
+        self._owed: frozenset[Path] = frozenset()
+        """The folders that have not been synced since the node started, because the disk has refused."""
         self._was_parent_read_only = False
         """That is for good if the node's folder is a mount point. Otherwise its name must be synced once it can be."""
         self._make_folders(root)
 
     def sync_at_start(self, folders: Collection[Path]) -> set[Path]:
         """Sync what a killed node may have renamed but not synced. Return the folders for which that fails."""
-        failed = set[Path]()
-        for folder in (*folders, self.root):
-            failed.add(folder)
-            with skipping_damage():
-                if self.files.is_folder(folder):
-                    self.files.sync_folder(folder)
-                failed.remove(folder)
+        self._owed = frozenset([*folders, self.root])
+        self.sync_owed()
+        failed = set(self._owed)
         self._unsynced.update(folder for folder in folders if folder.parent in failed)
         try:
             self.files.sync_folder(self.root.parent)
@@ -40,6 +38,17 @@ class NodeFolder:
             if not isinstance(error, PermissionError) and not self._was_parent_read_only:
                 self._unsynced.add(self.root)
         return failed
+
+    def sync_owed(self) -> None:
+        for folder in sorted(self._owed, reverse=True):
+            with skipping_damage():
+                if self.files.is_folder(folder):
+                    self.files.sync_folder(folder)
+                self._owed -= {folder}
+
+    def is_in_doubt(self, path: Path) -> bool:
+        """Whether a power cut may yet take this name, if the node found it at its start. This does not block."""
+        return not self._owed.isdisjoint(path.parents)
 
     def write(self, path: Path, data: bytes) -> None:
         incoming = self.new_incoming_path()

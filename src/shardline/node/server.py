@@ -123,6 +123,7 @@ class Node:
             case api.Inspect(fragment, section):
                 if request.is_for_a_drop:
                     self._require_not_dropping(fragment)
+                    self._disk.require_durable(fragment)
                 sections = range(fragment.segment.sections) if section is None else [section]
                 task = asyncio.current_task()
                 async with sending_keepalives(connection, is_stuck=lambda: self._monitor.is_stuck("read", task)):
