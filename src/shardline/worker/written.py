@@ -27,7 +27,7 @@ _USERFAULTFD = {"x86_64": 323, "aarch64": 282}.get(platform.machine())
 _USER_MODE_ONLY, _VERSION, _UNPOPULATED_TOO, _ASYNCHRONOUS = 1, 0xAA, 1 << 13, 1 << 15
 _API, _REGISTER, _UNREGISTER, _SCAN = 0xC018AA3F, 0xC020AA00, 0x8010AA01, 0xC0606610
 _FOR_PROTECTING, _PROTECT_OR_FAIL, _SCAN_BYTES = 2, 3, 96
-_REGISTERED, _WRITTEN, _SHARED, _PRESENT, _SWAPPED = 1, 2, 4, 8, 16
+_REGISTERED, _WRITTEN, _PRESENT, _SWAPPED = 1, 2, 8, 16
 _PRIVATE_MAPPING = re.compile(rb"\n(\w{1,15})-(\w+) r..p \w+ 00:00 0 ")
 
 _libc = ctypes.PyDLL(None)
@@ -56,7 +56,8 @@ class PageWatch:
     def begin(self, pointers: Ints, sizes: Ints) -> tuple[Ints, Ints]:
         """Watch the whole pages within each range. Return where those start and stop, or zeros where it cannot.
 
-        It cannot watch shared memory, a file's pages, or pages that another copy is watching.
+        It cannot watch shared memory, a file's pages, or pages that another copy is watching. Every page must also be
+        present: one that the kernel is just moving would lose its mark, and fail the save of a sound program.
         """
         starts, stops = np.zeros_like(pointers), np.zeros_like(pointers)
         largest = np.argsort(-sizes)[: min(np.count_nonzero(sizes), _WATCHED_BOXES_MAX)]
@@ -65,18 +66,15 @@ class PageWatch:
             for number, start, stop in np.vstack([largest, ends]).T[_are_private(*ends)].tolist():
                 if _control(self._faults, _REGISTER, start, stop - start, _FOR_PROTECTING, 0) == 0:
                     self._registered.append((start, stop - start))
-                    if self._scan(_PROTECT_OR_FAIL, start, stop, 0, 0, 0, 0, _WRITTEN, 0, _WRITTEN) == 0:
+                    if self._are_all(start, stop, any_of=_PRESENT, flags=_PROTECT_OR_FAIL):
                         self._watched.append((number, start, stop))
                         starts[number], stops[number] = start, stop
         return starts, stops
 
     def first_changed(self) -> int | None:
         """Return the number of a range that may have been written, freed or moved."""
-        run, none_of, any_of = (ctypes.c_uint64 * 3)(), _WRITTEN | _SHARED, _PRESENT | _SWAPPED
-        query = ctypes.addressof(run), 1, 0, none_of, none_of | _REGISTERED, any_of, _REGISTERED
         for number, start, stop in self._watched:
-            # The kernel reports the first run of untouched pages, which must be the whole range.
-            if (self._scan(0, start, stop, *query), run[0], run[1]) != (1, start, stop):
+            if not self._are_all(start, stop, any_of=_PRESENT | _SWAPPED, none_of=_WRITTEN):
                 return number
         return None
 
@@ -97,8 +95,12 @@ class PageWatch:
         _warn_once()
         return False
 
-    def _scan(self, flags: int, start: int, stop: int, *query: int) -> int:
-        return _control(self._pages, _SCAN, _SCAN_BYTES, flags, start, stop, 0, *query)
+    def _are_all(self, start: int, stop: int, any_of: int, none_of: int = 0, flags: int = 0) -> bool:
+        """The kernel reports the first run of pages that match, which must be the whole range."""
+        run = (ctypes.c_uint64 * 3)()
+        query = ctypes.addressof(run), 1, 0, none_of, none_of | _REGISTERED, any_of, _REGISTERED
+        runs = _control(self._pages, _SCAN, _SCAN_BYTES, flags, start, stop, 0, *query)
+        return (runs, run[0], run[1]) == (1, start, stop)
 
 
 def _are_private(starts: Ints, stops: Ints) -> Mask:

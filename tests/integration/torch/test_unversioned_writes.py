@@ -46,9 +46,9 @@ MEMORIES: dict[str, Callable[[Path], torch.Tensor]] = {
     "ordinary": lambda _: torch.ones(ITEMS),
     "transposed": lambda _: torch.ones(1024, 1024).t(),
     "huge pages": lambda _: torch.from_numpy(np.ones(10 * ITEMS, np.float32)),
-    "untouched huge pages": lambda _: torch.from_numpy(np.zeros(10 * ITEMS, np.float32)),
 }
 UNWATCHED: dict[str, Callable[[Path], torch.Tensor]] = {
+    "untouched": lambda _: torch.from_numpy(np.frombuffer(mmap.mmap(-1, 40 * ITEMS, mmap.MAP_PRIVATE), "f4")),
     "private file": in_a_file,
     "shared file": lambda folder: in_a_file(folder, is_shared=True),
     "shared memory": lambda _: torch.ones(ITEMS).share_memory_(),
