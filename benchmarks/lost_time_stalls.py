@@ -77,10 +77,12 @@ def _dcp(state: State, way: str, folder: Path) -> Iterator[Call]:
 @contextmanager
 def _shardline(state: State, way: str, store: str) -> Iterator[Call]:
     host = f"host{dist.get_rank() // RANKS_PER_HOST}"
+    # As in a real trainer, they are parameters. Of other tensors, each overlapped call copies 16 MiB at once.
+    weights = {name: torch.nn.Parameter(each, requires_grad=False) for name, each in state.dtensors.items()}
     with Checkpointer(store, way, host=host, keep_last=1, mirror=way == "held") as ckpt:
 
         def call(step: int) -> Callable[[], bool]:
-            save = (ckpt.save if way == "save" else ckpt.snapshot)(step, state.dtensors, overlap=True)
+            save = (ckpt.save if way == "save" else ckpt.snapshot)(step, weights, overlap=True)
 
             def is_over() -> bool:
                 with suppress(TimeoutError):
@@ -124,8 +126,6 @@ def _time_calls(_: State, way: str, rows: int, folder: Path, store: str) -> Stal
     state = State(MESH, rows, replicated=())  # so that each rank copies all that it holds
     for shard in state.shards.values():
         shard.data[:] = 1
-    # As in a real trainer, a module owns the tensors. Of tensors with no owner, each overlapped call clones 16 MiB.
-    _model = torch.nn.ParameterList(torch.nn.Parameter(each, requires_grad=False) for each in state.dtensors.values())
     seconds: Seconds = {}
     start_together()
     noise, memory_before, (warm_ups, counted) = _noise(), _shared_bytes(), CALLS[way]

@@ -1,5 +1,7 @@
 # Guarding overlapped saves
 
+[Overlap without guesses](overlap-without-guesses.md) has replaced this design.
+
 **Problem.** An overlapped copy runs beside the next forward pass, and that pass changes more than it seems to: batch-norm statistics, and the
 extra state of FP8 layers. Buffers were cloned only if the module itself was in the state, and extra state never. With the wrapper of
 PyTorch's own tutorial, a save committed both with the next step's values. A job that forgot `wait_before_step` committed weights of two steps. Nothing warned.

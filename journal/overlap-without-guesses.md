@@ -18,7 +18,12 @@ Shared pages must be told from private ones at the call. Each figure is the rang
 |---|--:|
 | Protect only, as before, which cannot tell | 10.9 to 11.4 |
 | Have the protecting scan test each page's kind, which leaves the kernel's quick path | 20.6 to 23.5 |
-| **Read `/proc/self/maps` once, and protect** | 12.7 to 14.0 |
+| Read `/proc/self/maps` once, and protect | 12.7 to 14.0 |
+| **The same, but protect only pages that are present** | 16.7 to 16.9 |
+
+The third way failed one sound save in a test, while the machine was compacting memory. It did not recur in 15,000 tries, so its cause is inferred from the kernel's source:
+a page that is protected during its migration comes back writable, and so looks written. `UFFDIO_WRITEPROTECT` handles such pages, but took 51 to 54 ms.
+In the last way such a page is not present, so its array is copied at once.
 
 | Freed memory | Result |
 |---|---|

@@ -20,7 +20,7 @@ The rule is that a save holds the state as it was at the call, or fails. Where a
 | The cases `device` and `by torch` of those tests | `test_unversioned_writes.py::test_so_is_all_where_the_kernel_cannot_watch[subclass]` and the two new tests in `test_torch_device.py` | Such a save now commits the old values. |
 | `test_detached_weights_and_moments_are_not_cloned_and_are_searched_for_once`, `test_shards_and_the_optimizers_within_another_need_no_search` | `test_detached_weights_and_moments_are_left_for_the_copy`, `test_the_moments_of_the_optimizers_within_another_are_watched` | There is no search. Tests with detached weights now call `wait_before_step`. |
 | `test_torch_device.py::test_the_replay_of_a_graph_during_the_copy_fails_the_save` | `..._changes_nothing_in_the_save` | The save reads a clone. |
-| `test_unseen_changes.py::test_nor_where_the_kernel_cannot_watch`, `test_unversioned_writes.py::test_a_write_to_shared_memory_fails_the_save` (both expected failures) | `test_so_is_all_where_the_kernel_cannot_watch`, `test_what_cannot_be_watched_is_copied_at_once` | Such memory is copied at once. So is a private file. |
+| `test_unseen_changes.py::test_nor_where_the_kernel_cannot_watch`, `test_unversioned_writes.py::test_a_write_to_shared_memory_fails_the_save` (both expected failures) | `test_so_is_all_where_the_kernel_cannot_watch`, `test_what_cannot_be_watched_is_copied_at_once` | Such memory is copied at once. So are a private file and untouched pages. |
 | `test_a_write_to_any_item_fails_the_save` | `test_a_write_fails_the_save_unless_it_is_to_an_end_that_is_copied` | Ends are copied at once. |
 | `test_a_file_s_page_that_has_lost_its_mark_is_not_taken_for_written`, `tests/unit/test_clones.py` | Deleted | No file's page is watched, and there are no clones on the host. |
 | `test_watching_never_waits_for_another_python_thread` | **Weaker:** under 20 turns of the other thread for 1,000 ranges, in place of none | The call now includes NumPy's arithmetic, which gives the GIL up a fixed number of times. |
