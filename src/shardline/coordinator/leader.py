@@ -146,7 +146,7 @@ class Leader:
         return self._opening is not None and (not self.store_id or self._opening.is_lost())
 
     def metrics(self) -> Iterator[Metric]:
-        serves = self._is_serving and self._reaches_a_node()
+        serves = self._is_serving and self._voters.has_majority()
         yield Metric("serving", "Whether the leader serves, and does not wait for nodes.", serves)
         is_lost = self._opening is not None and self._opening.is_lost()
         yield Metric("catalog_lost", "Whether the store waits for `shardline recover`.", is_lost)

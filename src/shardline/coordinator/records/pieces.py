@@ -32,6 +32,8 @@ _WRITE_BYTES, _WRITE_BYTES_MIN = 256 * KIB, KIB
 """A larger record is cut up. That is far below etcd's limit, since etcd keeps its last 5,000 writes in memory."""
 _PUTS_MAX, _DELETIONS_MAX = 32, 90
 """etcd takes 128 operations in a transaction."""
+_LISTED_BYTES = 18
+"""What a piece takes in the head."""
 _MIXER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -114,7 +116,8 @@ class StoredRecords:
             except TooLargeError:  # this etcd has a lower limit than the default
                 if (less := min(write_bytes, len(value)) // 2) < _WRITE_BYTES_MIN:
                     raise
-                self._write_bytes = less
+                # A piece has about a sixteenth of a write, and the head that lists them all must fit in one too.
+                self._write_bytes, self.bytes_max = less, min(self.bytes_max, less // _LISTED_BYTES * (less // 16))
 
     async def _write_within(self, record_copy: RecordCopy, value: bytes, write_bytes: int) -> None:
         key = record_copy.key

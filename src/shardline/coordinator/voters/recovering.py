@@ -76,10 +76,11 @@ class Recovering:
             strangers = [each.node for each in replicas if each.origin.store_id]
             raise UnavailableError(f"nothing was changed. {problems.strangers_at_first_start(strangers)}")
         others = [each for each in replicas if lineage.first_id(each.origin.store_id or ours) != ours]
-        if others and self._request.force:
+        doubtful = [*(each.node.name for each in others), *(each.name for each in self._registry.admission.refused())]
+        if doubtful and self._request.force:
             raise UnavailableError(
-                f"nothing was changed. The disks of {', '.join(each.node.name for each in others)} are of a different "
-                "store than the others'. Stop the wrong ones"
+                f"nothing was changed. The disks of {', '.join(doubtful)} may be of a different store than the "
+                "others'. Stop the wrong ones"
             )
         return [each for each in replicas if each not in others]
 
