@@ -11,7 +11,9 @@ record. A coordinator refuses itself in five cases:
 - It has no etcd, and most nodes list several coordinators and do not name its catalog.
 - Most nodes name another catalog, and the leader does not see what it writes to its own, which is then a copy.
 - The store's record in its etcd was written under other URLs, nothing has shown that they name the same etcd, and some
-  coordinator may still use them. A leader on a copy would not depose the real one, which would then give an old step.
+  coordinator may still use them.
+
+No answer's truth rests on this. The voters would let such a coordinator fence the real leader, and stop a sound store.
 """
 
 import asyncio

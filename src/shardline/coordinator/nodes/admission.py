@@ -74,18 +74,20 @@ class Admission:
             )
 
     def why_refused(self, name: str, address: str, origin: Origin) -> str:
-        if not (self.store_id and origin.store_id) or origin.store_id in self.former_ids:
+        if not (self.store_id and origin.store_id):
             return ""
         if lineage.first_id(origin.store_id) != lineage.first_id(self.store_id):
             return "its disk belongs to another store. Check its --dir and its --store."
         if self.term is None:
             return ""
-        if origin.store_id != self.store_id:
+        is_former = origin.store_id in self.former_ids
+        if origin.store_id != self.store_id and not is_former:
             return _OTHER_LEADER
         if (theirs := origin.caught_up_in) is None or theirs == self.term or lineage.includes(self.lineage, theirs):
             return ""
         # This leader began without an older term, so one of its own nodes may set that term's records aside.
-        return "" if theirs.number < self.term.number and self.addresses.get(name) == address else _OTHER_LEADER
+        is_older = is_former or theirs.number < self.term.number
+        return "" if is_older and self.addresses.get(name) == address else _OTHER_LEADER
 
     def check(self, name: str, address: str, origin: Origin) -> None:
         if reason := self.why_refused(name, address, origin):
