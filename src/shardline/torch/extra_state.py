@@ -53,6 +53,10 @@ def require_restorable_extra_state(name: str, value: Any, owners: Mapping[str, o
                 ) from error
 
 
+def is_extra_state(name: str) -> bool:
+    return name.rpartition(".")[2] == "_extra_state"
+
+
 def has_engine() -> bool:
     return _ENGINE in sys.modules
 

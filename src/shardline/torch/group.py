@@ -1,4 +1,4 @@
-"""Gets a worker's rank, world size and launch from the trainer's process group, and lets its ranks compare notes."""
+"""Gets a worker's rank, world size and launch from the trainer's process group."""
 
 import hashlib
 import os
@@ -11,7 +11,6 @@ import torch.distributed as dist
 
 from shardline import InvalidInputError
 
-_LOOK_SECONDS = 0.2
 
 
 def identity(group: dist.ProcessGroup | None) -> dict[str, Any]:
@@ -36,22 +35,3 @@ def has_ranks(group: dist.ProcessGroup | None, count: int) -> bool:
     return dist.is_initialized() and dist.get_world_size(group) == count
 
 
-def exchange(group: dist.ProcessGroup | None, key: str, message: str, seconds: float) -> tuple[list[str], bool]:
-    """Return the ranks' different messages, and whether all have given one in time. An empty one gets no others.
-
-    They go through the group's key-value store. A collective would have no bound, and could cross the trainer's own.
-    """
-    deadline, count = time.monotonic() + seconds, dist.get_world_size(group)
-    try:
-        store: Any = dist.distributed_c10d._get_process_group_store(group or dist.distributed_c10d._get_default_group())
-        if message and store.add(f"{key}/{hashlib.sha256(message.encode()).hexdigest()}", 1) == 1:
-            store.append(f"{key}/messages", f"{message}\n")
-        arrived = store.add(key, 1)
-        while message and arrived < count and time.monotonic() < deadline:
-            time.sleep(_LOOK_SECONDS)
-            arrived = store.add(key, 0)
-        if message and store.check([f"{key}/messages"]):  # A rank that was to add this one may be stuck.
-            return str(store.get(f"{key}/messages"), "utf-8").splitlines(), arrived >= count
-    except RuntimeError:  # The rank that serves the store has gone.
-        pass
-    return [], not message

@@ -1,6 +1,7 @@
 """Keeps an optimizer's state with the right parameters, and in the types that were saved."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from itertools import chain
 from typing import Any
@@ -9,16 +10,6 @@ import numpy as np
 import torch
 
 from shardline import InvalidInputError
-from shardline.adapter import Tensor, is_outline
-from shardline.torch.low_bit import blank_low_bit
-from shardline.torch.outlines import LONE_ARRAY, blank_array, regrown
-from shardline.torch.tensors import dtype_named, identity_of
-
-PARAMETER_ORDER = "shardline_parameter_order"
-"""The entry, beside an optimizer's `state`, that has the name of the parameter at each position.
-
-Only older checkpoints have it. An optimizer whose parameters have names is now stored under those names.
-"""
 
 
 def is_optimizer_state(value: object) -> bool:
@@ -28,10 +19,17 @@ def is_optimizer_state(value: object) -> bool:
 def is_numbered(state: Any) -> bool:
     """Whether this is an optimizer's state that lists parameters by position, as torch's own optimizers do."""
     groups = state["param_groups"] if is_optimizer_state(state) else []
-    if not groups or not isinstance(groups, list):
+    if not (groups and isinstance(groups, list) and isinstance(state["state"], Mapping)):
         return False
     lists = [group.get("params") if isinstance(group, Mapping) else None for group in groups]
     return all(isinstance(each, list) and all(isinstance(number, int) for number in each) for each in lists)
+
+
+def is_usual(stateful: object, state: Any) -> bool:
+    """Whether this is an optimizer whose `state_dict()` has a number for each of its parameters."""
+    if not (isinstance(stateful, torch.optim.Optimizer) and is_numbered(state)):
+        return False
+    return len(numbers_of(state)) == len(parameters_of(stateful))
 
 
 def parameters_of(optimizer: torch.optim.Optimizer) -> list[torch.Tensor]:
@@ -43,97 +41,32 @@ def numbers_of(state: Any) -> list[int]:
     return [number for group in state["param_groups"] for number in group["params"]]
 
 
-def parameter_order(optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> list[str | None]:
-    """Return each parameter's name among `tensors`. A tied parameter gets the name that sorts first."""
-    names = {identity_of(tensors[name]): name for name in sorted(tensors, reverse=True)}
-    return [names.get(identity_of(each)) for each in parameters_of(optimizer)]
 
 
-def shape_by_position(name: str, state: Any, optimizer: torch.optim.Optimizer, saved: Sequence[Tensor]) -> None:
-    """Give a `state_dict()` the entries that the checkpoint has. Schedulers add keys to an optimizer's groups."""
-    groups = {str(number): group for number, group in enumerate(state["param_groups"])}
-    pairs = zip(numbers_of(state), parameters_of(optimizer), strict=True)
-    owners = {str(number): (parameter, state["state"].get(number, {})) for number, parameter in pairs}
-    for each in saved:
-        match each.name.removeprefix(f"{name}.").split("."):
-            case ["state", owner, _, *_] if owner in owners:
-                pass
-            case ["state", *_]:
-                raise no_place(each.name, "it is of another optimizer, or was saved by way of `get_state_dict`.")
-            case ["param_groups", number, key] if number in groups and key not in groups[number]:
-                groups[number][key] = blank_option(each, saved)
-    state["state"] = {int(owner): entries for owner, entries in blank_state(name, optimizer, owners, saved).items()}
 
 
-def blank_state(
-    name: str, optimizer: object, owners: Mapping[str, tuple[Any, Any]], saved: Sequence[Tensor]
-) -> dict[str, Any]:
-    """Return the `state` to fill. `owners` has each parameter and its present entries, under its stored name.
-
-    An optimizer makes a parameter's state at its first step, so the checkpoint must say which entries there are.
-    Those that exist already are filled in place. Nested ones take the form that their outline has.
-    """
-    by_owner: dict[str, list[Tensor]] = {}
-    for each in saved:
-        owner = path = each.name.removeprefix(f"{name}.state.")
-        while owner not in owners and "." in owner:
-            owner = owner.rpartition(".")[0]
-        if path != each.name and owner != path and owner in owners:
-            by_owner.setdefault(owner, []).append(each)
-    return {
-        owner: _blank_entries(f"{name}.state.{owner}", optimizer, *owners[owner], under)
-        for owner, under in by_owner.items()
-    }
 
 
-def _blank_entries(name: str, optimizer: object, parameter: Any, held: Any, saved: list[Tensor]) -> dict[Any, Any]:
-    if (outlined := regrown(name, held, saved, partial(blank, parameter=parameter))) is not None:
-        return outlined
-    entries, keys = dict(held), set(map(str, held))
-    for each in saved:
-        key, is_nested, _ = each.name.removeprefix(f"{name}.").partition(".")
-        if key not in keys and not is_outline(key):
-            keys.add(key)
-            entries[key] = blank_low_bit(each.name, optimizer, parameter, key) if is_nested else blank(each, parameter)
-            if is_nested and entries[key] is None:
-                raise no_place(each.name, "a fresh optimizer cannot be given nested state. Let it step once first.")
-    return entries
 
 
-def irregular_entries(state: Mapping[Any, Any]) -> list[Any]:
-    """Return the keys of those parameters' entries that names alone could not bring back to a fresh optimizer."""
-    dicts = [entries for entries in state.values() if type(entries) is dict]
-    if _is_regular(set(chain.from_iterable(dicts)), chain.from_iterable(map(dict.values, dicts))):
-        return []  # This is usual, and much quicker than a look at each of thousands.
-    return [key for key, each in state.items() if type(each) is dict and not _is_regular(each, each.values())]
 
 
-def _is_regular(keys: Iterable[Any], values: Iterable[Any]) -> bool:
-    is_flat = not any(issubclass(kind, Mapping | list | np.ndarray) for kind in set(map(type, values)))
-    return is_flat and all(type(key) is str and "." not in key for key in keys)
 
 
-def blank(saved: Tensor, parameter: torch.Tensor | None = None) -> torch.Tensor | None:
-    """Return an empty tensor to restore into, or None for a plain value. A moment is sharded like its parameter."""
-    if not saved.is_array:
-        return None
-    dtype = dtype_named(saved.dtype, saved.name)
-    if parameter is not None and saved.shape == parameter.shape and not saved.name.endswith(".step"):
-        return torch.zeros_like(parameter, dtype=dtype)  # A resized restore leaves new padding as it is.
-    return torch.empty(saved.shape, dtype=dtype, device="cpu")
 
 
-def blank_option(option: Tensor, saved: Sequence[Tensor], present: Any = None) -> Any:
-    """A group's option that was a NumPy array is saved with a mark. In older checkpoints, the present one tells."""
-    if option.is_array:
-        mark = f"{option.name}.{LONE_ARRAY[0]}"
-        if isinstance(present, np.ndarray) or any(each.name == mark for each in saved):
-            return blank_array(option)
-    return blank(option)
 
 
-def no_place(name: str, reason: str) -> InvalidInputError:
-    return InvalidInputError(f"The state has no place for {name!r}: {reason}")
+
+
+def refuse_fresh_optimizer(name: str, value: Any, saved: Iterable[str]) -> None:
+    """Under `dcp.load`, its `state_dict()` asks for no moments, and would get none."""
+    is_fresh = is_optimizer_state(value) and not value["state"]
+    if is_fresh and (lost := [each for each in saved if each.startswith(f"{name}.state.")]):
+        raise InvalidInputError(
+            f"'{name}.state' is empty, so {lost[0]!r} and {len(lost) - 1} more would not be restored. Use torch's "
+            "`get_state_dict`, or give the optimizer itself to `shardline.torch.Checkpointer`."
+        )
 
 
 def refuse_reordered(name: str, saved: Sequence[str | None], present: Sequence[str | None]) -> None:
@@ -159,23 +92,25 @@ def refuse_reordered_groups(name: str, state: Any, restored: Mapping[str, Any]) 
         refuse_reordered(name, saved, present)
 
 
-def load_state_dict_uncast(stateful: Any, state: Any) -> None:
-    """Load the state and undo torch's cast to each parameter's dtype, which would round float32 master weights."""
+def load_state_dict_uncast(stateful: Any, state: Any, former_dtype: Callable[[torch.Tensor], object]) -> None:
+    """Load the state and undo torch's cast to each parameter's dtype, which would round float32 master weights.
+
+    If the restore has cast a parameter from a `former_dtype`, the entries that had that dtype stay cast.
+    """
     is_cast = isinstance(stateful, torch.optim.Optimizer) and is_numbered(state)
-    numbers = numbers_of(state) if is_cast else []
-    entries = [state["state"].get(number) for number in numbers]
+    entries = [state["state"].get(number) for number in (numbers_of(state) if is_cast else [])]
     stateful.load_state_dict(state)
-    if is_cast:
-        for parameter, saved in zip(parameters_of(stateful), entries, strict=False):
-            if parameter in stateful.state:
-                stateful.state[parameter] = _uncast(saved, stateful.state[parameter])
+    for parameter, saved in zip(parameters_of(stateful) if is_cast else [], entries, strict=False):
+        if parameter in stateful.state:
+            stateful.state[parameter] = _uncast(former_dtype(parameter), saved, stateful.state[parameter])
 
 
-def _uncast(saved: Any, loaded: Any) -> Any:
+def _uncast(former: object, saved: Any, loaded: Any) -> Any:
     if isinstance(saved, torch.Tensor) and isinstance(loaded, torch.Tensor):
-        return loaded if loaded.dtype == saved.dtype else saved.to(loaded.device)
+        return loaded if saved.dtype in (loaded.dtype, former) else saved.to(loaded.device)
     if isinstance(saved, dict) and isinstance(loaded, dict):
-        loaded.update({key: _uncast(saved[key], item) for key, item in loaded.items() if key in saved})
-    elif type(saved) in (list, tuple) and type(loaded) is type(saved) and len(loaded) == len(saved):
-        return type(saved)(map(_uncast, saved, loaded))
+        loaded.update({key: _uncast(former, saved[key], item) for key, item in loaded.items() if key in saved})
+    elif type(saved) in (list, tuple, deque) and type(loaded) is type(saved) and len(loaded) == len(saved):
+        items = map(partial(_uncast, former), saved, loaded)
+        return deque(items, saved.maxlen) if type(saved) is deque else type(saved)(items)
     return saved if isinstance(saved, str) else loaded  # Torch rebuilds a string from a generator, and gets its repr.

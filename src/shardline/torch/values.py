@@ -6,12 +6,14 @@ from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
 import torch
 from torch.distributed._shard.sharded_tensor import ShardedTensor
 from torch.distributed.tensor import DTensor
 
 from shardline import InvalidInputError, Keyed, PerRank, Shard, register_type
 from shardline.adapter import Filled, pack_value
+from shardline.torch.blanks import Order, device_named, order_of, zeros
 from shardline.torch.tensors import bytes_of, data_of, dtype_named, name_of, require_dense
 
 _TAG = "\0shardline.torch"
@@ -45,7 +47,8 @@ def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False) -> Any:
             return _TAG, "requires_grad", to_plain(name, value.detach())
         case torch.Tensor() if type(value) is torch.Tensor:
             require_dense(name, value)
-            return _TAG, "tensor", name_of(value.dtype), tuple(value.shape), _bytes_in(value)
+            home = () if value.is_cpu and value.is_contiguous() else (order_of(value), value.device.type)
+            return _TAG, "tensor", name_of(value.dtype), tuple(value.shape), _bytes_in(value), *home
         case torch.Size():
             return _TAG, "size", *value
         case torch.dtype():
@@ -58,7 +61,7 @@ def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False) -> Any:
 
 
 def from_plain(name: str, value: Any, old: Any = None, filled: Filled | None = None) -> Any:
-    """Tensors go into those that `old` has in the same places, if they fit, and are otherwise new and on the CPU.
+    """Tensors and arrays go into those that `old` has in the same places, if they fit, and are otherwise new.
 
     One whose memory is `filled` already is never written. Unless it has the right bytes, a new one takes its place.
     """
@@ -66,8 +69,8 @@ def from_plain(name: str, value: Any, old: Any = None, filled: Filled | None = N
         filled = Filled(())
     if isinstance(value, tuple) and value and isinstance(value[0], str) and value[0] == _TAG:
         match value[1:]:
-            case "tensor", dtype, shape, data:
-                return _tensor(name, dtype_named(dtype, name), shape, data, old, filled)
+            case "tensor", dtype, shape, data, *home:
+                return _tensor(name, dtype_named(dtype, name), shape, data, old, filled, *home)
             case "parameter", data, requires_grad:
                 tensor = from_plain(name, data, old, filled)
                 return tensor if tensor is old else torch.nn.Parameter(tensor, requires_grad)
@@ -82,6 +85,10 @@ def from_plain(name: str, value: Any, old: Any = None, filled: Filled | None = N
                 return torch.device(device)
             case "buffer", data:
                 return io.BytesIO(data)
+    are_alike = type(value) is type(old) is np.ndarray and (value.shape, value.dtype) == (old.shape, old.dtype)
+    if are_alike and filled and old.flags.writeable and filled.claim(old):
+        old[...] = value
+        return old
     olds = old if isinstance(old, dict) else dict(enumerate(old)) if isinstance(old, list | tuple | deque) else {}
     return _map_items(value, lambda key, item: from_plain(name, item, olds.get(key), filled))
 
@@ -92,10 +99,10 @@ def is_equal(left: object, right: object) -> bool:
 
 
 def _tensor(
-    name: str, dtype: torch.dtype, shape: tuple[int, ...], data: bytes, old: object, filled: Filled | None
+    name: str, dtype: torch.dtype, shape: tuple[int, ...], data: bytes, old: object, filled: Filled | None, order: Order = None, device: str = "cpu"
 ) -> torch.Tensor:
     if not (filled and isinstance(old, torch.Tensor) and (old.dtype, old.shape) == (dtype, shape)):
-        tensor = torch.empty(shape, dtype=dtype, device="cpu")
+        tensor = zeros(shape, dtype, order, device_named(device))
     elif old.is_meta or old.is_conj() or old.is_neg() or old.layout != torch.strided:
         tensor = torch.empty(shape, dtype=dtype, device="cpu" if old.is_meta else old.device)
     elif filled.claim(data_of(name, old)):

@@ -1,0 +1,170 @@
+"""Makes the tensors that a checkpoint has and a fresh state lacks, such as an optimizer's moments.
+
+The tree has a note on each tensor's device, memory layout and sharding. A job may resume on another layout, and the
+tensors that it does have then show what has become of each saved sharding.
+"""
+
+from collections.abc import Mapping
+from functools import cached_property
+from typing import Any, NamedTuple
+
+import torch
+import torch.distributed as dist
+import torch.distributed.tensor
+from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
+from torch.distributed.tensor import DTensor, Placement, Replicate, Shard
+from torch.distributed.tensor.placement_types import _StridedShard
+
+from shardline import InvalidInputError
+from shardline.adapter import PLACED, Contents, Note, Tensor
+from shardline.torch.low_bit import is_low_bit
+from shardline.torch.protocols import says_where_it_lies
+from shardline.torch.tensors import PLAIN_TYPES, dtype_named, parts_of
+
+TENSOR, LOW_BIT = "tensor", "low-bit"
+Order = tuple[int, ...] | None
+"""A tensor's dimensions from the outermost in memory to the innermost, or None for C order."""
+
+
+class TensorNote(NamedTuple):
+    kind: str = TENSOR
+    is_parameter: bool = False
+    requires_grad: bool = False
+    order: Order = None
+    device: str = "cpu"
+    mesh: tuple[tuple[int, ...], tuple[str, ...] | None, bool] | None = None
+    """Its shape, the names of its dimensions, and whether it has all ranks."""
+    placements: tuple[tuple[int, int] | None, ...] = ()
+    """The dimension and split factor of each that shards."""
+
+    @property
+    def home(self) -> object:
+        return self.device, self.mesh, self.placements
+
+
+def note_of(tensor: torch.Tensor) -> Note:
+    if is_low_bit(tensor):
+        return (LOW_BIT,)
+    if type(tensor) not in (*PLAIN_TYPES, DTensor) or type(parts_of(tensor)[-1]) not in PLAIN_TYPES or says_where_it_lies(tensor):
+        return (PLACED,)
+    return tuple(_note_of(tensor))
+
+
+def order_of(tensor: torch.Tensor) -> Order:
+    return None if tensor.is_contiguous() else tuple(sorted(range(tensor.ndim), key=lambda axis: -tensor.stride(axis)))
+
+
+def device_named(kind: str) -> str:
+    """A host without that accelerator gets the tensor in its own memory."""
+    accelerator = None if kind == "cpu" else torch.accelerator.current_accelerator(check_available=True)
+    return kind if accelerator and accelerator.type == kind else "cpu"
+
+
+def zeros(shape: Any, dtype: torch.dtype, order: Order, device: Any) -> torch.Tensor:
+    """A resized restore leaves new rows as they are, so they must not be left empty."""
+    return torch.empty_permuted(shape, order or tuple(range(len(shape))), dtype=dtype, device=device).zero_()
+
+
+class Blanks:
+    def __init__(self, held: Mapping[str, torch.Tensor], contents: Contents, notes: Mapping[str, Note]) -> None:
+        self._held, self._contents, self._notes = held, contents, notes
+        self._new_meshes: dict[object, DeviceMesh] = {}
+
+    def note(self, name: str) -> TensorNote | None:
+        return TensorNote(*note) if (note := self._notes.get(name)) and note[0] == TENSOR else None
+
+    def make(self, saved: Tensor, parameter: torch.Tensor | None = None, parameter_name: str = "") -> torch.Tensor:
+        """An entry of an optimizer's state comes with its parameter."""
+        dtype, note = dtype_named(saved.dtype, saved.name), self.note(saved.name)
+        was, its_note = self._contents.get(parameter_name), self.note(parameter_name)
+        if parameter is not None and not saved.name.endswith(".step"):
+            its_note = its_note or _note_of(parameter)
+            # With no note, as from DCP, an entry of the parameter's shape is sharded as that is.
+            if saved.shape == (was.shape if was else parameter.shape) and (not note or note.home == its_note.home):
+                order = note.order if note and note.order != its_note.order else order_of(parts_of(parameter)[-1])
+                return _as_noted(_like(parameter, dtype, order), note)
+            if note and saved.shape and not (note.mesh or its_note.mesh) and isinstance(parameter, DTensor):
+                return _as_noted(_on_mesh(saved, note, parameter.device_mesh), note)  # The job had no DTensors.
+        note = note or TensorNote()
+        if saved.shape and (twin := self._twins.get((saved.shape, note.home))) is not None:
+            return _as_noted(_like(twin, dtype, note.order), note)
+        if note.mesh and (mesh := self._mesh_for(saved.name, note)):
+            return _as_noted(_on_mesh(saved, note, mesh), note)
+        return _as_noted(zeros(saved.shape, dtype, note.order, device_named(note.device)), note)
+
+    @cached_property
+    def _twins(self) -> dict[object, torch.Tensor]:
+        """A held tensor for each shape and home that one was saved with, and for each mesh."""
+        twins: dict[object, torch.Tensor] = {}
+        for name, tensor in self._held.items():
+            if (note := self.note(name)) and (saved := self._contents.get(name)) and saved.shape == tensor.shape:
+                for key in (saved.shape, note.home), note.mesh:
+                    if note_of(tensor)[0] == TENSOR and (key not in twins or _note_of(tensor).home == note.home):
+                        twins[key] = tensor
+        return twins
+
+    def _mesh_for(self, name: str, note: TensorNote) -> DeviceMesh | None:
+        """Return None if what was on the saved mesh is no longer sharded."""
+        if (twin := self._twins.get(note.mesh)) is not None:
+            return getattr(twin, "device_mesh", None)
+        if not (note.mesh and dist.is_initialized()):
+            return None
+        shape, names, has_all_ranks = note.mesh
+        for tensor in self._held.values():
+            if isinstance(tensor, DTensor) and (tensor.device_mesh.shape, tensor.device_mesh.mesh_dim_names) == (shape, names):
+                return tensor.device_mesh
+        shape = (dist.get_world_size(),) if len(shape) == 1 else shape
+        if not has_all_ranks or torch.Size(shape).numel() != dist.get_world_size():
+            raise InvalidInputError(
+                f"The state has no place for {name!r}, and no tensor that shows what has become of its mesh "
+                f"{names or shape}. Restore it together with the model."
+            )
+        if note.mesh not in self._new_meshes:
+            self._new_meshes[note.mesh] = init_device_mesh(device_named(note.device), shape, mesh_dim_names=names)
+        return self._new_meshes[note.mesh]
+
+
+def _note_of(tensor: torch.Tensor) -> TensorNote:
+    local, is_parameter = parts_of(tensor)[-1], isinstance(tensor, torch.nn.Parameter)
+    note = TensorNote(TENSOR, is_parameter, tensor.requires_grad, order_of(local), local.device.type)
+    if not isinstance(tensor, DTensor):
+        return note
+    mesh = tensor.device_mesh
+    return note._replace(
+        mesh=(tuple(mesh.shape), mesh.mesh_dim_names, dist.is_initialized() and mesh.size() == dist.get_world_size()),
+        placements=tuple(
+            (each.dim, int(getattr(each, "split_factor", 1))) if hasattr(each, "dim") else None
+            for each in tensor.placements
+        ),
+    )
+
+
+def _on_mesh(saved: Tensor, note: TensorNote, mesh: DeviceMesh) -> torch.Tensor:
+    """On a mesh with other dimensions, each rank gets the whole. A DTensor computes alike with any placements."""
+    placements: list[Placement] = [Replicate()] * mesh.ndim
+    if note.mesh and (len(note.mesh[0]), note.mesh[1]) == (mesh.ndim, mesh.mesh_dim_names):
+        for number, (dim, factor) in ((number, each) for number, each in enumerate(note.placements) if each):
+            is_strided = factor > 1 and note.mesh[0] == mesh.shape
+            placements[number] = _StridedShard(dim, split_factor=factor) if is_strided else Shard(dim)
+    dtype = dtype_named(saved.dtype, saved.name)
+    made = torch.distributed.tensor.zeros(saved.shape, dtype=dtype, device_mesh=mesh, placements=placements)
+    return _with_local(made, zeros(made._local_tensor.shape, dtype, note.order, device_named(note.device)))
+
+
+def _like(twin: torch.Tensor, dtype: torch.dtype, order: Order) -> torch.Tensor:
+    if order == order_of(local := parts_of(twin)[-1]):
+        return torch.zeros_like(twin, dtype=dtype)
+    made = zeros(local.shape, dtype, order, local.device)
+    return _with_local(twin, made) if isinstance(twin, DTensor) else made
+
+
+def _with_local(like: DTensor, local: torch.Tensor) -> DTensor:
+    strides = zeros(like.shape, local.dtype, order_of(local), "meta").stride()
+    meta = like._spec.tensor_meta and like._spec.tensor_meta._replace(stride=strides, dtype=local.dtype)
+    return DTensor(local, like._spec.shallow_copy_with_tensor_meta(meta), requires_grad=False)
+
+
+def _as_noted(tensor: torch.Tensor, note: TensorNote | None) -> torch.Tensor:
+    if note and note.is_parameter:
+        return torch.nn.Parameter(tensor, note.requires_grad)
+    return tensor.requires_grad_() if note and note.requires_grad else tensor

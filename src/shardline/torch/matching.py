@@ -1,0 +1,216 @@
+"""Restores an optimizer that was stored under its parameters' names, as `by_name` and torch's `get_state_dict` do."""
+
+import copy
+import json
+import re
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import torch
+
+from shardline import InvalidInputError
+from shardline.adapter import SCALAR_TYPES, Later, Mode, Template, prefixes_above
+from shardline.torch.by_name import OTHER_STATE, UNNAMED, Group, name_groups
+from shardline.torch.optimizers import numbers_of, parameters_of, refuse_reordered
+from shardline.torch.values import is_equal
+
+_MEMBERSHIP = "params", "param_names"
+_MATCHED = "state", "param_groups", OTHER_STATE
+_UNKNOWN = -1
+"""The number of a group in a flattened `get_state_dict`, which has each parameter's options apart."""
+
+Source = tuple[Group, str]
+"""The saved group that had a parameter, and the key under which its state was stored."""
+
+
+def is_stored_by_name(template: Template, name: str) -> bool:
+    if not (keys := _group_keys(template, name)):
+        return bool(template.contents.names_under(f"{name}.param_groups."))
+    if any("-" in key for key in keys):
+        return True
+    lists = template.peek([f"{name}.param_groups.{key}.params" for key in keys])
+    return any(isinstance(each, str) for members in lists for each in members)
+
+
+def _group_keys(template: Template, name: str) -> list[str]:
+    paths = (each.removeprefix(prefix) for prefix in [f"{name}.param_groups."] for each in template.contents.names_under(prefix))
+    return [found[1] for path in paths if (found := re.fullmatch(r"(\d+(-[0-9a-f]+)?)\.params", path))]
+
+
+class OptimizerTarget:
+    """Finds the saved counterpart of each parameter and group of an optimizer, or raises."""
+
+    def __init__(
+        self,
+        template: Template,
+        name: str,
+        optimizer: torch.optim.Optimizer | None,
+        state: dict[str, Any],
+        tensors: Mapping[str, torch.Tensor],
+        objects: Mapping[str, Any],
+    ) -> None:
+        """`optimizer` is None if the program gave only its `state_dict()`."""
+        self._template, self._contents, self._name, self._state = template, template.contents, name, state
+        self._parameters: list[Any] = parameters_of(optimizer) if optimizer else [None] * len(numbers_of(state))
+        remaining = iter(self._parameters)
+        members = [[next(remaining) for _ in each["params"]] for each in state["param_groups"]]
+        self._groups = name_groups(members, tensors, objects)
+        self._present = {name for group in self._groups for names in group.names for name in names}
+        schedulers = (each for each in objects.values() if isinstance(each, torch.optim.lr_scheduler.LRScheduler))
+        self._is_scheduled = any(getattr(each, "optimizer", each) is optimizer for each in schedulers)
+        self._saved = self._saved_groups()
+        self._sources = list(map(self._sources_of, self._groups))
+
+    def plan(self, mode: Mode, expect_entries: Callable[[str, Any, Any], None]) -> Later:
+        """`expect_entries` is told the prefix, the present entries and the parameter of each dict before it is walked."""
+        template, name, state = self._template, self._name, self._state
+
+        def walk(entry: str, held: Any, parameter: Any = None) -> Later | None:
+            expect_entries(f"{entry}.", held, parameter)
+            is_saved = template.saved.branches(f"{entry}.") or entry in self._contents
+            return template.entry(entry, held, Mode.NEW) if is_saved else None
+
+        forms = template.saved.branches(f"{name}.state.")
+        order = {key: position for position, key in enumerate(forms[0].keys if forms else ())}
+        rows = zip((key for each in self._sources for _, key in each), numbers_of(state), self._parameters, strict=True)
+        entries = {
+            number: walk(f"{name}.state.{key}", state["state"].get(number, {}), parameter)
+            for key, number, parameter in sorted(rows, key=lambda row: order.get(row[0], 0))
+        }
+        # Options are never filled in place, since groups that share one may have been saved with different ones.
+        held = {each.key: state["param_groups"][0] for each in self._saved if not each.names}
+        for group, present in zip(self._groups, state["param_groups"], strict=True):
+            held |= dict.fromkeys(self._origins_of(group), present)
+        options = {key: walk(f"{name}.param_groups.{key}", copy.deepcopy(_options_in(held[key]))) for key in held}
+        others = walk(f"{name}.{OTHER_STATE}", (state["state"],))
+        forms = [
+            form._replace(keys=tuple(key for key in form.keys if key not in _MATCHED))
+            for form in template.saved.branches(f"{name}.")
+        ]
+        rest = template.branch(f"{name}.", {key: state[key] for key in state if key not in _MATCHED}, forms, Mode.NEW)
+        template.needs_all[f"{name}."] = False  # Other stages of a pipeline may have the other parameters.
+
+        def finish() -> Any:
+            stored = {key: later() for key, later in options.items() if later}
+            groups = [self._restored_group(group, stored) for group in self._groups]
+            _share_as_before(groups, state["param_groups"])
+            of_parameters = {number: later() for number, later in entries.items() if later}
+            restored = {"state": of_parameters | (others()[0] if others else {}), "param_groups": groups, **rest()}
+            if mode is Mode.NEW:
+                return restored
+            state.clear()
+            state.update(restored)
+            return state
+
+        return finish
+
+    def _saved_groups(self) -> list[Group]:
+        """In these, a parameter's first name is the key of its state, and the others are what it may be called now."""
+        prefix, keys = f"{self._name}.param_groups.", _group_keys(self._template, self._name)
+        lists: dict[str, Any] = {group.key: group.names_as_json for group in self._groups}
+        if not keys:
+            paths = (each.removeprefix(prefix).rpartition(".")[0] for each in self._contents.names_under(prefix))
+            lists = {path: [path] for path in paths}
+        elif not lists.keys() <= set(keys):  # A key has the hash of its group's names, so an equal one needs no read.
+            lists = dict(zip(keys, self._template.peek([f"{prefix}{key}.params" for key in keys]), strict=True))
+        model = self._prefix_of_model({each for members in lists.values() if type(members) is list for each in members})
+        groups = []
+        for key, members in lists.items():
+            if isinstance(members, str):
+                names = [self._names_now(key, each) for each in json.loads(members)]
+            else:  # A number comes from a rank that saved the optimizer without its model, and matches no parameter.
+                names = [[each, model + each] if isinstance(each, str) else [] for each in members]
+            groups.append(Group(key, int(key.partition("-")[0]) if keys else _UNKNOWN, names))
+        return groups
+
+    def _names_now(self, key: str, names: list[str]) -> list[str]:
+        """A `rename` may cover a parameter's state, or the parameter, or both."""
+        contents, prefix = self._contents, f"{self._name}.state."
+        saved_as = contents.saved_name(f"{self._name}.param_groups.{key}.params").rpartition(".param_groups.")[0]
+        of_state = [contents.new_name(f"{saved_as}.state.{name}").removeprefix(prefix) for name in names]
+        moved = (contents.new_names.get(name, name) for name in names)
+        return [of_state[0], *(new if new != old else each for old, new, each in zip(names, moved, of_state, strict=True))]
+
+    def _prefix_of_model(self, paths: set[Any]) -> str:
+        """`get_state_dict` names parameters within their model. That is where this optimizer has most of those names."""
+        above = ((name, prefix) for name in sorted(self._present if paths else ()) for prefix in prefixes_above(name))
+        counts = Counter(prefix for name, prefix in above if name.removeprefix(prefix) in paths)
+        return max(counts, key=counts.__getitem__, default="")
+
+    def _sources_of(self, group: Group) -> list[Source]:
+        saved = [each for each in self._saved if each.key == group.key] or self._saved
+        known = {name: (each, names[0]) for each in saved for names in each.names for name in names[1:]}
+        alike, sources = [each for each in saved if each.number == group.number], []
+        for position, names in enumerate(group.names):
+            source = next((known[name] for name in names if name in known), None)
+            # Position decides only where one side has no name, and only if all ranks saved the same group.
+            is_alike = len(alike) == 1 and len(alike[0].names) == len(group.names)
+            if source is None and is_alike and (there := alike[0].names[position]):
+                is_free = names[0].startswith(UNNAMED) and self._present.isdisjoint(there[1:])
+                source = (alike[0], there[0]) if is_free or there[0].startswith(UNNAMED) else None
+            if source is None:
+                what = "a parameter that is not in the state" if names[0].startswith(UNNAMED) else repr(names[0])
+                raise InvalidInputError(
+                    f"Group {group.number} of {self._name!r} has {what}, and the saved optimizer has no match for "
+                    "that. Put the model in the state too, and add new parameters to the optimizer after the restore."
+                )
+            sources.append(source)
+        return sources
+
+    def _origins_of(self, group: Group) -> list[str]:
+        """Return the keys of the saved groups that had its parameters. An empty group goes by its number."""
+        keys = sorted({source.key for source, _ in self._sources[group.number]})
+        alike = [each.key for each in self._saved if each.number == group.number]
+        return keys or ([group.key] if group.key in alike else alike[:1])
+
+    def _restored_group(self, group: Group, stored: Mapping[str, Any]) -> dict[str, Any]:
+        """The saved options take the place of the group's own, as in PyTorch. All its origins must agree on them."""
+        present = self._state["param_groups"][group.number]
+        first, *others = [stored[key] for key in self._origins_of(group)] or [present]
+        options = _options_in(first)
+        for other in map(_options_in, others):
+            for option in sorted(options.keys() | other.keys()):
+                if not is_equal(options.get(option), other.get(option)):
+                    raise InvalidInputError(
+                        f"Group {group.number} of {self._name!r} has parameters that were saved with {option}="
+                        f"{options.get(option)!r} and with {other.get(option)!r}. Put them in separate groups."
+                    )
+        self._refuse_moved(group, options)
+        if group.names and group.names[0][0].startswith(UNNAMED):
+            refuse_reordered(self._name, first.get("param_names", []), present.get("param_names", []))
+        kept = {key: present[key] for key in present if key in _MEMBERSHIP}
+        return {key: kept.get(key) for key in first if key in options or key in kept} | copy.deepcopy(options) | kept
+
+    def _refuse_moved(self, group: Group, options: Mapping[str, Any]) -> None:
+        """A scheduler lists its rates by group number, so a group that has moved would get another group's rate."""
+        numbers = {source.number for source, _ in self._sources[group.number]}
+        if numbers <= {_UNKNOWN} or group.number in numbers:
+            return
+        if "initial_lr" in options:
+            alike = (each for each in self._saved if each.number == group.number)
+            names = (f"{self._name}.param_groups.{each.key}.initial_lr" for each in alike)
+            rates = self._template.peek([name for name in names if (was := self._contents.get(name)) and not was.is_array])
+            if any(is_equal(options["initial_lr"], rate) for rate in rates):
+                return
+        if "initial_lr" in options or self._is_scheduled:
+            raise InvalidInputError(
+                f"The parameters in group {group.number} of {self._name!r} were saved in group {min(numbers)}, "
+                "so a scheduler would give them the wrong learning rate. Give the groups the order that they had."
+            )
+
+
+def _options_in(group: Mapping[str, Any]) -> dict[str, Any]:
+    return {option: value for option, value in group.items() if option not in _MEMBERSHIP}
+
+
+def _share_as_before(restored: list[dict[str, Any]], present: list[dict[str, Any]]) -> None:
+    """Groups that hold one object, as a rate that is a tensor, go on sharing it if their saved values are equal."""
+    shared: defaultdict[int, list[Any]] = defaultdict(list)
+    for group, before in zip(restored, present, strict=True):
+        for option, old in _options_in(before).items():
+            if option in group and type(old) not in SCALAR_TYPES:
+                new, known = group[option], shared[id(old)]
+                group[option] = next((each for each in known if is_equal(each, new)), new)
+                if group[option] is new:
+                    known.append(new)

@@ -1,0 +1,325 @@
+"""Restores a PyTorch state. Each object loads the tree that it saved, and its own state only supplies tensors to fill."""
+
+import logging
+from collections.abc import Mapping
+from dataclasses import replace
+from functools import cached_property, partial
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+
+from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, Shard, State
+from shardline.adapter import (
+    ARRAY,
+    PER_RANK,
+    Branch,
+    Contents,
+    Later,
+    Mode,
+    Template,
+    Tensor,
+    beginnings,
+    items_of,
+    prefixes_above,
+    renamed,
+    shards_in,
+)
+from shardline.torch.blanks import LOW_BIT, Blanks, order_of
+from shardline.torch.matching import OptimizerTarget, is_stored_by_name
+from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
+from shardline.torch.extra_state import is_extra_state, is_no_pickle, names_of_other_modules, require_safe_extra_state
+from shardline.torch.low_bit import blank_low_bit, is_low_bit, low_bit_parts
+from shardline.torch.modules import ModuleTarget, is_module_state, renames, state_of
+from shardline.torch.optimizers import (
+    is_numbered,
+    is_optimizer_state,
+    is_usual,
+    load_state_dict_uncast,
+    numbers_of,
+    parameters_of,
+    refuse_reordered,
+)
+from shardline.torch.tensors import PLAIN_TYPES, Sharder, data_of, dtype_named, identity_of, name_of
+from shardline.torch.tree import holds_leaves, is_stateful, parts_to_store, require_dict, viewed
+from shardline.torch.values import from_plain, to_plain
+
+log = logging.getLogger("shardline")
+
+
+class Held:
+    """The objects and tensors that a state has before the restore."""
+
+    def __init__(self, state: State, contents: Contents) -> None:
+        require_dict(state)
+        self.objects: dict[str, Any] = {}
+        self.states: dict[tuple[str, int], Any] = {}
+        """By each object's name and `id`."""
+        self.modules: dict[str, ModuleTarget] = {}
+        """By prefix."""
+        self.tensors: dict[str, torch.Tensor] = {}
+        self.other_names: list[str] = []
+        """Those of the arrays, the Shards and the extra state."""
+        self.fixed: dict[str, ModuleTarget | None] = {}
+        """The tensors that are the program's own or a module's, so that no new one can take their place."""
+        self.ties: dict[str, list[str]] = {}
+        """For each tensor in a module's state, all the names that it has there."""
+        self._contents = contents
+        self._visit_entries("", state, is_in_object=False)
+
+    def _visit_entries(self, prefix: str, branch: Any, is_in_object: bool) -> None:
+        ties: dict[object, list[str]] = {}
+        for name, item in sorted(((f"{prefix}{key}", item) for key, item in items_of(branch)), key=lambda each: each[0]):
+            if isinstance(item, torch.Tensor) and not is_extra_state(name):
+                if prefix in self.modules or not is_in_object:
+                    self.fixed[name] = self.modules.get(prefix)
+                if prefix in self.modules or is_module_state(branch):
+                    self.ties[name] = ties.setdefault((identity_of(item), item.shape, item.dtype), [])
+                    self.ties[name].append(name)
+            self._visit(name, item, is_in_object)
+
+    def _visit(self, name: str, value: Any, is_in_object: bool) -> None:
+        if is_extra_state(name) or isinstance(value, np.ndarray) or shards_in(value):
+            self.other_names.append(name)
+        if isinstance(value, torch.Tensor):
+            self.tensors[name] = value
+        elif is_stateful(value):
+            self.objects[name] = value
+            if isinstance(value, torch.nn.Module):
+                state = self.modules.setdefault(f"{name}.", ModuleTarget(name, value, self._contents)).state
+            else:
+                state = state_of(value)
+            self._visit(name, self.states.setdefault((name, id(value)), state), is_in_object=True)
+        elif isinstance(value, Mapping) or (isinstance(value, list) and holds_leaves(value)):
+            self._visit_entries(f"{name}.", value, is_in_object)
+
+
+class _Owner(NamedTuple):
+    optimizer: Any
+    parameter: torch.Tensor
+
+
+class TorchTemplate(Template):
+    def __init__(self, pinned: Pinned, state: State, options: RestoreOptions, sharder: Sharder) -> None:
+        self.held = held = Held(state, contents := pinned.contents(**options))
+        names = [*held.tensors, *held.other_names]
+        if any(name not in contents for name in names) and (unwrapping := renames(names, contents.names_under(""))):
+            options = options | {"rename": lambda name: renamed(unwrapping, contents.new_name(name))}
+        super().__init__(pinned, options, [*names, *held.objects])
+        self._sharder, self._blanks = sharder, Blanks(held.tensors, self.contents, self.saved.notes)
+        self.claimed.update(identity_of(held.tensors[name]) for name in held.fixed)
+        self._owners: dict[str, _Owner] = {}
+        """For the prefix of each parameter's state in an optimizer."""
+        self._never_unpickled = {name for name in held.other_names if is_no_pickle(held.tensors.get(name))}
+        for name, owner in held.objects.items():
+            self._never_unpickled |= names_of_other_modules(name, owner)
+
+    def entry(self, name: str, held: Any, mode: Mode) -> Later:
+        was_no_object = name in self.saved.leaves and f"{name}." not in self.saved.notes
+        if is_stateful(held) and not (mode is Mode.NEW and was_no_object):
+            return self._object(name, held)
+        if is_numbered(held):
+            return self._optimizer(name, None, held, Mode.WHOLE if mode is Mode.CHOSEN else mode)
+        if mode is Mode.CHOSEN and (is_extra_state(name) or is_optimizer_state(held)):
+            mode = Mode.WHOLE
+        return super().entry(name, held, mode)
+
+    def branch(self, prefix: str, held: Any, forms: list[Branch], mode: Mode) -> Later:
+        if mode is Mode.CHOSEN and is_module_state(held):
+            forms = []  # Its keys and their order are the module's.
+        finish = super().branch(prefix, held, forms, mode)
+        if prefix in self.held.modules or is_module_state(held):
+            self.needs_all[prefix] = False  # A stage of a pipeline may have no parameters at all.
+        return finish if prefix else lambda: require_safe_extra_state("", finish(), self._never_unpickled)
+
+    def is_walked(self, items: Any) -> bool:
+        return isinstance(items, list) and holds_leaves(items)
+
+    def takes(self, prefix: str, held: Any, key: Any) -> bool:
+        """A module gets no entries of layers that it lacks, since they may now be another stage's."""
+        if prefix in self.held.modules:
+            return self.held.modules[prefix].loads_by_itself(f"{key}")
+        return not is_module_state(held) or f"{key}".rpartition(".")[0] in held._metadata
+
+    def gives_up(self, prefix: str, held: Any, key: Any) -> bool:
+        if prefix in self.held.modules or is_module_state(held):
+            return False
+        if (name := f"{prefix}{key}") in self.held.tensors and prefix[:-1] in self.held.objects:
+            log.warning("%r was not saved, so its object loads a state without it.", name)
+        return True
+
+    def takes_leaf(self, name: str, held: Any, mode: Mode) -> bool:
+        """DCP saves a list of arrays as one value, and any dict if its planner does not flatten."""
+        if mode is not Mode.CHOSEN and (name not in self.held.objects or f"{name}." in self.saved.notes):
+            return True
+        saved = self.contents.get(name)
+        if not saved or saved.is_array or saved.dtype == PER_RANK or name in self.saved.leaves or not _is_plain(held):
+            return False
+        return type(self.peek([name])[0]) is type(held)
+
+    def can_make_leaf(self, name: str) -> bool:
+        if super().can_make_leaf(name):
+            return True
+        owner, saved = self._owner_of(name), self.contents.get(name)
+        return bool(owner and (saved.shape == owner.parameter.shape if saved else self._was_low_bit(name)))
+
+    def leaf(self, name: str, held: Any, mode: Mode) -> Later:
+        is_ready = isinstance(held, torch.Tensor) and is_low_bit(held)
+        if not is_ready and self._was_low_bit(name) and (owner := self._owner_of(name)):
+            held = blank_low_bit(name, *owner, name.rpartition(".")[2])
+        if name not in self.contents and any(each in self.contents for each in self.held.ties.get(name, ())):
+            return lambda: held
+        return super().leaf(name, held, Mode.CHOSEN if self._is_fixed(name, mode) else mode)
+
+    def is_array(self, held: object) -> bool:
+        return isinstance(held, torch.Tensor | np.ndarray)
+
+    def can_fill(self, saved: Tensor, held: Any) -> bool:
+        note = self._blanks.note(saved.name)
+        if not isinstance(held, torch.Tensor):
+            return not note and super().can_fill(saved, held)
+        refuse_placeholder(saved.name, held)
+        # A module would cast what it loads, which only `cast` allows.
+        if says_where_it_lies(held) or (saved.name in self.held.ties and held.shape == saved.shape):
+            return True
+        if self._was_array(saved.name) or is_low_bit(held) or not self._fits(saved, held, held.shape):
+            return False
+        if saved.name not in self.held.fixed and identity_of(held) in self.claimed:
+            return False
+        if type(held) not in PLAIN_TYPES or held.shape != saved.shape:
+            return True
+        return not held.is_meta and 0 not in held.stride() and (not note or note.order == order_of(held))
+
+    def make_array(self, saved: Tensor, held: Any) -> Any:
+        if self._was_array(saved.name) or (isinstance(held, np.ndarray) and saved.name not in self.saved.notes):
+            return super().make_array(saved, held)
+        if isinstance(held, torch.Tensor) and self._fits(saved, held, saved.shape):
+            saved = Tensor(saved.name, name_of(held.dtype), saved.shape)
+        if owner := self._owner_of(saved.name):
+            return self._blanks.make(saved, owner.parameter, self._name_of(owner.parameter))
+        if isinstance(held, torch.Tensor) and not held.is_meta and saved.name not in self.saved.notes:
+            return self._blanks.make(saved, held).to(held.device)
+        return self._blanks.make(saved)
+
+    def fill_array(self, name: str, array: Any) -> None:
+        if not isinstance(array, torch.Tensor):
+            super().fill_array(name, array)
+            return
+        self.claimed.add(identity_of(array))
+        for full_name, part in parts_to_store(name, array).items():
+            self.ask_for(full_name, self._sharder.shards(full_name, part))
+
+    def ask_for(self, name: str, shards: list[Shard]) -> None:
+        super().ask_for(name, viewed(name, shards))
+
+    def per_rank(self, name: str, wrapper: PerRank) -> PerRank:
+        if (merge := wrapper.merge) is None:
+            return replace(wrapper, value=None)
+
+        def merge_plain(values: list[Any]) -> Any:
+            return to_plain(name, merge([from_plain(name, value) for value in values]))
+
+        return replace(wrapper, value=None, merge=merge_plain)
+
+    def settle_wrapper(self, name: str, wrapper: PerRank | Keyed, value: Any) -> None:
+        if is_stateful(wrapper.value):
+            require_safe_extra_state(name, state := from_plain(name, value), names_of_other_modules(name, wrapper.value))
+            load_state_dict_uncast(wrapper.value, state, self._former_dtype)
+        else:
+            wrapper.value = from_plain(name, value, wrapper.value, self.filled)
+            require_safe_extra_state(name, wrapper.value)
+
+    def decoded(self, name: str, value: Any, held: Any, mode: Mode) -> Any:
+        value = from_plain(name, value, held, self.filled)
+        if mode is Mode.NEW or type(value) is not type(held) or not self.is_branch(name, held):
+            return value
+        held.clear()  # DCP has saved this list or dict as one value.
+        held.extend(value) if isinstance(held, list) else held.update(value)
+        return held
+
+    def _expect_entries(self, optimizer: Any, prefix: str, held: Any, parameter: torch.Tensor | None) -> None:
+        """Say whose state an optimizer has under this prefix, before that is walked."""
+        if parameter is not None:
+            self._owners[prefix] = _Owner(optimizer, parameter)
+        if self.contents.names_under(prefix):
+            self.saved.assume_dict(prefix, held if isinstance(held, Mapping) else {})
+
+    def _object(self, name: str, stateful: Any) -> Later:
+        state = self.held.states[name, id(stateful)]
+        self.note_taker(name, stateful)
+        self.watched.add(f"{name}.")
+        if is_usual(stateful, state):
+            restored = self._optimizer(name, stateful, state, Mode.NEW)
+        else:
+            restored = self.entry(name, state, Mode.NEW)
+
+        def finish() -> Any:
+            require_safe_extra_state(name, state := restored(), self._never_unpickled)
+            if isinstance(stateful, torch.nn.Module):
+                state = self.held.modules[f"{name}."].wrapped(state)
+            load_state_dict_uncast(stateful, state, self._former_dtype)
+            return stateful
+
+        return finish
+
+    def _optimizer(self, name: str, optimizer: Any, state: Any, mode: Mode) -> Later:
+        """`optimizer` is None if the state has only its `state_dict()`."""
+        if is_stored_by_name(self, name):
+            return OptimizerTarget(self, name, optimizer, state, self.held.tensors, self.held.objects).plan(mode, partial(self._expect_entries, optimizer))
+        parameters = dict(zip(numbers_of(state), parameters_of(optimizer), strict=False))
+        if self.contents.names_under(f"{name}."):
+            self.saved.assume_dict(f"{name}.state.", dict.fromkeys(numbers_of(state)) | state["state"])
+        for number in numbers_of(state):
+            self._expect_entries(optimizer, f"{name}.state.{number}.", state["state"].get(number), parameters.get(number))
+        for number, group in enumerate(state["param_groups"]):
+            self._expect_entries(optimizer, f"{name}.param_groups.{number}.", group, None)
+        present, restored = _parameter_names(state), Template.entry(self, name, state, mode)
+
+        def finish() -> Any:
+            refuse_reordered(name, _parameter_names(loaded := restored()), present)
+            return loaded
+
+        return finish
+
+    def _is_fixed(self, name: str, mode: Mode) -> bool:
+        if (module := self.held.fixed.get(name)) is None:
+            return mode is Mode.CHOSEN
+        return not module.loads_by_itself(name.removeprefix(f"{module.name}."))
+
+    def _fits(self, saved: Tensor, held: torch.Tensor, shape: Any) -> bool:
+        return self.contents.fits(Tensor(saved.name, name_of(held.dtype), tuple(shape)), saved)
+
+    def _was_array(self, name: str) -> bool:
+        return self.saved.notes.get(name, ())[:1] == (ARRAY,)
+
+    def _was_low_bit(self, name: str) -> bool:
+        if name in self.saved.notes or self.saved.branches(f"{name}."):
+            return self.saved.notes.get(name) == (LOW_BIT,)
+        return f"{name}.codes" in self.contents and f"{name}.scale" in self.contents
+
+    def _owner_of(self, name: str) -> _Owner | None:
+        return next((self._owners[prefix] for prefix in prefixes_above(name) if prefix in self._owners), None)
+
+    def _name_of(self, parameter: torch.Tensor) -> str:
+        return self._names.get(identity_of(parameter), "")
+
+    @cached_property
+    def _names(self) -> dict[object, str]:
+        return {identity_of(tensor): name for name, tensor in self.held.tensors.items() if name in self.contents}
+
+    def _former_dtype(self, parameter: torch.Tensor) -> torch.dtype | None:
+        """Return the dtype from which this restore has cast the parameter."""
+        saved = self.contents.get(self._name_of(parameter)) if self.options.get("cast") else None
+        return dtype_named(saved.dtype, saved.name) if saved and saved.is_array else None
+
+
+def _parameter_names(state: Any) -> list[str]:
+    return [name for group in state["param_groups"] for name in group.get("param_names", ())] if is_numbered(state) else []
+
+
+def _is_plain(value: Any) -> bool:
+    if isinstance(value, Mapping | list | tuple):
+        return all(_is_plain(item) for _, item in items_of(value))
+    if isinstance(value, torch.Tensor):
+        return type(value) in PLAIN_TYPES
+    return not (isinstance(value, Shard | PerRank | Keyed) or is_stateful(value))
