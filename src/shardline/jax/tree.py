@@ -1,0 +1,158 @@
+"""A pytree's names, the tree that is stored of it, and the leaves that a restore adds to it."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import jax
+from jax.sharding import NamedSharding, PartitionSpec, SingleDeviceSharding
+
+from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions
+from shardline.adapter import (
+    OBJECT,
+    PER_RANK,
+    PLACED,
+    PLAIN_MAPPINGS,
+    Later,
+    Mode,
+    Note,
+    Rebuilder,
+    Recorder,
+    beginnings,
+    blank_array,
+    is_outline,
+    notes_on,
+    tree_entries,
+)
+from shardline.jax.arrays import is_array, is_key
+
+_ON_DEVICES, _NONE = "jax", "none"
+
+
+def is_list_of_keyed(node: object) -> bool:
+    """Such a list is one leaf, so that its items go by their keys and not by their positions."""
+    return type(node) is list and {*map(type, node)} == {Keyed}
+
+
+def named_leaves(tree: Any) -> tuple[dict[str, Any], Any]:
+    """Also return the structure."""
+    leaves, paths = dict[str, Any](), dict[str, Any]()
+    found, structure = jax.tree.flatten_with_path(tree, is_list_of_keyed)
+    for path, leaf in found:
+        if (name := jax.tree_util.keystr(path, simple=True, separator=".")) in leaves:
+            first, second = jax.tree_util.keystr(paths[name]), jax.tree_util.keystr(path)
+            raise InvalidInputError(f"The leaves {first} and {second} would both be named {name!r}. Rename one.")
+        leaves[name], paths[name] = leaf, path
+    return leaves, structure
+
+
+class StoredTree:
+    """One Checkpointer's. It walks a pytree again only if that has changed."""
+
+    def __init__(self) -> None:
+        self._made: tuple[object, dict[str, bytes]] = None, {}
+
+    def entries(self, tree: Any, leaves: Mapping[str, Any], structure: Any) -> dict[str, Any]:
+        notes = notes_on(pair for pair in leaves.items() if not is_array(pair[1]))
+        arrays = {name: leaf for name, leaf in leaves.items() if is_array(leaf)}
+        # A structure may hold arrays, which cannot be compared.
+        evidence = list(leaves), str(structure), notes, [(each.sharding, each.dtype) for each in arrays.values()]
+        if self._made[0] != evidence:
+            all_notes = notes | {name: _note_of(leaf) for name, leaf in arrays.items()}
+            _record(recorder := Recorder(), all_notes, "", tree)
+            self._made = evidence, recorder.entries(lambda: all_notes, None)
+        return tree_entries(self._made[1])
+
+
+class Grown(Rebuilder):
+    """Gives `like` a leaf for each that its lists, tuples, defaultdicts and empty dicts had gained by the save."""
+
+    def __init__(self, pinned: Pinned, like: Any, options: RestoreOptions) -> None:
+        self._contents, (leaves, structure) = pinned.contents(**options), named_leaves(like)
+        super().__init__(pinned.saved(self._contents, leaves), self._contents.skips_missing)
+        shardings = (leaf.sharding for leaf in leaves.values() if is_array(leaf))
+        self._meshes = {each.mesh.axis_names: each.mesh for each in shardings if isinstance(each, NamedSharding)}
+        self._nones: list[str] = []
+        self.like = self._node("", jax.tree.unflatten(structure, leaves.values()), Mode.CHOSEN)()
+
+    def lost(self, leaves: Mapping[str, Any]) -> list[str]:
+        """Return what was saved where `like` has None, or a node that could not grow. Any other subset may be meant."""
+        under = self.passed_over(lambda name: not is_outline(name) and leaves.keys().isdisjoint(beginnings(name)))
+        return sorted(under + [name for name in self._nones if name in self._contents])
+
+    def entry(self, name: str, held: Any, mode: Mode) -> Later:
+        if held is None and mode is Mode.CHOSEN and not self._is_new(name):
+            self._nones.append(name)
+            self.watched.add(f"{name}.")
+            return lambda: None
+        return super().entry(name, held, mode)
+
+    def is_branch(self, name: str, held: Any) -> bool:
+        return _is_plain_node(held)
+
+    def can_make_leaf(self, name: str) -> bool:
+        match self.saved.notes.get(name):
+            case kind, _, axes, _ if kind == _ON_DEVICES:
+                return not axes or axes in self._meshes
+            case note:
+                return note == (_NONE,) or (name in self._contents and note != (PLACED,))
+
+    def leaf(self, name: str, held: Any, mode: Mode) -> Later:
+        if held is not None:
+            return self._node(f"{name}.", held, mode)
+        made = self._blank(name)
+        return lambda: made
+
+    def _node(self, prefix: str, node: Any, mode: Mode) -> Later:
+        """Walk a node whose keys are fixed."""
+        if _is_leaf(node):
+            return lambda: node
+        children, structure = _children_of(node)
+        self.needs_all[prefix] = False
+        if not children or not (prefix or isinstance(node, Mapping) or not _is_plain_node(node)):
+            self.watched.add(prefix)
+        later = [self.entry(f"{prefix}{key}", child, mode) for key, child in children]
+        return lambda: jax.tree.unflatten(structure, [each() for each in later])
+
+    def _blank(self, name: str) -> Any:
+        if (saved := self._contents.get(name)) is None:
+            return None
+        if not saved.is_array:
+            return PerRank(None) if saved.dtype == PER_RANK else ""
+        match note := self.saved.notes.get(name):
+            case kind, is_weak, axes, spec if kind == _ON_DEVICES:
+                sharding = NamedSharding(self._meshes[axes], PartitionSpec(*spec)) if axes else None
+                return jax.ShapeDtypeStruct(saved.shape, saved.dtype, sharding=sharding, weak_type=is_weak)
+        return blank_array(saved, note)
+
+
+def _record(recorder: Recorder, notes: dict[str, Note], prefix: str, node: Any) -> None:
+    if node is None:
+        notes[prefix[:-1]] = (_NONE,)
+    elif not _is_leaf(node):
+        children, _ = _children_of(node)
+        recorder.add(prefix, node if _is_plain_node(node) else dict(children))
+        if not _is_plain_node(node):
+            notes[prefix] = (OBJECT,)
+        for key, child in children:
+            _record(recorder, notes, f"{prefix}{key}.", child)
+
+
+def _note_of(leaf: Any) -> Note:
+    sharding = leaf.sharding
+    if is_key(leaf) or not isinstance(sharding, NamedSharding | SingleDeviceSharding):
+        return (PLACED,)
+    place = (sharding.mesh.axis_names, tuple(sharding.spec)) if isinstance(sharding, NamedSharding) else ((), ())
+    return _ON_DEVICES, leaf.weak_type, *place
+
+
+def _children_of(node: Any) -> tuple[list[tuple[str, Any]], Any]:
+    found, structure = jax.tree.flatten_with_path(node, lambda path, _: bool(path), is_leaf_takes_path=True)
+    return [(jax.tree_util.keystr(path, simple=True), child) for path, child in found], structure
+
+
+def _is_leaf(node: Any) -> bool:
+    return is_list_of_keyed(node) or bool(jax.tree_util.all_leaves([node]))
+
+
+def _is_plain_node(node: Any) -> bool:
+    return type(node) in (list, tuple, *PLAIN_MAPPINGS) and not _is_leaf(node)

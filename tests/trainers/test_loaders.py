@@ -1,0 +1,67 @@
+"""Real data loaders and metrics go on as they would after `torch.save`, each on its own rank."""
+
+import secrets
+from functools import partial
+
+import datasets
+import torch
+import torch.distributed as dist
+import torchmetrics
+from datasets.distributed import split_dataset_by_node
+from torch_ranks import on_ranks
+from torchdata import nodes
+from torchdata.stateful_dataloader import StatefulDataLoader
+from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
+
+from integration.torch.oracle import resumes_as_in_torch
+from shardline.torch import Checkpointer
+
+
+def stream():
+    rows = datasets.Dataset.from_dict({"x": range(256)}).to_iterable_dataset(8)
+    return split_dataset_by_node(rows, dist.get_rank(), dist.get_world_size())
+
+
+LOADERS = [
+    lambda: StatefulDataLoader(stream(), batch_size=2 + dist.get_rank()),
+    lambda: StatefulDataLoader(stream().map(lambda row: row).shuffle(seed=1, buffer_size=4), batch_size=2),
+    lambda: StatefulDataLoader(datasets.interleave_datasets([stream(), stream()], [0.3, 0.7], seed=1), batch_size=2),
+    lambda: StatefulDataLoader(range(99), batch_size=2, shuffle=True),
+    lambda: StatefulDataLoader(range(99), batch_size=2, sampler=StatefulDistributedSampler(range(99))),
+    lambda: nodes.Loader(nodes.Batcher(nodes.IterableWrapper(range(99)), 2 + dist.get_rank())),
+    stream,
+]
+
+
+class Reading:
+    """It begins a new pass after a load, as a training loop does."""
+
+    def __init__(self, loader):
+        self.loader, self.batches, self.state_dict = loader, None, loader.state_dict
+
+    def load_state_dict(self, state):
+        self.loader.load_state_dict(state)
+        self.batches = None
+
+    def step(self, _):
+        self.batches = iter(self.loader) if self.batches is None else self.batches
+        return next(self.batches)
+
+
+def reading(kind):
+    return {"loader": (loader := Reading(kind()))}, loader.step
+
+
+def measuring():
+    (metric := torchmetrics.CatMetric()).persistent(True)
+    return {"metric": metric}, lambda step: metric.update(torch.full((step + 1,), 0.5))
+
+
+def resume_each(store, run):
+    with Checkpointer(store, run) as ckpt:
+        for number, build in enumerate([*(partial(reading, kind) for kind in LOADERS), measuring]):
+            resumes_as_in_torch(ckpt, number, build)
+
+
+def test_loaders_and_metrics_resume_as_in_torch(healthy):
+    on_ranks(healthy, 2, resume_each, secrets.token_hex(8))
