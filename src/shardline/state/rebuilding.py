@@ -37,6 +37,8 @@ class Rebuilder(ABC):
         """For each branch by its prefix, whether it is an error if it has no place for a saved entry."""
         self.watched: set[str] = set()
         """The prefixes under which such an entry is at least worth a warning."""
+        self.objects: Container[str] = ()
+        """The names of the objects that the state has."""
         self._firsts: dict[str, Any] = {}
 
     @abstractmethod
@@ -74,7 +76,7 @@ class Rebuilder(ABC):
         return self.leaf(name, held, mode)
 
     def can_make(self, name: str) -> bool:
-        if f"{name}." in self.saved.notes:  # It was an object.
+        if f"{name}." in self.saved.notes and name not in self.objects:  # Only its state was saved, and not the object.
             return False
         if self.saved.has_leaf(name) or not (forms := self.saved.branches(f"{name}.")):
             return self.can_make_leaf(name)

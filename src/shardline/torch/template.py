@@ -108,6 +108,7 @@ class TorchTemplate(Template):
         super().__init__(pinned, options, [*names, *held.objects])
         self._sharder, self._blanks = sharder, Blanks(held.tensors, self.contents, self.saved.notes)
         self.claimed.update(identity_of(held.tensors[name]) for name in held.fixed)
+        self.objects = held.objects
         self._owners: dict[str, _Owner] = {}
         """For the prefix of each parameter's state in an optimizer."""
         self._never_unpickled = {name for name in held.other_names if is_no_pickle(held.tensors.get(name))}
@@ -179,12 +180,12 @@ class TorchTemplate(Template):
         if not isinstance(held, torch.Tensor):
             return not note and super().can_fill(saved, held)
         refuse_placeholder(saved.name, held)
+        if saved.name not in self.held.fixed and identity_of(held) in self.claimed:
+            return False
         # A module would cast what it loads, which only `cast` allows.
         if says_where_it_lies(held) or (saved.name in self.held.ties and held.shape == saved.shape):
             return True
         if self._was_array(saved.name) or is_low_bit(held) or not self._fits(saved, held, held.shape):
-            return False
-        if saved.name not in self.held.fixed and identity_of(held) in self.claimed:
             return False
         if type(held) not in PLAIN_TYPES or held.shape != saved.shape:
             return True
