@@ -8,6 +8,7 @@ from jax.sharding import NamedSharding, PartitionSpec, SingleDeviceSharding
 
 from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions
 from shardline.adapter import (
+    ITSELF,
     OBJECT,
     PER_RANK,
     PLACED,
@@ -132,7 +133,7 @@ def _record(recorder: Recorder, notes: dict[str, Note], prefix: str, node: Any) 
         children, _ = _children_of(node)
         recorder.add(prefix, node if _is_plain_node(node) else dict(children))
         if not _is_plain_node(node):
-            notes[prefix] = (OBJECT,)
+            notes[prefix + ITSELF] = (OBJECT,)
         for key, child in children:
             _record(recorder, notes, f"{prefix}{key}.", child)
 

@@ -4,14 +4,14 @@ import copy
 import logging
 from abc import ABC, abstractmethod
 from collections import Counter, OrderedDict
-from collections.abc import Callable, MutableMapping
+from collections.abc import Container, Callable, MutableMapping
 from enum import Enum, auto
 from typing import Any
 
 from shardline.errors import InvalidInputError
 from shardline.state.names import gains_keys, items_of, prefixes_above
 from shardline.state.saved import Saved
-from shardline.state.tree import Branch
+from shardline.state.tree import ITSELF, Branch
 
 log = logging.getLogger("shardline")
 
@@ -76,7 +76,7 @@ class Rebuilder(ABC):
         return self.leaf(name, held, mode)
 
     def can_make(self, name: str) -> bool:
-        if f"{name}." in self.saved.notes and name not in self.objects:  # Only its state was saved, and not the object.
+        if f"{name}.{ITSELF}" in self.saved.notes and name not in self.objects:  # Only its state was saved, and not the object.
             return False
         if self.saved.has_leaf(name) or not (forms := self.saved.branches(f"{name}.")):
             return self.can_make_leaf(name)
@@ -102,7 +102,7 @@ class Rebuilder(ABC):
             restored = items | {key: each() for key, each in later.items()}
             if mode is not Mode.NEW:
                 return _filled(prefix, held, restored)
-            return self.shared(prefix, _made(prefix, alike[0].empty if alike else None, held, restored))
+            return self.shared(prefix + ITSELF, _made(prefix, alike[0].empty if alike else None, held, restored))
 
         return finish
 

@@ -16,7 +16,7 @@ import msgspec
 from shardline.errors import InvalidInputError
 from shardline.format.values import pack_value
 from shardline.state.names import items_of, prefixes_above, same_name_error
-from shardline.state.tree import Branch, Note, Tree
+from shardline.state.tree import ITSELF, Branch, Note, Tree
 
 PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict
 _USUAL_KEYS = frozenset((str, int))
@@ -69,10 +69,10 @@ class Recorder:
         self._branches = []
 
     def _same(self, leaves: Mapping[str, object]) -> dict[str, str]:
-        """A branch goes by its prefix here."""
-        names, ids = [*leaves, *self._prefixes], list(map(id, chain(leaves.values(), self._branches)))
+        ids = list(map(id, chain(leaves.values(), self._branches)))
         if len(set(ids)) == len(ids):
             return {}
+        names = [*leaves, *(prefix + ITSELF for prefix in self._prefixes)]
         firsts = list(map(dict[int, str]().setdefault, ids, names))
         later = dict(compress(zip(names, firsts, strict=True), map(is_not, names, firsts)))
         return later | {first: first for first in later.values()}

@@ -80,11 +80,10 @@ def _renamed(trees: list[Tree], new_names: Mapping[str, str]) -> Iterator[Tree]:
         return None if new == prefix and prefix in entered else new
 
     def new_name(name: str) -> str | None:
-        return (
-            new_prefix(name)
-            if name.endswith(".")
-            else new_names.get(name) or (new_prefix(f"{name}.") or "")[:-1] or None
-        )
+        if name in new_names:
+            return new_names[name]
+        old = prefixes_above(name)[0]
+        return None if (prefix := new_prefix(old)) is None else prefix + name.removeprefix(old)
 
     def rekeyed(table: Mapping[str, Any], change: Callable[[str], str | None]) -> dict[str, Any]:
         return {key: row for old, row in table.items() if (key := change(old)) is not None}

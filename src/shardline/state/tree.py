@@ -19,6 +19,8 @@ SOURCE = "shardline_source/"
 """Begins the names under which an import keeps its source's side files and headers."""
 ARRAY, PLACED, OBJECT = "array", "placed", "object"
 """Kinds of notes: a NumPy array, a leaf whose place on a rank only the program can say, and an object's state."""
+ITSELF = "\0"
+"""After a prefix, it names the branch or the object itself, and not one of its entries."""
 _PARTS_MAX = 32
 
 Path = tuple[Any, ...]
@@ -49,7 +51,7 @@ class Tree:
     branches: dict[str, Branch] = field(default_factory=dict)
     """By the prefix of their entries' names, which is "" for the root and otherwise ends in a dot."""
     notes: dict[str, Note] = field(default_factory=dict)
-    """By name, and an object's by its prefix."""
+    """By name."""
     same: dict[str, str] = field(default_factory=dict)
     """For each name of an object that the state has several times, the first of its names."""
     own: dict[str, int] = field(default_factory=dict)

@@ -12,6 +12,7 @@ import torch
 from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, Shard, State
 from shardline.adapter import (
     ARRAY,
+    ITSELF,
     PER_RANK,
     Branch,
     Contents,
@@ -116,7 +117,7 @@ class TorchTemplate(Template):
             self._never_unpickled |= names_of_other_modules(name, owner)
 
     def entry(self, name: str, held: Any, mode: Mode) -> Later:
-        was_no_object = name in self.saved.leaves and f"{name}." not in self.saved.notes
+        was_no_object = name in self.saved.leaves and f"{name}.{ITSELF}" not in self.saved.notes
         if is_stateful(held) and not (mode is Mode.NEW and was_no_object):
             return self._object(name, held)
         if is_numbered(held):
@@ -151,7 +152,7 @@ class TorchTemplate(Template):
 
     def takes_leaf(self, name: str, held: Any, mode: Mode) -> bool:
         """DCP saves a list of arrays as one value, and any dict if its planner does not flatten."""
-        if mode is not Mode.CHOSEN and (name not in self.held.objects or f"{name}." in self.saved.notes):
+        if mode is not Mode.CHOSEN and (name not in self.held.objects or f"{name}.{ITSELF}" in self.saved.notes):
             return True
         saved = self.contents.get(name)
         if not saved or saved.is_array or saved.dtype == PER_RANK or name in self.saved.leaves or not _is_plain(held):
@@ -200,6 +201,12 @@ class TorchTemplate(Template):
             return self._blanks.make(saved, owner.parameter, self._name_of(owner.parameter))
         if isinstance(held, torch.Tensor) and not held.is_meta and saved.name not in self.saved.notes:
             return self._blanks.make(saved, held).to(held.device)
+        if saved.name not in self.saved.leaves:
+            log.warning(
+                "%r comes back as a tensor. The checkpoint does not say if it was a NumPy array. Put a tensor or an "
+                "array of any shape in its place to choose.",
+                saved.name,
+            )
         return self._blanks.make(saved)
 
     def fill_array(self, name: str, array: Any) -> None:

@@ -16,6 +16,7 @@ from torch.nn.parameter import is_lazy
 
 from shardline import InvalidInputError, Keyed, PerRank, Shard, State
 from shardline.adapter import (
+    ITSELF,
     OBJECT,
     PLAIN_MAPPINGS,
     SCALAR_TYPES,
@@ -77,7 +78,7 @@ class TreeToSave:
     def stored_tree(self, scalars: PackedScalars, of_ordinary: object, has_other_ranks: bool) -> dict[str, Any]:
         """Return the entries that hold the tree. `of_ordinary` changes if the layout of an ordinary tensor does."""
         others = {name: note_of(each) for name, each in self._mutable.items() if isinstance(each, torch.Tensor)}
-        others |= notes_on((self._mutable | self.shards).items()) | {f"{name}.": (OBJECT,) for name in self.objects}
+        others |= notes_on((self._mutable | self.shards).items()) | {f"{name}.{ITSELF}": (OBJECT,) for name in self.objects}
         tensors = self.ordinary.values()
         evidence = others, of_ordinary, list(map(attrgetter("requires_grad"), tensors)), list(map(type, tensors))
 
