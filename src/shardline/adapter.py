@@ -24,8 +24,7 @@ from shardline.state.names import (
 )
 from shardline.state.rebuilding import Later, Mode, Rebuilder, warn_of_passed_over
 from shardline.state.recording import PLAIN_MAPPINGS, Recorder
-from shardline.state.saved import Saved
-from shardline.state.tree import ARRAY, OBJECT, PLACED, Branch, Note, Tree, is_hidden
+from shardline.state.tree import ARRAY, ITSELF, OBJECT, PLACED, Branch, Note, Tree, is_hidden
 from shardline.worker.aliases import Filled, one_object_error
 from shardline.worker.continuity import ProcessMemory, memory_of
 from shardline.worker.devices import Index, PageLocker, Read
@@ -45,7 +44,7 @@ from shardline.worker.state import (
     require_saved_keys,
     shards_in,
 )
-from shardline.worker.template import Template, holds_dicts
+from shardline.worker.template import Template, blank_array, holds_dicts
 from shardline.worker.written import WATCHED_BYTES_MIN
 
 __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
@@ -68,6 +67,7 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     # Storing a state's tree, and building it again
     "ARRAY",
     "Branch",
+    "ITSELF",
     "Later",
     "Mode",
     "Note",
@@ -76,9 +76,9 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "PLAIN_MAPPINGS",
     "Rebuilder",
     "Recorder",
-    "Saved",
     "Template",
     "beginnings",
+    "blank_array",
     "holds_dicts",
     "items_of",
     "notes_on",

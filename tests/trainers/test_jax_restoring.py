@@ -4,10 +4,12 @@ import secrets
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
+from unittest import mock
 
 import jax
 import numpy as np
 import pytest
+from flax.core import FrozenDict
 from harness import PATIENCE, Cluster
 
 import shardline
@@ -31,19 +33,34 @@ def test_a_number_that_its_leaf_cannot_hold_is_refused(ckpt: Checkpointer, numbe
 
 
 @pytest.mark.parametrize("at_first", [(), (0.0,)])
-def test_a_shorter_tuple_is_warned_of(ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, at_first: Any) -> None:
-    ckpt.commit(1, {"losses": (0.9, 0.8)})
-    ckpt.restore({"losses": (0.0, 0.0)})
-    assert not caplog.text
-    ckpt.restore({"losses": at_first})
-    assert f"'losses.{len(at_first)}' and" in caplog.text
+def test_a_shorter_tuple_grows(ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, at_first: Any) -> None:
+    ckpt.commit(1, saved := {"losses": (0.9, None, 0.8)})
+    assert ckpt.restore({"losses": at_first}) == (1, saved) and not caplog.text
 
 
-def test_a_defaultdict_that_lacks_a_saved_key_is_refused(ckpt: Checkpointer) -> None:
+def test_an_empty_dict_gets_arrays_that_are_sharded_as_they_were(ckpt: Checkpointer) -> None:
+    rows = jax.NamedSharding(jax.make_mesh((jax.device_count(),), ("rows",)), jax.P("rows"))
+    weight = jax.device_put(np.arange(8.0 * jax.device_count()), rows)
+    ckpt.commit(1, saved := {"w": weight, "ema": {3: [weight + 1, np.ones(2)], 4: jax.numpy.asarray(0.5)}})
+    _, restored = ckpt.restore(like := {"w": weight, "ema": {}})
+    assert (repr(restored["ema"]), restored["ema"][3][0].sharding, like["ema"]) == (repr(saved["ema"]), rows, {})
+
+
+def test_an_empty_node_that_cannot_grow_is_warned_of(ckpt: Checkpointer, caplog: pytest.LogCaptureFixture) -> None:
+    ckpt.commit(1, {"stats": FrozenDict(mean=1.0)})
+    ckpt.restore({"stats": FrozenDict()})
+    assert "'stats.mean' and 0 more" in caplog.text
+
+
+def commit_only_names(ckpt: Checkpointer, state: Any) -> None:
+    """As checkpoint format 2 did."""
+    with mock.patch("shardline.jax.tree.tree_entries", return_value={}):
+        ckpt.commit(1, state)
+
+
+def test_a_defaultdict_gets_just_the_saved_keys(ckpt: Checkpointer) -> None:
     ckpt.commit(1, {"seen": (saved := defaultdict(int, web=1, code=2))})
-    with pytest.raises(InvalidInputError, match=r"no place for 'seen\.code'"):
-        ckpt.restore({"seen": defaultdict(int, web=0)})
-    assert ckpt.restore({"seen": defaultdict(int, web=0, code=0)}) == (1, {"seen": saved})
+    assert ckpt.restore({"seen": defaultdict(int, web=0, later=0)}) == (1, {"seen": saved})
 
 
 def test_two_restores_share_no_array_with_each_other_or_with_like(ckpt: Checkpointer) -> None:
@@ -54,24 +71,23 @@ def test_two_restores_share_no_array_with_each_other_or_with_like(ckpt: Checkpoi
     assert [tree["position"].value[0] for tree in trees] == [0, 1, 2]
 
 
-@pytest.mark.parametrize("is_older", [False, True])
-def test_a_list_of_keyed_goes_by_key(ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, is_older: bool) -> None:
-    """Earlier versions put each item's position in its name, as a dict of positions still does."""
-    saved = [Keyed(0, 500), Keyed(1, 700), Keyed("a.b", 900)]
-    ckpt.commit(1, {"loader": dict(enumerate(saved)) if is_older else saved})
+def test_a_list_of_keyed_goes_by_key(ckpt: Checkpointer, caplog: pytest.LogCaptureFixture) -> None:
+    ckpt.commit(1, {"loader": (saved := [Keyed(0, 500), Keyed(1, 700), Keyed("a.b", 900)])})
     like = {"loader": [Keyed("a.b"), Keyed(1)]}
     assert ckpt.restore(like, unexpected="raise") == (1, {"loader": [saved[2], saved[1]]})
     assert like == {"loader": [Keyed("a.b"), Keyed(1)]} and not caplog.text
 
 
-def test_a_key_that_an_older_version_saved_at_two_positions_gets_its_own_position_s_value(ckpt: Checkpointer) -> None:
-    ckpt.commit(1, {"data": {0: [Keyed(0, "dp 0"), Keyed(1, "dp 1")], 1: [Keyed(0, "tp 0"), Keyed(1, "tp 1")]}})
-    assert ckpt.restore({"data": (Keyed(1), Keyed(0))}) == (1, {"data": (Keyed(1, "dp 1"), Keyed(0, "tp 0"))})
+@pytest.mark.parametrize("kind", [list, tuple])
+@pytest.mark.parametrize("names", [("0.a", "1.b"), ("a", "b")], ids=["by position", "by key"])
+def test_both_older_ways_to_store_several_keyed_are_read(ckpt: Checkpointer, kind: Any, names: Any) -> None:
+    commit_only_names(ckpt, {f"data.{name}": number for number, name in enumerate(names)})
+    assert ckpt.restore({"data": kind([Keyed("a"), Keyed("b")])}) == (1, {"data": kind([Keyed("a", 0), Keyed("b", 1)])})
 
 
-@pytest.mark.xfail(strict=True, raises=shardline.NotSavedError, reason="Its items go by their keys alone.")
 def test_a_tuple_of_keyed_may_have_one_key_twice(ckpt: Checkpointer) -> None:
-    ckpt.commit(1, {"data": (Keyed(0, 4096), Keyed(0, 7))})
+    ckpt.commit(1, saved := {"data": (Keyed(0, 4096), Keyed(0, 7))})
+    assert ckpt.restore({"data": (Keyed(0), Keyed(0))}) == (1, saved)
 
 
 @pytest.mark.parametrize("keys", [("1.5", "2.7"), ("0.5", "1.7")])
@@ -93,15 +109,13 @@ def test_such_keys_are_not_taken_for_positions_if_another_checkpointer_has_saved
         assert ckpt.restore({"loader": [Keyed("0.5"), Keyed("1.7")]}, unexpected="raise") == (1, saved)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="With no mark, these are an older list's names.")
 def test_such_keys_are_not_taken_for_positions_if_an_earlier_version_has_saved_them(ckpt: Checkpointer) -> None:
-    ckpt.commit(1, {"loader.0.5": 1, "loader.1.7": 2})  # These names are all that it saved for "0.5" and "1.7".
+    commit_only_names(ckpt, {"loader.0.5": 1, "loader.1.7": 2})
     with pytest.raises(NotFoundError):
         ckpt.restore({"loader": [Keyed("5")]})
 
 
-def test_the_advice_for_a_defaultdict_that_lacks_a_key_works(ckpt: Checkpointer) -> None:
-    ckpt.commit(1, {"bare": (counts := defaultdict(int, {1: 2})), "whole": Keyed(0, counts)})
-    with pytest.raises(shardline.InvalidInputError, match="under JAX in a Keyed"):
-        ckpt.restore({"bare": defaultdict(int)})
-    assert ckpt.restore({"whole": Keyed(0)}) == (1, {"whole": Keyed(0, counts)})
+def test_a_defaultdict_that_lacks_a_key_is_refused_if_only_names_were_saved(ckpt: Checkpointer) -> None:
+    commit_only_names(ckpt, {"seen.1": 2})
+    with pytest.raises(InvalidInputError, match=r"no place for 'seen\.1'"):
+        ckpt.restore({"seen": defaultdict(int)})

@@ -8,12 +8,12 @@ import torch
 import torch.distributed as dist
 import torchmetrics
 from datasets.distributed import split_dataset_by_node
+from integration.torch.oracle import resumes_as_in_torch
 from torch_ranks import on_ranks
 from torchdata import nodes
 from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
-from integration.torch.oracle import resumes_as_in_torch
 from shardline.torch import Checkpointer
 
 

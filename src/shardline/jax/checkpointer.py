@@ -1,8 +1,6 @@
 """The `Checkpointer` for a JAX training loop."""
 
-import logging
 import secrets
-from itertools import accumulate
 from typing import TYPE_CHECKING, Any, TypeVar, Unpack
 
 import jax
@@ -10,15 +8,14 @@ import numpy as np
 from jax.experimental import multihost_utils
 
 import shardline
-from shardline import InvalidInputError, Pinned, RestoreOptions, Save, State, check_restore_options
-from shardline.adapter import gains_keys, require_saved_keys
+from shardline import RestoreOptions, Save, State, check_restore_options
+from shardline.adapter import warn_of_passed_over
 from shardline.jax.arrays import is_array
-from shardline.jax.restoring import is_list_of_keyed, read_leaves
+from shardline.jax.restoring import read_leaves
 from shardline.jax.saving import shards_of
+from shardline.jax.tree import Grown, StoredTree, named_leaves
 
 Tree = TypeVar("Tree")
-
-log = logging.getLogger("shardline")
 
 
 class Checkpointer(shardline.Checkpointer):
@@ -38,6 +35,7 @@ class Checkpointer(shardline.Checkpointer):
     """
 
     def __init__(self, store: str, run: str, **options: Any) -> None:
+        self._stored_tree = StoredTree()
         if "launch" not in options:
             options["launch"] = _new_launch()
         super().__init__(store, run, rank=jax.process_index(), world_size=jax.process_count(), **options)
@@ -52,16 +50,14 @@ class Checkpointer(shardline.Checkpointer):
         and sharding. It is not changed. The other arguments are as in `shardline.Checkpointer.restore`.
         """
         check_restore_options(**options)
-        leaves, tree = _named_leaves(like), like
+        named_leaves(tree := like)  # This refuses names that clash, even while there is nothing to restore.
         with self.pin(step, rewind=rewind) as pinned:
             if pinned:
-                lost = _passed_over(pinned, like, leaves, **options)
-                structure = jax.tree.structure(like, is_list_of_keyed)
-                tree = jax.tree.unflatten(structure, read_leaves(pinned, leaves, **options))
-                if lost:
-                    log.warning(
-                        "%r and %d more were saved, but `like` has no leaf for them yet.", lost[0], len(lost) - 1
-                    )
+                lost = (grown := Grown(pinned, like, options)).lost()
+                tree = jax.tree.unflatten(
+                    grown.structure, read_leaves(pinned, grown.leaves, grown.saved.is_exact, **options)
+                )
+                warn_of_passed_over(lost)
         self.prepare_adapted(self.adapt(tree, False))
         return pinned.step if pinned else None, tree
 
@@ -75,13 +71,14 @@ class Checkpointer(shardline.Checkpointer):
         super().commit(step, state)
 
     def adapt(self, state: Any, overlap: bool) -> State:
-        leaves = _named_leaves(state)
+        leaves, structure = named_leaves(state)
+        stored_tree = self._stored_tree.entries(state, leaves, structure)
         for name, leaf in leaves.items():
             if is_array(leaf):
                 leaves[name] = shards_of(name, leaf, overlap)
             elif overlap and isinstance(leaf, np.ndarray):  # A JAX program has no `wait_staged` before it changes one.
                 leaves[name] = leaf.copy()
-        return leaves
+        return leaves | stored_tree
 
     if TYPE_CHECKING:  # The base class takes only a mapping.
 
@@ -89,45 +86,6 @@ class Checkpointer(shardline.Checkpointer):
         # `overlap` is off for the reasons that `shardline.Checkpointer.save` gives. See also journal/jax.md.
         def save(self, step: int, state: Any, *, overlap: bool = False) -> Save: ...
         def snapshot(self, step: int, state: Any, *, overlap: bool = False) -> Save: ...
-
-
-def _named_leaves(tree: Any) -> dict[str, Any]:
-    leaves, paths = dict[str, Any](), dict[str, Any]()
-    for path, leaf in jax.tree.leaves_with_path(tree, is_list_of_keyed):
-        if (name := jax.tree_util.keystr(path, simple=True, separator=".")) in leaves:
-            first, second = jax.tree_util.keystr(paths[name]), jax.tree_util.keystr(path)
-            raise InvalidInputError(f"The leaves {first} and {second} would both be named {name!r}. Rename one.")
-        leaves[name], paths[name] = leaf, path
-    return leaves
-
-
-def _passed_over(pinned: Pinned, like: Any, leaves: dict[str, Any], **options: Unpack[RestoreOptions]) -> list[str]:
-    """A None, a list, a tuple or an empty dict may have gained leaves in training. Any other subset may be meant.
-
-    Raise for a defaultdict that lacks a saved key, as the other Checkpointers do.
-    """
-    contents, names = pinned.contents(**options), set[str]()
-
-    def visit(path: Any, node: Any) -> bool:
-        if is_list_of_keyed(node):
-            return True
-        is_sequence = isinstance(node, list) or type(node) is tuple
-        if node is None or is_sequence or gains_keys(node) or (isinstance(node, dict) and not node):
-            name = jax.tree_util.keystr(path, simple=True, separator=".")
-            saved = [each for each in contents.under(name) if not path or f"{each.name}.".startswith(f"{name}.")]
-            # What is under a leaf's name is that leaf's, as the keys of a Keyed are.
-            saved = [each for each in saved if leaves.keys().isdisjoint(accumulate(each.name.split("."), _joined))]
-            if path and gains_keys(node):
-                require_saved_keys(name, node, saved)
-            names.update(each.name for each in saved)
-        return False
-
-    jax.tree.leaves_with_path(like, visit, is_leaf_takes_path=True)
-    return sorted(names)
-
-
-def _joined(prefix: str, key: str) -> str:
-    return f"{prefix}.{key}"
 
 
 def _new_launch() -> str:

@@ -1,7 +1,7 @@
 """Builds a pytree's leaves from a checkpoint. JAX arrays cannot be filled in place, so they go through host memory."""
 
 import copy
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from dataclasses import replace
 from typing import Any, Unpack
 
@@ -9,16 +9,18 @@ import jax
 import numpy as np
 
 from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, Shard
+from shardline.adapter import Contents
 from shardline.jax.arrays import Box, assemble, is_array, local_boxes, local_data, sharding_of, stored_type
 
 
-def read_leaves(pinned: Pinned, like: dict[str, Any], **options: Unpack[RestoreOptions]) -> list[Any]:
+def read_leaves(pinned: Pinned, like: dict[str, Any], has_tree: bool, **options: Unpack[RestoreOptions]) -> list[Any]:
     """Return the restored leaves in the order of `like`, and change none of those in `like`."""
-    saved = {each.name: each for each in pinned.contents(**options).under("")}
-    state = {
-        name: _room_for_keyed(name, leaf, saved) if is_list_of_keyed(leaf) else _room_for(name, leaf, saved.get(name))
-        for name, leaf in like.items()
-    }
+    contents, state = pinned.contents(**options), dict[str, Any]()
+    for name, leaf in like.items():
+        if type(leaf) in (list, tuple):  # Only one of Keyed values is a leaf.
+            state[name] = list(map(copy.copy, leaf)) if has_tree else _as_in_format_2(name, leaf, contents)
+        else:
+            state[name] = _room_for(name, leaf, contents.get(name))
     missing = set(pinned.fill(state, **options).missing)
     # Each entry is dropped once its array is on the devices, to free the host's memory.
     may_round = options.get("cast", False)
@@ -27,23 +29,14 @@ def read_leaves(pinned: Pinned, like: dict[str, Any], **options: Unpack[RestoreO
     ]
 
 
-def is_list_of_keyed(node: object) -> bool:
-    """Such a list is one leaf, so that its items go by their keys and not by their positions."""
-    return isinstance(node, list | tuple) and type(node) in (list, tuple) and {*map(type, node)} == {Keyed}
-
-
-def _room_for_keyed(name: str, leaf: list[Keyed], saved: Collection[str]) -> list[Keyed]:
-    """Earlier versions stored each item as `<name>.<position>.<key>`. Now keys like those are saved with a mark."""
-    keys = {each.removeprefix(f"{name}.") for each in saved if each.startswith(f"{name}.")}
-    are_numbered = all(key.partition(".")[0].isdigit() and "." in key for key in keys)
-    is_by_position = are_numbered and any(key.startswith("0.") for key in keys)
-    if not is_by_position or any(str(each.key) in keys for each in leaf):
-        return list(map(copy.copy, leaf))
-    older = {key.partition(".")[2]: key for key in sorted(keys)}
-    return [
-        replace(each, key=own if (own := f"{position}.{each.key}") in keys else older.get(str(each.key), each.key))
-        for position, each in enumerate(leaf)
-    ]
+def _as_in_format_2(name: str, leaf: list[Keyed], contents: Contents) -> list[Keyed]:
+    """Its first writers stored each item as `<name>.<position>.<key>`. Only the list that they saved is read so."""
+    numbered = [replace(each, key=f"{position}.{each.key}") for position, each in enumerate(leaf)]
+    saved = {each.removeprefix(f"{name}.") for each in contents.names_under(f"{name}.")}
+    has_their_positions = {key.partition(".")[0] for key in saved} == set(map(str, range(len(leaf))))
+    return (
+        numbered if has_their_positions and all(each.key in saved for each in numbered) else list(map(copy.copy, leaf))
+    )
 
 
 def _room_for(name: str, leaf: Any, saved: Any) -> Any:
@@ -70,7 +63,7 @@ def _room_for(name: str, leaf: Any, saved: Any) -> Any:
 
 
 def _leaf_from(name: str, leaf: Any, restored: Any, may_round: bool) -> Any:
-    if is_list_of_keyed(leaf):
+    if type(leaf) in (list, tuple):
         return type(leaf)(replace(old, value=new.value) for old, new in zip(leaf, restored, strict=True))
     if not is_array(leaf):
         if _is_number(leaf) and isinstance(restored, np.ndarray):

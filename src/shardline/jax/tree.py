@@ -1,6 +1,6 @@
 """A pytree's names, the tree that is stored of it, and the leaves that a restore adds to it."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from typing import Any
 
 import jax
@@ -34,12 +34,18 @@ def is_list_of_keyed(node: object) -> bool:
     return type(node) is list and {*map(type, node)} == {Keyed}
 
 
-def named_leaves(tree: Any) -> tuple[dict[str, Any], Any]:
-    """Also return the structure."""
+def named_leaves(tree: Any, saved: Container[str] = ()) -> tuple[dict[str, Any], Any]:
+    """Also return the structure. A tuple of Keyed is one leaf too, if the `saved` names show that it was stored so."""
+
+    def is_leaf(path: Any, node: Any) -> bool:
+        if type(node) is tuple and is_list_of_keyed(list(node)):
+            return any(f"{_name_of(path)}.{each.key}" in saved for each in node)
+        return is_list_of_keyed(node)
+
     leaves, paths = dict[str, Any](), dict[str, Any]()
-    found, structure = jax.tree.flatten_with_path(tree, is_list_of_keyed)
+    found, structure = jax.tree.flatten_with_path(tree, is_leaf, is_leaf_takes_path=True)
     for path, leaf in found:
-        if (name := jax.tree_util.keystr(path, simple=True, separator=".")) in leaves:
+        if (name := _name_of(path)) in leaves:
             first, second = jax.tree_util.keystr(paths[name]), jax.tree_util.keystr(path)
             raise InvalidInputError(f"The leaves {first} and {second} would both be named {name!r}. Rename one.")
         leaves[name], paths[name] = leaf, path
@@ -68,27 +74,35 @@ class Grown(Rebuilder):
     """Gives `like` a leaf for each that its lists, tuples, defaultdicts and empty dicts had gained by the save."""
 
     def __init__(self, pinned: Pinned, like: Any, options: RestoreOptions) -> None:
-        self._contents, (leaves, structure) = pinned.contents(**options), named_leaves(like)
+        self._contents = pinned.contents(**options)
+        leaves, structure = named_leaves(like, self._contents)
+        self._held = leaves
         super().__init__(pinned.saved(self._contents, leaves), self._contents.skips_missing)
         shardings = (leaf.sharding for leaf in leaves.values() if is_array(leaf))
         self._meshes = {each.mesh.axis_names: each.mesh for each in shardings if isinstance(each, NamedSharding)}
-        self._nones: list[str] = []
-        self.like = self._node("", jax.tree.unflatten(structure, leaves.values()), Mode.CHOSEN)()
+        nodes = jax.tree.leaves_with_path(like, lambda node: node is None)
+        self._nones = {_name_of(path) for path, node in nodes if node is None}
+        grown = self._node("", jax.tree.unflatten(structure, leaves.values()), Mode.CHOSEN)()
+        self.leaves, self.structure = named_leaves(grown, self._contents)
 
-    def lost(self, leaves: Mapping[str, Any]) -> list[str]:
+    def lost(self) -> list[str]:
         """Return what was saved where `like` has None, or a node that could not grow. Any other subset may be meant."""
-        under = self.passed_over(lambda name: not is_outline(name) and leaves.keys().isdisjoint(beginnings(name)))
+        under = self.passed_over(lambda name: not is_outline(name) and self.leaves.keys().isdisjoint(beginnings(name)))
         return sorted(under + [name for name in self._nones if name in self._contents])
 
     def entry(self, name: str, held: Any, mode: Mode) -> Later:
-        if held is None and mode is Mode.CHOSEN and not self._is_new(name):
-            self._nones.append(name)
+        if held is not None and self._held.get(name) is held:
+            return lambda: held
+        if held is None and mode is Mode.CHOSEN and name in self._nones:
             self.watched.add(f"{name}.")
             return lambda: None
         return super().entry(name, held, mode)
 
     def is_branch(self, name: str, held: Any) -> bool:
         return _is_plain_node(held)
+
+    def takes_leaf(self, name: str, held: Any, mode: Mode) -> bool:
+        return False
 
     def can_make_leaf(self, name: str) -> bool:
         match self.saved.notes.get(name):
@@ -109,7 +123,7 @@ class Grown(Rebuilder):
             return lambda: node
         children, structure = _children_of(node)
         self.needs_all[prefix] = False
-        if not children or not (prefix or isinstance(node, Mapping) or not _is_plain_node(node)):
+        if not children or type(node) in (list, tuple):
             self.watched.add(prefix)
         later = [self.entry(f"{prefix}{key}", child, mode) for key, child in children]
         return lambda: jax.tree.unflatten(structure, [each() for each in later])
@@ -146,9 +160,13 @@ def _note_of(leaf: Any) -> Note:
     return _ON_DEVICES, leaf.weak_type, *place
 
 
+def _name_of(path: Any) -> str:
+    return str(jax.tree_util.keystr(path, simple=True, separator="."))
+
+
 def _children_of(node: Any) -> tuple[list[tuple[str, Any]], Any]:
     found, structure = jax.tree.flatten_with_path(node, lambda path, _: bool(path), is_leaf_takes_path=True)
-    return [(jax.tree_util.keystr(path, simple=True), child) for path, child in found], structure
+    return [(_name_of(path), child) for path, child in found], structure
 
 
 def _is_leaf(node: Any) -> bool:

@@ -59,6 +59,8 @@ class Checkpointer(shardline.torch.Checkpointer):
     The options and the other calls are those of `shardline.torch.Checkpointer`.
     """
 
+    stores_tree = False
+
     def __init__(self, store: str, run: str, *, process_group: dist.ProcessGroup | None = None, **options: Any) -> None:
         self._process_group = process_group
         super().__init__(store, run, process_group=process_group, **options)

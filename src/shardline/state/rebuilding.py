@@ -4,7 +4,7 @@ import copy
 import logging
 from abc import ABC, abstractmethod
 from collections import Counter, OrderedDict
-from collections.abc import Container, Callable, MutableMapping
+from collections.abc import Callable, Container, MutableMapping
 from enum import Enum, auto
 from typing import Any
 
@@ -76,7 +76,9 @@ class Rebuilder(ABC):
         return self.leaf(name, held, mode)
 
     def can_make(self, name: str) -> bool:
-        if f"{name}.{ITSELF}" in self.saved.notes and name not in self.objects:  # Only its state was saved, and not the object.
+        if (
+            f"{name}.{ITSELF}" in self.saved.notes and name not in self.objects
+        ):  # Only its state was saved, and not the object.
             return False
         if self.saved.has_leaf(name) or not (forms := self.saved.branches(f"{name}.")):
             return self.can_make_leaf(name)

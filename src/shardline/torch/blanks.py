@@ -45,13 +45,17 @@ class TensorNote(NamedTuple):
 def note_of(tensor: torch.Tensor) -> Note:
     if is_low_bit(tensor):
         return (LOW_BIT,)
-    if type(tensor) not in (*PLAIN_TYPES, DTensor) or type(parts_of(tensor)[-1]) not in PLAIN_TYPES or says_where_it_lies(tensor):
+    if (
+        type(tensor) not in (*PLAIN_TYPES, DTensor)
+        or type(parts_of(tensor)[-1]) not in PLAIN_TYPES
+        or says_where_it_lies(tensor)
+    ):
         return (PLACED,)
     return tuple(_note_of(tensor))
 
 
 def order_of(tensor: torch.Tensor) -> Order:
-    return None if tensor.is_contiguous() else tuple(sorted(range(tensor.ndim), key=lambda axis: -tensor.stride(axis)))
+    return None if tensor.is_contiguous() else tuple(sorted(range(tensor.ndim), key=lambda axis: -tensor.stride()[axis]))
 
 
 def device_named(kind: str) -> str:
@@ -111,7 +115,10 @@ class Blanks:
             return None
         shape, names, has_all_ranks = note.mesh
         for tensor in self._held.values():
-            if isinstance(tensor, DTensor) and (tensor.device_mesh.shape, tensor.device_mesh.mesh_dim_names) == (shape, names):
+            if isinstance(tensor, DTensor) and (tensor.device_mesh.shape, tensor.device_mesh.mesh_dim_names) == (
+                shape,
+                names,
+            ):
                 return tensor.device_mesh
         shape = (dist.get_world_size(),) if len(shape) == 1 else shape
         if not has_all_ranks or torch.Size(shape).numel() != dist.get_world_size():

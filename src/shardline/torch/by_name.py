@@ -7,17 +7,15 @@ A parameter group is stored as `param_groups.<number>-<hash of its names>`. Rank
 it, and ranks with other parameters do not collide. Its `params` is JSON, with a list of names for each parameter.
 """
 
-import copy
 import hashlib
 import json
 import operator
 import re
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
-from functools import cached_property
+from collections.abc import Mapping, Sequence
 from itertools import chain
 from typing import Any, NamedTuple
-from weakref import WeakKeyDictionary, ref
+from weakref import WeakKeyDictionary
 
 import torch
 
@@ -54,7 +52,9 @@ def name_groups(
     shared = {name for name, held in holders.items() if len(held) > 1 and parts_of(tensors[name])[-1].numel()}
     if shared or not all(chain(*found)):  # A hook may have put a copy of a parameter in its module's state.
         own = defaultdict(list)
-        for name, owner in sorted(({name: id(each) for name, each in tensors.items()} | parameter_names(objects)).items()):
+        for name, owner in sorted(
+            ({name: id(each) for name, each in tensors.items()} | parameter_names(objects)).items()
+        ):
             own[owner].append(name)
         for group, lists in zip(groups, found, strict=True):
             for position, all_names in enumerate(lists):
@@ -68,10 +68,6 @@ def name_groups(
         names = [each or [f"{UNNAMED}{key}-{position}"] for position, each in enumerate(names)]
         named.append(Group(key, number, names, json.dumps(names)))
     return named
-
-
-
-
 
 
 class Naming:
@@ -129,19 +125,7 @@ class Naming:
         return all(len(now["params"]) == len(old) and all(map(operator.is_, now["params"], old)) for now, old in pairs)
 
 
-
-
-
-
 def optimizer_of_group(entry: str) -> str:
     """Return the optimizer's name if this entry of a checkpoint lists the parameters of a group by name, or else ""."""
     found = re.fullmatch(r"(.+)\.param_groups\.\d+-[0-9a-f]+\.params", entry)
     return found[1] if found else ""
-
-
-
-
-
-
-
-

@@ -1,16 +1,13 @@
 """Gets a worker's rank, world size and launch from the trainer's process group."""
 
-import hashlib
 import os
 import secrets
-import time
 from typing import Any
 
 import torch
 import torch.distributed as dist
 
 from shardline import InvalidInputError
-
 
 
 def identity(group: dist.ProcessGroup | None) -> dict[str, Any]:
@@ -33,5 +30,3 @@ def _device_of(group: dist.ProcessGroup | None) -> str:
 
 def has_ranks(group: dist.ProcessGroup | None, count: int) -> bool:
     return dist.is_initialized() and dist.get_world_size(group) == count
-
-

@@ -6,73 +6,19 @@ everything that the box was worked out from, and that is compared at every save.
 Nor is any tensor or storage, so the trainer's memory is freed exactly when it would be without a Checkpointer.
 """
 
-from dataclasses import dataclass, field
 from itertools import chain, compress
 from typing import Any, NamedTuple
 
 import numpy as np
-from torch import Tensor, UntypedStorage
+from torch import Tensor
 from torch.distributed.tensor import DTensor
 
-from shardline import PerRank, State
-from shardline.adapter import Box, FlatState, LocatedState, Scalars, Sources, pack_plain, same_name_error
+from shardline import State
+from shardline.adapter import Box, FlatState, LocatedState, Recorder, Scalars, Sources, pack_plain
 from shardline.torch import tensors
-from shardline.torch.extra_state import has_engine, require_restorable_extra_state
 from shardline.torch.protocols import MARKS
-from shardline.torch.tensors import PLAIN_TYPES, InStorage, Sharder, parts_of, require_dense
-from shardline.torch.tree import Tree
-from shardline.torch.values import from_plain
-
-
-@dataclass
-class TensorColumns:
-    """Parallel lists with an entry for each tensor of a state, as it was at the call."""
-
-    names: list[str] = field(default_factory=list)
-    tensors: list[Tensor] = field(default_factory=list)
-    storages: list[UntypedStorage] = field(default_factory=list)
-
-    def add(self, name: str, tensor: Tensor) -> None:
-        self.names.append(name)
-        self.tensors.append(tensor)
-        self.storages.append(parts_of(tensor)[-1].untyped_storage())
-
-
-class TreeToSave(Tree):
-    """Keeps the most common entries out of `flat`: scalars, and ordinary tensors, whose local part is no subclass."""
-
-    def __init__(self, state: State, scalars: Scalars) -> None:
-        self.scalars = scalars
-        self.ordinary: dict[str, Tensor] = {}
-        self.columns = TensorColumns()
-        """The `Locator` fills these, for all of `tensors`."""
-        super().__init__(state)
-        if clashes := self.flat.keys() & self.ordinary.keys():
-            raise same_name_error(min(clashes))
-        if has_engine():
-            extra = {name: tensor for name, tensor in self.tensors.items() if "_extra_state" in name}
-            require_restorable_extra_state("", extra, self.objects)
-
-    def _plain(self, name: str, value: Any) -> Any:
-        if has_engine():
-            require_restorable_extra_state(name, value, self.objects)
-        return super()._plain(name, value)
-
-    def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
-        plain = super()._per_rank(name, wrapper)
-        if has_engine():
-            require_restorable_extra_state(name, from_plain(name, plain.value), self.objects | {name: wrapper.value})
-        return plain
-
-    def _visit_entries(self, prefix: str, branch: Any) -> None:
-        others, ordinary, later = self.scalars.take_from(prefix, branch), self.ordinary, []
-        for name, value in others.items():
-            if type(value._local_tensor if type(value) is DTensor else value) in PLAIN_TYPES and name not in ordinary:
-                ordinary[name] = self.tensors[name] = value
-            else:
-                later.append(name)
-        for name in sorted(later):  # All ranks must call their objects' `state_dict` in the same order.
-            self._visit(name, others[name])
+from shardline.torch.tensors import InStorage, Sharder, require_dense
+from shardline.torch.tree import TensorColumns, TreeToSave
 
 
 class _Kept(NamedTuple):
@@ -116,11 +62,11 @@ class Locator:
     """One Checkpointer's. It remembers only the last state that it was given."""
 
     def __init__(self, sharder: Sharder) -> None:
-        self._sharder = sharder
+        self._sharder, self._recorder = sharder, Recorder()
         self._known, self._scalars, self._other_boxes = _Known([], [], []), Scalars(), list[Box]()
 
     def walk(self, state: State) -> TreeToSave:
-        return TreeToSave(state, Scalars(self._scalars))
+        return TreeToSave(state, Scalars(self._scalars), Recorder(self._recorder))
 
     def locate(self, tree: TreeToSave) -> LocatedState:
         columns = tree.columns = TensorColumns(list(tree.ordinary), list(tree.ordinary.values()))
@@ -144,6 +90,13 @@ class Locator:
         scalars = tree.scalars.pack(pack_plain, chain(tree.tensors, tree.flat))
         self._scalars, self._other_boxes = tree.scalars, flat.boxes
         return LocatedState(values, sources, scalars)
+
+    def stored_tree(self, tree: TreeToSave, located: LocatedState, has_other_ranks: bool) -> dict[str, Any]:
+        """Call this after `locate`. Return the entries that hold the state's tree."""
+        entries = tree.stored_tree(located.scalars, (self._known.names, self._known.signatures), has_other_ranks)
+        tree.recorder.release()
+        self._recorder = tree.recorder
+        return entries
 
     def _read(self, columns: TensorColumns, known: _Known) -> tuple[_Known, list[int]]:
         """Fill the columns for the ordinary tensors. Return what is known of them now, and their addresses.

@@ -34,7 +34,11 @@ def is_stored_by_name(template: Template, name: str) -> bool:
 
 
 def _group_keys(template: Template, name: str) -> list[str]:
-    paths = (each.removeprefix(prefix) for prefix in [f"{name}.param_groups."] for each in template.contents.names_under(prefix))
+    paths = (
+        each.removeprefix(prefix)
+        for prefix in [f"{name}.param_groups."]
+        for each in template.contents.names_under(prefix)
+    )
     return [found[1] for path in paths if (found := re.fullmatch(r"(\d+(-[0-9a-f]+)?)\.params", path))]
 
 
@@ -63,7 +67,7 @@ class OptimizerTarget:
         self._sources = list(map(self._sources_of, self._groups))
 
     def plan(self, mode: Mode, expect_entries: Callable[[str, Any, Any], None]) -> Later:
-        """`expect_entries` is told the prefix, the present entries and the parameter of each dict before it is walked."""
+        """`expect_entries` gets each dict's prefix, present entries and parameter before that is walked."""
         template, name, state = self._template, self._name, self._state
 
         def walk(entry: str, held: Any, parameter: Any = None) -> Later | None:
@@ -130,10 +134,13 @@ class OptimizerTarget:
         saved_as = contents.saved_name(f"{self._name}.param_groups.{key}.params").rpartition(".param_groups.")[0]
         of_state = [contents.new_name(f"{saved_as}.state.{name}").removeprefix(prefix) for name in names]
         moved = (contents.new_names.get(name, name) for name in names)
-        return [of_state[0], *(new if new != old else each for old, new, each in zip(names, moved, of_state, strict=True))]
+        return [
+            of_state[0],
+            *(new if new != old else each for old, new, each in zip(names, moved, of_state, strict=True)),
+        ]
 
     def _prefix_of_model(self, paths: set[Any]) -> str:
-        """`get_state_dict` names parameters within their model. That is where this optimizer has most of those names."""
+        """`get_state_dict` names parameters within their model. That is where most of those names are found."""
         above = ((name, prefix) for name in sorted(self._present if paths else ()) for prefix in prefixes_above(name))
         counts = Counter(prefix for name, prefix in above if name.removeprefix(prefix) in paths)
         return max(counts, key=counts.__getitem__, default="")
@@ -190,7 +197,9 @@ class OptimizerTarget:
         if "initial_lr" in options:
             alike = (each for each in self._saved if each.number == group.number)
             names = (f"{self._name}.param_groups.{each.key}.initial_lr" for each in alike)
-            rates = self._template.peek([name for name in names if (was := self._contents.get(name)) and not was.is_array])
+            rates = self._template.peek(
+                [name for name in names if (was := self._contents.get(name)) and not was.is_array]
+            )
             if any(is_equal(options["initial_lr"], rate) for rate in rates):
                 return
         if "initial_lr" in options or self._is_scheduled:

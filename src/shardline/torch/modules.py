@@ -10,7 +10,6 @@ from functools import cached_property
 from itertools import chain
 from typing import Any
 
-import torch
 from torch.nn import DataParallel, Module
 from torch.nn.parallel import DistributedDataParallel
 from torch.nn.parameter import is_lazy
@@ -122,7 +121,9 @@ class ModuleTarget:
 def _has_own_loading(module: Module) -> bool:
     hooks = (getattr(each, "hook", each) for each in module._load_state_dict_pre_hooks.values())
     functions = module.load_state_dict, module._load_from_state_dict, *hooks
-    return not all(str(getattr(getattr(each, "func", each), "__module__", "")).startswith(_OF_TORCH) for each in functions)
+    return not all(
+        str(getattr(getattr(each, "func", each), "__module__", "")).startswith(_OF_TORCH) for each in functions
+    )
 
 
 def _unwrapper(module: Module, paths: Iterable[str]) -> Callable[[str], str]:
@@ -191,5 +192,3 @@ def _has_only_torch_s_state_dict(stateful: Any) -> bool:
 def _only_renames(hook: object) -> bool:
     """Activation checkpointing gives most layers of a large model such a hook."""
     return getattr(hook, "__module__", None) == "torch.distributed.algorithms._checkpoint.checkpoint_wrapper"
-
-

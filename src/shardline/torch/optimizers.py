@@ -3,10 +3,8 @@
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
-from itertools import chain
 from typing import Any
 
-import numpy as np
 import torch
 
 from shardline import InvalidInputError
@@ -39,24 +37,6 @@ def parameters_of(optimizer: torch.optim.Optimizer) -> list[torch.Tensor]:
 
 def numbers_of(state: Any) -> list[int]:
     return [number for group in state["param_groups"] for number in group["params"]]
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
 
 
 def refuse_fresh_optimizer(name: str, value: Any, saved: Iterable[str]) -> None:

@@ -1,4 +1,4 @@
-"""Restores a PyTorch state. Each object loads the tree that it saved, and its own state only supplies tensors to fill."""
+"""Restores a PyTorch state. Each object loads the tree that it saved, and only supplies tensors to fill."""
 
 import logging
 from collections.abc import Mapping
@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
-from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, Shard, State
+from shardline import Keyed, PerRank, Pinned, RestoreOptions, Shard, State
 from shardline.adapter import (
     ARRAY,
     ITSELF,
@@ -20,17 +20,15 @@ from shardline.adapter import (
     Mode,
     Template,
     Tensor,
-    beginnings,
     items_of,
     prefixes_above,
     renamed,
     shards_in,
 )
 from shardline.torch.blanks import LOW_BIT, Blanks, order_of
-from shardline.torch.matching import OptimizerTarget, is_stored_by_name
-from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
 from shardline.torch.extra_state import is_extra_state, is_no_pickle, names_of_other_modules, require_safe_extra_state
-from shardline.torch.low_bit import blank_low_bit, is_low_bit, low_bit_parts
+from shardline.torch.low_bit import blank_low_bit, is_low_bit
+from shardline.torch.matching import OptimizerTarget, is_stored_by_name
 from shardline.torch.modules import ModuleTarget, is_module_state, renames, state_of
 from shardline.torch.optimizers import (
     is_numbered,
@@ -41,7 +39,8 @@ from shardline.torch.optimizers import (
     parameters_of,
     refuse_reordered,
 )
-from shardline.torch.tensors import PLAIN_TYPES, Sharder, data_of, dtype_named, identity_of, name_of
+from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
+from shardline.torch.tensors import PLAIN_TYPES, Sharder, dtype_named, identity_of, name_of
 from shardline.torch.tree import holds_leaves, is_stateful, parts_to_store, require_dict, viewed
 from shardline.torch.values import from_plain, to_plain
 
@@ -70,7 +69,9 @@ class Held:
 
     def _visit_entries(self, prefix: str, branch: Any, is_in_object: bool) -> None:
         ties: dict[object, list[str]] = {}
-        for name, item in sorted(((f"{prefix}{key}", item) for key, item in items_of(branch)), key=lambda each: each[0]):
+        for name, item in sorted(
+            ((f"{prefix}{key}", item) for key, item in items_of(branch)), key=lambda each: each[0]
+        ):
             if isinstance(item, torch.Tensor) and not is_extra_state(name):
                 if prefix in self.modules or not is_in_object:
                     self.fixed[name] = self.modules.get(prefix)
@@ -231,7 +232,9 @@ class TorchTemplate(Template):
 
     def settle_wrapper(self, name: str, wrapper: PerRank | Keyed, value: Any) -> None:
         if is_stateful(wrapper.value):
-            require_safe_extra_state(name, state := from_plain(name, value), names_of_other_modules(name, wrapper.value))
+            require_safe_extra_state(
+                name, state := from_plain(name, value), names_of_other_modules(name, wrapper.value)
+            )
             load_state_dict_uncast(wrapper.value, state, self._former_dtype)
         else:
             wrapper.value = from_plain(name, value, wrapper.value, self.filled)
@@ -273,12 +276,16 @@ class TorchTemplate(Template):
     def _optimizer(self, name: str, optimizer: Any, state: Any, mode: Mode) -> Later:
         """`optimizer` is None if the state has only its `state_dict()`."""
         if is_stored_by_name(self, name):
-            return OptimizerTarget(self, name, optimizer, state, self.held.tensors, self.held.objects).plan(mode, partial(self._expect_entries, optimizer))
+            return OptimizerTarget(self, name, optimizer, state, self.held.tensors, self.held.objects).plan(
+                mode, partial(self._expect_entries, optimizer)
+            )
         parameters = dict(zip(numbers_of(state), parameters_of(optimizer), strict=False))
         if self.contents.names_under(f"{name}."):
             self.saved.assume_dict(f"{name}.state.", dict.fromkeys(numbers_of(state)) | state["state"])
         for number in numbers_of(state):
-            self._expect_entries(optimizer, f"{name}.state.{number}.", state["state"].get(number), parameters.get(number))
+            self._expect_entries(
+                optimizer, f"{name}.state.{number}.", state["state"].get(number), parameters.get(number)
+            )
         for number, group in enumerate(state["param_groups"]):
             self._expect_entries(optimizer, f"{name}.param_groups.{number}.", group, None)
         present, restored = _parameter_names(state), Template.entry(self, name, state, mode)
@@ -322,7 +329,9 @@ class TorchTemplate(Template):
 
 
 def _parameter_names(state: Any) -> list[str]:
-    return [name for group in state["param_groups"] for name in group.get("param_names", ())] if is_numbered(state) else []
+    return (
+        [name for group in state["param_groups"] for name in group.get("param_names", ())] if is_numbered(state) else []
+    )
 
 
 def _is_plain(value: Any) -> bool:

@@ -5,7 +5,7 @@ is one value here, a module's wrappers, and an optimizer beside its model, which
 """
 
 from collections.abc import Hashable, Mapping
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 from operator import attrgetter
 from typing import Any
 
@@ -38,10 +38,25 @@ from shardline.torch.extra_state import has_engine, is_extra_state, require_rest
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.modules import state_of, unwrapped_state
 from shardline.torch.optimizers import is_optimizer_state, is_usual
-from shardline.torch.tensors import PLAIN_TYPES, data_of
+from shardline.torch.optimizers import refuse_fresh_optimizer as refuse_fresh_optimizer
+from shardline.torch.tensors import PLAIN_TYPES, data_of, parts_of
 from shardline.torch.values import from_plain, to_plain
 
 _LEAVES = torch.Tensor, np.ndarray, Shard, PerRank, Keyed
+
+
+@dataclass
+class TensorColumns:
+    """Parallel lists with an entry for each tensor of a state, as it was at the call."""
+
+    names: list[str] = field(default_factory=list)
+    tensors: list[torch.Tensor] = field(default_factory=list)
+    storages: list[torch.UntypedStorage] = field(default_factory=list)
+
+    def add(self, name: str, tensor: torch.Tensor) -> None:
+        self.names.append(name)
+        self.tensors.append(tensor)
+        self.storages.append(parts_of(tensor)[-1].untyped_storage())
 
 
 class TreeToSave:
@@ -53,8 +68,12 @@ class TreeToSave:
         self.flat: dict[str, Any] = {}
         self.tensors: dict[str, torch.Tensor] = {}
         self.ordinary: dict[str, torch.Tensor] = {}
+        self.columns = TensorColumns()
+        """The `Locator` fills these, for all of `tensors`."""
         self.shards: dict[str, list[Shard]] = {}
         """The entries that the program gave as Shards."""
+        self.shard_storages: list[tuple[str, torch.UntypedStorage]] = []
+        """For each of those Shards whose data is a tensor, its name and that tensor's storage."""
         self.objects: dict[str, Any] = {}
         """Those whose `state_dict()` was taken."""
         self._numbered: dict[str, tuple[Any, Any]] = {}
@@ -78,7 +97,9 @@ class TreeToSave:
     def stored_tree(self, scalars: PackedScalars, of_ordinary: object, has_other_ranks: bool) -> dict[str, Any]:
         """Return the entries that hold the tree. `of_ordinary` changes if the layout of an ordinary tensor does."""
         others = {name: note_of(each) for name, each in self._mutable.items() if isinstance(each, torch.Tensor)}
-        others |= notes_on((self._mutable | self.shards).items()) | {f"{name}.{ITSELF}": (OBJECT,) for name in self.objects}
+        others |= notes_on((self._mutable | self.shards).items()) | {
+            f"{name}.{ITSELF}": (OBJECT,) for name in self.objects
+        }
         tensors = self.ordinary.values()
         evidence = others, of_ordinary, list(map(attrgetter("requires_grad"), tensors)), list(map(type, tensors))
 
@@ -117,6 +138,9 @@ class TreeToSave:
             self._add(name, self._mutable.setdefault(name, value))
         elif shards := shards_in(value):
             self._add(name, self.shards.setdefault(name, viewed(name, shards)))
+            self.shard_storages += [
+                (name, each.data.untyped_storage()) for each in shards if torch.is_tensor(each.data)
+            ]
         elif isinstance(value, PerRank):
             self._add(name, PerRank(self._plain_in(name, value)))
         elif entries := by_full_name(name, value):

@@ -99,7 +99,14 @@ def is_equal(left: object, right: object) -> bool:
 
 
 def _tensor(
-    name: str, dtype: torch.dtype, shape: tuple[int, ...], data: bytes, old: object, filled: Filled | None, order: Order = None, device: str = "cpu"
+    name: str,
+    dtype: torch.dtype,
+    shape: tuple[int, ...],
+    data: bytes,
+    old: object,
+    filled: Filled | None,
+    order: Order = None,
+    device: str = "cpu",
 ) -> torch.Tensor:
     if not (filled and isinstance(old, torch.Tensor) and (old.dtype, old.shape) == (dtype, shape)):
         tensor = zeros(shape, dtype, order, device_named(device))

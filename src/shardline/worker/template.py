@@ -13,7 +13,7 @@ from shardline.format.values import pack_value, unpack_value
 from shardline.plan.boxes import PER_RANK, VALUE, Tensor
 from shardline.state.names import beginnings, is_outline
 from shardline.state.rebuilding import Later, Mode, Rebuilder, warn_of_passed_over
-from shardline.state.tree import ARRAY, PLACED, Branch
+from shardline.state.tree import ARRAY, PLACED, Branch, Note
 from shardline.worker.aliases import Filled, Span, one_object_error
 from shardline.worker.fitting import RestoreOptions, numpy_dtype
 from shardline.worker.pinned import Pinned
@@ -146,10 +146,7 @@ class Template(Rebuilder):
         return is_its_own and self.contents.fits(Tensor(saved.name, str(held.dtype), held.shape), saved)
 
     def make_array(self, saved: Tensor, held: Any) -> Any:
-        match self.saved.notes.get(saved.name):
-            case kind, example, order if kind == ARRAY and example:
-                return np.zeros(saved.shape, unpack_value(example).dtype, order)
-        return np.zeros(saved.shape, numpy_dtype(saved.dtype))
+        return blank_array(saved, self.saved.notes.get(saved.name))
 
     def fill_array(self, name: str, array: Any) -> None:
         self.claimed.add(Span.of(array))
@@ -230,6 +227,13 @@ class Template(Rebuilder):
         if name not in self.flat or name in self.missing or shards_in(value := self.flat[name]):
             return None
         return pack_value(value.value if isinstance(value, PerRank | AnyCopy) else value)
+
+
+def blank_array(saved: Tensor, note: Note | None) -> Array:
+    match note:
+        case kind, example, order if kind == ARRAY and example:
+            return np.zeros(saved.shape, unpack_value(example).dtype, order)
+    return np.zeros(saved.shape, numpy_dtype(saved.dtype))
 
 
 def holds_dicts(items: list[Any]) -> bool:

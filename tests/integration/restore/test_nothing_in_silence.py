@@ -32,7 +32,6 @@ def ckpt(healthy: Cluster) -> Iterator[Checkpointer]:
         yield job.ranks[0]
 
 
-@pytest.mark.parametrize("pair", [Checkpointer], indirect=True)
 @pytest.mark.parametrize("value", [np.ones(2), [np.ones(2)], PerRank(7)], ids=["array", "list", "PerRank"])
 def test_a_defaultdict_gets_just_the_saved_keys(pair: Job, value: Any) -> None:
     pair.each(lambda ckpt: ckpt.commit(1, {"stats": defaultdict(list, web=value)}))
@@ -215,7 +214,6 @@ def test_copies_of_over_64_mib_that_differ_only_in_their_padding_are_saved(pair:
     pair.each(lambda ckpt: ckpt.commit(1, {"table": padded(ckpt.rank, 850_000)}))
 
 
-@pytest.mark.parametrize("pair", [Checkpointer], indirect=True)
 def test_ranks_may_have_different_keys_in_a_defaultdict(pair: Job) -> None:
     pair.each(lambda ckpt: ckpt.commit(1, {"seen": defaultdict(int, {ckpt.rank: 7})}))
     fresh: Any = [defaultdict(int, {0: 0}), defaultdict(int)]

@@ -12,7 +12,8 @@ from harness import Cluster, eventually
 import shardline.torch
 from shardline import InvalidInputError, Keyed, NotFoundError, Outcome
 from shardline.limits import MIB
-from shardline.torch.tree import Tree
+from shardline.torch.locator import Locator
+from shardline.torch.tensors import Sharder
 from shardline.worker.state import FlatState
 
 
@@ -56,7 +57,7 @@ def test_a_reader_fetches_only_its_key(cluster: Cluster) -> None:
     ],
 )
 def test_bad_keys_are_refused(state: Any, words: str) -> None:
-    for flatten in FlatState, Tree:
+    for flatten in FlatState, Locator(Sharder()).walk:
         with pytest.raises(InvalidInputError, match=words):
             flatten(state)
 

@@ -100,7 +100,7 @@ def test_a_counter_does_not_come_back_with_fewer_keys(way: Way, kind: Any) -> No
     way.save({"seen": kind({3: 1, "a.b": 2})})
     assert way.restore({"seen": kind({3: 0, "a.b": 0})}) == {"seen": {3: 1, "a.b": 2}}
     for keys in ({}, {3: 0}):
-        if way.name == "numpy":
+        if way.name != "dcp":
             assert way.restore({"seen": kind(keys)}) == {"seen": {3: 1, "a.b": 2}}
             continue
         with refused(r"no place for 'seen\."):
@@ -167,7 +167,7 @@ def test_one_dict_does_not_take_two_saved_values(way: Way) -> None:
         way.restore({"best": both, "last": both})
 
 
-@pytest.mark.parametrize("way", ["numpy"], indirect=True)
+@pytest.mark.parametrize("way", ["numpy", "torch"], indirect=True)
 def test_a_shorter_list_or_an_empty_dict_gets_all_that_was_saved(way: Way, caplog: pytest.LogCaptureFixture) -> None:
     make: Any = np.array if way.name == "numpy" else torch.tensor
     way.save({"pool": [{"w": make([1])}, {"w": make([2])}], "named": {"a": make([3]), "b": make([4])}})

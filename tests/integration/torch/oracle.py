@@ -25,7 +25,14 @@ def portrait(value, seen=None):
         return value.shape, value.placements, value.device_mesh.shape, portrait(value.to_local().detach())
     if isinstance(value, torch.Tensor):
         strides = [stride for stride, length in zip(value.stride(), value.shape, strict=True) if length > 1]
-        return type(value), value.dtype, value.shape, value.numel() and strides, value.requires_grad, repr(value.tolist())
+        return (
+            type(value),
+            value.dtype,
+            value.shape,
+            value.numel() and strides,
+            value.requires_grad,
+            repr(value.tolist()),
+        )
     if isinstance(value, np.ndarray):
         return value.dtype, value.shape, np.isfortran(value), value.tobytes()
     if isinstance(value, Mapping):

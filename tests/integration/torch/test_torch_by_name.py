@@ -17,7 +17,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch_ranks import on_ranks, random_tensor
 
 from shardline import InvalidInputError, PerRank
-from shardline.torch import Checkpointer, by_name, first_step
+from shardline.torch import Checkpointer, by_name
 from shardline.worker.pinned import Pinned
 
 
@@ -94,7 +94,7 @@ def summary(*states: Any) -> dict[str, Any]:
 @pytest.mark.parametrize("split", ["ab cd z", "abcdz", "a bcd z", "zdc ba"])
 def test_pipeline_stages_resume_on_any_split_in_one_read(run: Run, split: str) -> None:
     run.save(*(old := [stage(layers, is_trained=True) for layers in ("ab", "cd", "z")]))
-    with mock.patch.object(Pinned, "fill", autospec=True, side_effect=Pinned.fill) as fill:
+    with mock.patch.object(Pinned, "_fill", autospec=True, side_effect=Pinned._fill) as fill:
         run.restore(*(new := [stage(layers) for layers in split.split()]))
     assert len(fill.call_args_list) == len(new), "Hosts share blocks only in the first read."
     assert summary(*new) == summary(*old)
@@ -124,6 +124,11 @@ def test_groups_in_another_order_keep_their_options_unless_a_scheduler_counts_on
     (new := stage("ab"))["optimizer"].param_groups.reverse()
     run.restore(new)
     assert summary(new) == summary(old)
+
+    new["scheduler"] = torch.optim.lr_scheduler.ReduceLROnPlateau(new["optimizer"])  # It adds nothing to the groups.
+    with pytest.raises(InvalidInputError, match="a scheduler would give them the wrong learning rate"):
+        run.restore(new)
+    del new["scheduler"]
 
     torch.optim.lr_scheduler.LambdaLR(old["optimizer"], lambda _: 1)
     (run := Run(healthy)).save(old)
@@ -309,7 +314,7 @@ def test_parameters_that_share_memory_keep_their_own_moments(
         assert optimizer.state[parameter]["momentum_buffer"].equal(torch.full_like(parameter, number))
 
 
-def test_parameters_whose_entries_are_copies_may_not_change_places(ckpt: Checkpointer) -> None:
+def test_parameters_whose_entries_are_copies_keep_their_own_moments(ckpt: Checkpointer) -> None:
     def copy_two(module: nn.Module, state: dict[str, Any], prefix: str, metadata: object) -> None:
         state.update({key: state[key].clone() for key in "02"})
 
@@ -318,15 +323,11 @@ def test_parameters_whose_entries_are_copies_may_not_change_places(ckpt: Checkpo
     state: Any = {"model": model, "optimizer": with_own_moments(model)}
     ckpt.commit(1, state)
     ckpt.restore(state, unexpected="raise")
-    with pytest.raises(InvalidInputError, match="would get another's state"):
-        ckpt.restore({"model": model, "optimizer": with_own_moments(model, is_fresh=True)})
-    del state["optimizer"].state[model[0]], state["optimizer"].state[model[2]]  # With no state, any order will do.
-    ckpt.commit(2, state)
-    ckpt.restore({"model": model, "optimizer": with_own_moments(model, is_fresh=True)})
+    ckpt.restore({"model": model, "optimizer": (fresh := with_own_moments(model, is_fresh=True))})
+    assert [fresh.state[each]["momentum_buffer"][0] for each in model] == [0, 1, 2]
 
 
 def save_within_a_global_hook(store: str, run: str) -> list[int]:
-    first_step.hook_all_optimizers.cache_clear()  # An earlier test in this process may have registered them.
     model = nn.Linear(2, 2)
     state: Any = {"model": model, "optimizer": torch.optim.SGD(model.parameters())}
 
@@ -355,15 +356,17 @@ class NotesItsRateOnce(torch.optim.SGD):
         return super().step(closure)
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="The flag is in no `state_dict()`, so no rollback resets it.")
-def test_an_optimizer_with_a_flag_of_its_own_steps_after_a_rollback_to_its_start(ckpt: Checkpointer) -> None:
+def test_an_optimizer_with_a_flag_of_its_own_is_rolled_back_as_in_torch(ckpt: Checkpointer) -> None:
     model = nn.Linear(2, 2)
-    optimizer = NotesItsRateOnce(model.parameters(), 0.1, momentum=0.9)
-    ckpt.commit(0, state := {"model": model, "optimizer": optimizer})
+    ours, theirs = (NotesItsRateOnce(model.parameters(), 0.1, momentum=0.9) for _ in range(2))
+    ckpt.commit(0, state := {"model": model, "optimizer": ours})
+    at_first = theirs.state_dict()
     model(torch.ones(2)).sum().backward()
-    optimizer.step()
+    ours.step()
+    theirs.step()
     ckpt.restore(state)
-    optimizer.step()
+    theirs.load_state_dict(at_first)
+    assert (ours.state_dict(), ours.is_ready) == (theirs.state_dict(), theirs.is_ready)
 
 
 def test_describe_lists_no_per_rank_value_that_the_program_has_not_made(ckpt: Checkpointer) -> None:

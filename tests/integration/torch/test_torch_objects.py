@@ -48,24 +48,6 @@ def moments_of(state: Any) -> list[Any]:
     return [state["optimizer"].state[state["model"][key].weight]["exp_avg"].tolist() for key in "abc"]
 
 
-def by_position(state: Any) -> Any:
-    """What earlier versions stored of a model and its optimizer."""
-    names = {parameter: f"model.{name}" for name, parameter in state["model"].named_parameters()}
-    order = [names[parameter] for group in state["optimizer"].param_groups for parameter in group["params"]]
-    return state | {"optimizer": state["optimizer"].state_dict() | {"shardline_parameter_order": order}}
-
-
-@pytest.mark.parametrize("moved", [("ba", "c"), ("ac", "b")])
-def test_reordered_parameters_are_refused_by_their_names_in_the_model(ckpt: Checkpointer, moved: Any) -> None:
-    commit(ckpt, by_position(old := trained("ab", "c")))
-    new = trained(*moved)
-    for model in (new["model"], new["model"].state_dict()):
-        with pytest.raises(InvalidInputError, match=r"'model\.[bc]\.weight' was parameter [12] of 'optimizer'"):
-            ckpt.restore(new | {"model": model})
-    ckpt.restore(new := trained("ab", "c"))
-    assert moments_of(new) == moments_of(old)
-
-
 def test_reordered_parameters_are_refused_by_their_param_names(healthy: Cluster, ckpt: Checkpointer) -> None:
     commit(ckpt, {"optimizer": trained("ab", "c", named=True)["optimizer"]})
     optimizer = trained("ac", "b", named=True)["optimizer"]
@@ -80,10 +62,10 @@ def test_a_restore_that_is_refused_after_it_has_read_everything_does_not_count(
     healthy: Cluster, ckpt: Checkpointer
 ) -> None:
     """A script that falls back to a fresh start when its restore raises must not retire the run."""
-    commit(ckpt, by_position(trained("ab", "c")), step=100)
+    commit(ckpt, {"optimizer": trained("ab", "c", named=True)["optimizer"]}, step=100)
     with Checkpointer(healthy.store, ckpt.run, host=healthy.host("host-0"), timeout=PATIENCE, keep_last=1) as restart:
         with pytest.raises(InvalidInputError, match="was parameter"):
-            restart.restore(state := trained("ba", "c"))
+            restart.restore(state := {"optimizer": trained("ba", "c", named=True)["optimizer"]})
         with pytest.raises(InvalidInputError, match="without having restored"):
             restart.save(101, state)
     assert healthy.steps(ckpt.run) == [100]

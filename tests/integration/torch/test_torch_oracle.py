@@ -74,7 +74,9 @@ def random_tree(draw, depth, pool, own):
 
 def restore_random_trees(store, run):
     def trees(seed, own):
-        return {f"{n}": Holder(random_tree(random.Random(f"{seed} {n}"), 3, [], own)) for n in range(seed % 2 * 80 + 20)}
+        return {
+            f"{n}": Holder(random_tree(random.Random(f"{seed} {n}"), 3, [], own)) for n in range(seed % 2 * 80 + 20)
+        }
 
     with Checkpointer(store, run) as ckpt:
         for seed in range(6):
@@ -140,7 +142,10 @@ class CountsInItsGroups(optim.SGD):
 
 
 OPTIMIZERS = [
-    *(getattr(optim, name) for name in ["ASGD", "Adadelta", "Adafactor", "Adagrad", "Adamax", "NAdam", "RAdam", "Rprop"]),
+    *(
+        getattr(optim, name)
+        for name in ["ASGD", "Adadelta", "Adafactor", "Adagrad", "Adamax", "NAdam", "RAdam", "Rprop"]
+    ),
     partial(optim.Adam, amsgrad=True, fused=True),
     lambda parameters: optim.AdamW([{"params": [each]} for each in parameters], torch.tensor(0.01)),
     partial(optim.RMSprop, centered=True, momentum=0.5),
@@ -165,7 +170,9 @@ SCHEDULERS = [
     partial(lr_scheduler.CosineAnnealingWarmRestarts, T_0=2),
     partial(lr_scheduler.ReduceLROnPlateau, mode="max", patience=1),
     partial(swa_utils.SWALR, swa_lr=0.05),
-    lambda each: lr_scheduler.SequentialLR(each, [lr_scheduler.LinearLR(each), lr_scheduler.MultiStepLR(each, [2])], [2]),
+    lambda each: lr_scheduler.SequentialLR(
+        each, [lr_scheduler.LinearLR(each), lr_scheduler.MultiStepLR(each, [2])], [2]
+    ),
     lambda each: lr_scheduler.ChainedScheduler([lr_scheduler.ConstantLR(each), lr_scheduler.ExponentialLR(each, 0.9)]),
 ]
 
@@ -266,7 +273,9 @@ class Preconditioned(optim.Optimizer):
             state, whole = self.state[weight], weight.grad.full_tensor()
             left = state.setdefault("left", torch.eye(len(whole)).T).add_(whole @ whole.T)
             rows = state.setdefault("rows", torch.zeros_like(weight[:, :1])).add_(weight.grad.square().mean(1, True))
-            direction = distribute_tensor(torch.linalg.solve(left, whole).contiguous(), weight.device_mesh, weight.placements)
+            direction = distribute_tensor(
+                torch.linalg.solve(left, whole).contiguous(), weight.device_mesh, weight.placements
+            )
             weight.sub_(direction / (rows + 1), alpha=0.1)
 
 
@@ -310,8 +319,14 @@ def compiled_ddp(model):
 
 def resume_on_four_ranks(store, run):
     meshes = init_device_mesh("cpu", (4,)), init_device_mesh("cpu", (2, 2), mesh_dim_names=("copies", "shards"))
-    cases = [(number, build, partial(fully_shard, mesh=mesh)) for number, build in enumerate([*SHARDED, plain]) for mesh in meshes]
-    cases += [(number, SHARDED[number], DistributedDataParallel) for number in (0, 2)] + [(1, SHARDED[1], lambda model: model)]
+    cases = [
+        (number, build, partial(fully_shard, mesh=mesh))
+        for number, build in enumerate([*SHARDED, plain])
+        for mesh in meshes
+    ]
+    cases += [(number, SHARDED[number], DistributedDataParallel) for number in (0, 2)] + [
+        (1, SHARDED[1], lambda model: model)
+    ]
     losses = []
     with Checkpointer(store, run, read_only=True) as ckpt:
         for number, build, wrap in cases:
@@ -408,7 +423,15 @@ def test_a_mapping_of_another_class_takes_that_from_the_fresh_state(ckpt, caplog
 
 def test_each_change_of_form_between_two_saves_is_in_the_second(ckpt):
     one, square = torch.ones(2), torch.ones(2, 2)
-    states = [{1: 0}, {True: 0}, {"True": 0}, Counter({"True": 0}), {"a": {}}, {"a": defaultdict(int)}, {"a": defaultdict(list)}]
+    states = [
+        {1: 0},
+        {True: 0},
+        {"True": 0},
+        Counter({"True": 0}),
+        {"a": {}},
+        {"a": defaultdict(int)},
+        {"a": defaultdict(list)},
+    ]
     states += [{"a": one, "b": one}, {"a": one, "b": one + 0}, {"b": one, "a": one + 0}, {0: one}, [one], [one.numpy()]]
     states += [[square], [square.T], [nn.Parameter(square.T)], [nn.Parameter(square.T, requires_grad=False)]]
     for number, state in enumerate(states):

@@ -4,11 +4,9 @@ import copy
 import gc
 import pickle
 import secrets
-import threading
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any
 from unittest import mock
 
@@ -28,10 +26,7 @@ from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_modul
 from torch_ranks import on_ranks, random_tensor, spread
 
 from shardline import InvalidInputError, Keyed, Outcome
-from shardline.adapter import is_outline
 from shardline.torch import Checkpointer, StorageReader
-from shardline.torch.searching import find_all, is_owner
-from shardline.torch.tree import Tree
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled", "ignore::DeprecationWarning")
 
@@ -176,12 +171,15 @@ def test_extra_state_obeys_the_options_and_keeps_its_kind(ckpt: Checkpointer, ca
     assert ckpt.last_restore.missing == (("m._extra_state.a.1", "m._extra_state.new") if case == "skip" else ())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An older checkpoint does not tell arrays from tensors.")
-def test_an_older_checkpoint_s_lone_array_of_extra_state_stays_an_array(ckpt: Checkpointer) -> None:
-    with mock.patch.object(Tree, "_add_outline"):
-        ckpt.commit(1, {"m": Logging(np.arange(3), copy.copy)})
-    ckpt.restore({"m": (module := Logging(None, copy.copy))})
-    assert isinstance(module.extra, np.ndarray)
+def test_an_older_checkpoint_s_lone_array_of_extra_state_is_no_tensor_in_silence(
+    ckpt: Checkpointer, caplog: Any
+) -> None:
+    ckpt.stores_tree = False
+    ckpt.commit(1, {"m": Logging(np.arange(3), copy.copy)})
+    ckpt.restore({"m": (module := Logging(np.zeros(0), copy.copy))})
+    assert (repr(module.extra), caplog.text) == (repr(np.arange(3)), "")
+    ckpt.restore({"m": Logging(None, copy.copy)})
+    assert "'m._extra_state' comes back as a tensor" in caplog.text
 
 
 def test_groups_go_on_sharing_a_rate_that_is_a_tensor(ckpt: Checkpointer) -> None:
@@ -208,11 +206,13 @@ def test_a_rollback_takes_back_what_the_first_step_added_to_a_group(ckpt: Checkp
     assert "step" not in optimizer.param_groups[0] and not optimizer.state
 
 
-def test_a_fresh_optimizer_keeps_an_option_that_is_new(ckpt: Checkpointer) -> None:
+def test_a_group_keeps_an_option_that_is_new_only_if_missing_names_are_skipped(ckpt: Checkpointer) -> None:
     ckpt.commit(0, {"model": (model := nn.Linear(2, 2)), "optimizer": torch.optim.SGD(model.parameters())})
     optimizer = torch.optim.SGD([{"params": model.parameters(), "scale": 2}])
-    ckpt.restore({"model": model, "optimizer": optimizer})
+    ckpt.restore({"model": model, "optimizer": optimizer}, missing="skip")
     assert optimizer.param_groups[0]["scale"] == 2
+    ckpt.restore({"model": model, "optimizer": optimizer})
+    assert "scale" not in optimizer.param_groups[0]
 
 
 def test_a_hook_cannot_change_the_model_through_a_save(ckpt: Checkpointer) -> None:
@@ -302,11 +302,9 @@ def test_a_subclass_still_knows_resize_after_an_overlapped_save(healthy: Cluster
     on_ranks(healthy, 1, resize_a_subclass, secrets.token_hex(8))
 
 
-def test_keys_that_look_like_positions_are_saved_with_a_mark(ckpt: Checkpointer) -> None:
+def test_keys_that_look_like_positions_come_back(ckpt: Checkpointer) -> None:
     ckpt.commit(1, {"loader": [Keyed("0.5", 1)], "other": [Keyed("a.0.5", 2)]})
     assert (described := ckpt.describe()) and described.values == {"loader.0.5", "other.a.0.5"}
-    with ckpt.pin() as saved:
-        assert saved and [name[:6] for name in saved.values if is_outline(name)] == ["loader"]
     ckpt.restore({"loader": [first := Keyed("0.5")], "other": [second := Keyed("a.0.5")]}, unexpected="raise")
     assert (first.value, second.value) == (1, 2)
 
@@ -317,7 +315,6 @@ def refill(own: Any, state: Any) -> None:
 
 
 SETTERS: dict[str, Callable[[Any, Any], None]] = {
-    "none": lambda own, state: None,
     "refill": refill,
 }
 
@@ -422,8 +419,8 @@ def test_a_group_s_numpy_array_stays_an_array(
         optimizer = torch.optim.SGD([{"params": (model := nn.Linear(2, 2)).parameters(), **options}])
         return {"optimizer": optimizer} | ({"model": model} if has_model else {})
 
-    with mock.patch.object(Tree, "_add_outline", mock.Mock() if is_older else Tree._add_outline):
-        ckpt.commit(1, build(rates=np.arange(3.0), scale=ONES))
+    ckpt.stores_tree = not is_older
+    ckpt.commit(1, build(rates=np.arange(3.0), scale=ONES))
     ckpt.restore(new := build(rates=np.zeros(3)) if is_present else build(), unexpected="raise")
     (group,) = new["optimizer"].param_groups
     assert repr((group["rates"], group["scale"])) == repr((np.arange(3.0), ONES))
@@ -452,26 +449,6 @@ def test_weights_that_were_tied_each_keep_their_own_moments_in_new_rows(ckpt: Ch
     assert [each["momentum_buffer"].tolist() for each in new["optimizer"].state.values()] == [[1, 2], [1, 3]]
 
 
-def test_a_search_of_the_process_does_not_hold_a_tuple_that_another_thread_is_building() -> None:
-    def items() -> Iterator[int]:
-        yield 1
-        is_half_built.set()
-        is_searching.wait()
-        yield from range(100)
-
-    def is_wanted(kind: type) -> bool:
-        is_searching.set()
-        wait([building])
-        return is_owner(kind)
-
-    is_half_built, is_searching, model = threading.Event(), threading.Event(), nn.Linear(1, 1)
-    with ThreadPoolExecutor(1) as thread:
-        building = thread.submit(tuple, items())
-        is_half_built.wait()
-        assert any(each is model for each in find_all(is_wanted))
-    assert building.exception() is None
-
-
 def stepped_alone(order: str, momentum: float = 0.9) -> tuple[Any, Any]:
     model = nn.ModuleDict({name: nn.Linear(1, 1, bias=False) for name in order})
     optimizer = torch.optim.SGD(model.parameters(), momentum=momentum)
@@ -481,29 +458,10 @@ def stepped_alone(order: str, momentum: float = 0.9) -> tuple[Any, Any]:
     return model, optimizer
 
 
-def test_an_optimizer_without_its_model_is_refused_if_the_model_s_parameters_have_moved(ckpt: Checkpointer) -> None:
-    ckpt.commit(1, {"optimizer": (old := stepped_alone("ab"))[1]})
-    moved = stepped_alone("ba")
-    with pytest.raises(InvalidInputError, match="was parameter 1 of 'optimizer' and is now parameter 0"):
-        ckpt.restore({"optimizer": moved[1]})
-    for order in ("ab", "bc"):  # The second has only been renamed.
-        ckpt.restore({"optimizer": (new := stepped_alone(order))[1]}, unexpected="raise")
-        assert repr(new[1].state_dict()) == repr(old[1].state_dict())
-    ckpt.restore({"optimizer": old[1].state_dict()}, unexpected="raise")
-
-
 def test_parameters_may_move_in_an_optimizer_that_has_no_state(ckpt: Checkpointer) -> None:
     old, new = stepped_alone("ab", 0), stepped_alone("ba", 0)
     ckpt.commit(1, {"optimizer": old[1]})
     assert ckpt.restore({"optimizer": new[1]}) == 1
-
-
-def test_an_optimizer_s_model_is_searched_for_once_though_the_state_gains_names(ckpt: Checkpointer) -> None:
-    held = stepped_alone("ab")
-    with mock.patch("shardline.torch.searching.find_all", return_value=[held[0]]) as search:
-        for step in (1, 2):
-            ckpt.commit(step, {"optimizer": held[1], f"loose {step}": ONES})
-    assert search.call_count == 1
 
 
 def test_a_rollback_keeps_an_option_that_is_an_empty_dict(ckpt: Checkpointer) -> None:
@@ -516,36 +474,12 @@ def test_a_rollback_keeps_an_option_that_is_an_empty_dict(ckpt: Checkpointer) ->
     assert optimizer.param_groups[0]["notes"] == {}
 
 
-def test_a_rollback_to_before_the_first_step_keeps_the_options_of_a_scheduler_and_the_program(
-    ckpt: Checkpointer,
-) -> None:
-    model = nn.Linear(2, 2)
-    optimizer = torch.optim.SGD([{"params": model.parameters(), "notes": {}}], momentum=0.9)
-    ckpt.commit(0, state := {"model": model, "optimizer": optimizer})
-    model(torch.ones(2)).sum().backward()
-    optimizer.step()
-    optimizer.param_groups[0].update(options := {"initial_lr": 0.1, "lr_scale": 2, "notes": {"clipped": 1}})
-    ckpt.restore(state)
-    assert optimizer.param_groups[0].keys() >= options.keys()
-
-
 def test_an_optimizer_s_names_follow_layers_that_change_places_between_saves(ckpt: Checkpointer) -> None:
     model, optimizer = stepped_alone("ab")
     ckpt.commit(1, state := {"optimizer": optimizer})
     model["a"], model["b"] = model["b"], model["a"]
     ckpt.commit(2, state)
     assert ckpt.restore(state) == 2
-
-
-def test_the_search_for_an_optimizer_s_model_does_not_go_round_a_circle(ckpt: Checkpointer) -> None:
-    model, optimizer = stepped_alone("ab")
-    model["a"].parent = model
-    try:
-        with mock.patch.object(model, "named_modules", wraps=model.named_modules) as walk:
-            ckpt.commit(1, {"optimizer": optimizer})
-    finally:
-        del model["a"].parent
-    assert walk.call_count < 10
 
 
 def test_a_rollback_takes_back_a_count_of_another_name(ckpt: Checkpointer) -> None:
@@ -590,12 +524,8 @@ def test_an_optimizer_s_own_hooks_may_save_it_before_it_has_state(ckpt: Checkpoi
     assert ckpt.steps() == [0]
 
 
-def test_a_watched_optimizer_is_still_compiled_whole_and_freed(ckpt: Checkpointer) -> None:
-    (model := nn.Linear(2, 2))(torch.ones(2)).sum().backward()
-    ckpt.commit(0, {"model": model, "optimizer": (watched := torch.optim.SGD(model.parameters(), momentum=0.9))})
-    breaks = torch._dynamo.explain(watched.step)().break_reasons
-    torch.compiler.reset()
-    assert not any(frame.filename.endswith("first_step.py") for each in breaks for frame in each.user_stack)
+def test_a_saved_optimizer_is_freed(ckpt: Checkpointer) -> None:
+    model = nn.Linear(2, 2)
     ckpt.commit(1, {"optimizer": (dropped := torch.optim.SGD(model.parameters()))})
     left = weakref.ref(dropped)
     del dropped
@@ -603,7 +533,6 @@ def test_a_watched_optimizer_is_still_compiled_whole_and_freed(ckpt: Checkpointe
     assert left() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="This process has not seen the first step.")
 def test_so_does_a_job_that_has_resumed_after_the_first_step(ckpt: Checkpointer) -> None:
     ckpt.commit(0, saved := averaging())
     saved["optimizer"].step()

@@ -17,7 +17,6 @@ from harness import PATIENCE, Cluster
 from hypothesis import given, settings
 from layouts import Case, cases
 from torch import nn
-from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 from torch_ranks import Remote, is_identical, random_tensor
 
 from shardline import InvalidInputError, Outcome, Shard
@@ -151,12 +150,6 @@ def test_a_fresh_optimizer_gets_its_state_and_trains_on_alike(ckpt: Checkpointer
     assert_same_trainer(old, new)
 
 
-def test_a_fresh_optimizer_s_dict_is_refused_where_it_would_restore_nothing(ckpt: Checkpointer) -> None:
-    commit(ckpt, {"optimizer": trainer(0, 1)["optimizer"].state_dict()})
-    with pytest.raises(InvalidInputError, match=r"'optimizer\.state' is empty, so 'optimizer\.state\.0\.exp_avg'"):
-        ckpt.restore({"optimizer": trainer(1, 0)["optimizer"].state_dict()})
-
-
 def test_with_no_checkpoint_nothing_is_asked_of_the_state(ckpt: Checkpointer) -> None:
     class Touchy:
         def state_dict(self) -> None:
@@ -205,13 +198,6 @@ def test_an_optimizer_gets_the_keys_that_a_scheduler_added_to_its_groups(ckpt: C
     assert_same_trainer(old, new)
 
 
-def test_an_optimizer_refuses_state_that_was_saved_by_the_parameters_names(ckpt: Checkpointer) -> None:
-    model = nn.Linear(2, 2)
-    commit(ckpt, {"optimizer": get_optimizer_state_dict(model, torch.optim.AdamW(model.parameters()))})
-    with pytest.raises(InvalidInputError, match=r"no place for 'optimizer\.state\.bias\.exp_avg'"):
-        ckpt.restore({"optimizer": torch.optim.AdamW(model.parameters())})
-
-
 class Holder:
     def __init__(self, **state: Any) -> None:
         self.state = state
@@ -224,21 +210,26 @@ class Holder:
 
 
 @pytest.mark.parametrize(("saved", "fresh"), [({3: torch.ones(2)}, {}), ([torch.ones(2)] * 2, [torch.zeros(2)])])
-def test_an_object_with_an_empty_dict_or_a_shorter_list_is_refused(ckpt: Checkpointer, saved: Any, fresh: Any) -> None:
+def test_with_no_tree_an_object_s_empty_dict_or_shorter_list_is_refused(
+    ckpt: Checkpointer, saved: Any, fresh: Any
+) -> None:
+    ckpt.stores_tree = False
     commit(ckpt, {"app": Holder(count=1, seen=saved)})
     with pytest.raises(InvalidInputError, match=r"no place for 'app\.seen\.[13]'"):
         ckpt.restore({"app": Holder(count=0, seen=fresh)})
     assert ckpt.restore({"app": {"count": 0, "seen": fresh}}) == 1  # plain dicts can ask for any subset
 
 
-def test_an_object_s_empty_list_does_not_pass_for_a_tensor(ckpt: Checkpointer) -> None:
-    commit(ckpt, {"app": Holder(seen=torch.ones(2), unseen=[])})
-    with pytest.raises(InvalidInputError, match=r"'app\.seen' was saved as float32"):
-        ckpt.restore({"app": Holder(seen=[], unseen=[])})
-    assert ckpt.restore({"app": Holder(seen=torch.zeros(2), unseen=[])}) == 1
+def test_an_object_s_empty_list_gives_way_to_a_saved_tensor(ckpt: Checkpointer) -> None:
+    commit(ckpt, {"app": (saved := Holder(seen=torch.ones(2), unseen=[]))})
+    ckpt.restore({"app": (app := Holder(seen=[], unseen=[]))})
+    assert repr(app.state) == repr(saved.state)
 
 
-def test_an_object_with_fewer_keys_is_warned_of(ckpt: Checkpointer, caplog: pytest.LogCaptureFixture) -> None:
+def test_with_no_tree_an_object_with_fewer_keys_is_warned_of(
+    ckpt: Checkpointer, caplog: pytest.LogCaptureFixture
+) -> None:
+    ckpt.stores_tree = False
     commit(ckpt, {"app": Holder(count=1, best=torch.ones(2))})
     ckpt.restore({"app": Holder(count=0, best=torch.zeros(2))})
     assert not caplog.text
@@ -273,9 +264,10 @@ def test_a_list_that_was_saved_entry_by_entry_is_not_cut_short(ckpt: Checkpointe
 @pytest.mark.parametrize(
     ("saved", "fresh"), [({1: 0.5}, {}), ([{"loss": torch.ones(())}] * 2, [{"loss": torch.ones(())}])]
 )
-def test_an_empty_dict_or_a_shorter_list_of_tensors_is_warned_of(
+def test_with_no_tree_an_empty_dict_or_a_shorter_list_of_tensors_is_warned_of(
     ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, saved: Any, fresh: Any
 ) -> None:
+    ckpt.stores_tree = False
     commit(ckpt, {"seen": saved})
     ckpt.restore({"seen": saved})
     assert not caplog.text

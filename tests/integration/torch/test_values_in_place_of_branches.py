@@ -40,8 +40,8 @@ def test_extra_state_overwrites_no_entry_that_shares_its_dict(ckpt: Checkpointer
         return {name: (own := {"heads": 8}), "model": Logging(wrap(own), copy.copy)}
 
     ckpt.commit(1, {name: {"heads": 8}, "model": Logging(wrap({"heads": 1}), copy.copy)})
-    with pytest.raises(InvalidInputError, match=f"'{name}.heads'"):
-        ckpt.restore(fresh())
+    ckpt.restore(state := fresh())
+    assert (state[name], state["model"].extra) == ({"heads": 8}, wrap({"heads": 1}))
     ckpt.commit(2, {name: {"heads": 2}, "model": Logging(wrap({"heads": 2}), copy.copy)})
     ckpt.restore(state := fresh())
     assert (state[name], state["model"].extra) == ({"heads": 2}, wrap({"heads": 2}))
@@ -148,14 +148,10 @@ class Wrapper:
         return self.model
 
     def load_state_dict(self, state: Any) -> None:
-        self.model.load_state_dict(state)
+        self.model = state
 
 
-def test_a_state_dict_that_is_another_object_is_refused_for_that_reason(ckpt: Checkpointer) -> None:
-    with pytest.raises(InvalidInputError, match=r"`state_dict\(\)` of 'app' is a Linear"):
-        ckpt.commit(1, {"app": Wrapper()})
-
-
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="It is not known which of the two loads the state.")
 def test_a_state_dict_may_be_another_object(ckpt: Checkpointer) -> None:
-    ckpt.commit(1, {"app": Wrapper()})
+    ckpt.commit(1, {"app": (old := Wrapper())})
+    ckpt.restore({"app": (new := Wrapper())})
+    assert new.model.weight.equal(old.model.weight)
