@@ -55,7 +55,9 @@ def note_of(tensor: torch.Tensor) -> Note:
 
 
 def order_of(tensor: torch.Tensor) -> Order:
-    return None if tensor.is_contiguous() else tuple(sorted(range(tensor.ndim), key=lambda axis: -tensor.stride()[axis]))
+    return (
+        None if tensor.is_contiguous() else tuple(sorted(range(tensor.ndim), key=lambda axis: -tensor.stride()[axis]))
+    )
 
 
 def device_named(kind: str) -> str:

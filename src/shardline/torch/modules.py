@@ -69,7 +69,9 @@ def renames(wanted: Iterable[str], saved: Iterable[str]) -> dict[str, str]:
 
     That is so for a bare `state_dict()`, and for what DCP or an earlier release has saved.
     """
-    wanted, present = set(wanted), {each for name in saved for each in beginnings(name)}
+    if (wanted := set(wanted)) <= (saved := set(saved)):
+        return {}
+    present = {each for name in saved for each in beginnings(name)}
     absent = _by_bare_name(wanted - present)
     spare = _by_bare_name(present - {each for name in wanted for each in beginnings(name)}) if absent else {}
     return {spare[bare][0]: names[0] for bare, names in absent.items() if len(names) == len(spare.get(bare, ())) == 1}

@@ -105,7 +105,7 @@ class TorchTemplate(Template):
     def __init__(self, pinned: Pinned, state: State, options: RestoreOptions, sharder: Sharder) -> None:
         self.held = held = Held(state, contents := pinned.contents(**options))
         names = [*held.tensors, *held.other_names]
-        if any(name not in contents for name in names) and (unwrapping := renames(names, contents.names_under(""))):
+        if unwrapping := renames(names, contents.names_under("")):
             options = options | {"rename": lambda name: renamed(unwrapping, contents.new_name(name))}
         super().__init__(pinned, options, [*names, *held.objects])
         self._sharder, self._blanks = sharder, Blanks(held.tensors, self.contents, self.saved.notes)

@@ -38,7 +38,6 @@ from shardline.torch.extra_state import has_engine, is_extra_state, require_rest
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.modules import state_of, unwrapped_state
 from shardline.torch.optimizers import is_optimizer_state, is_usual
-from shardline.torch.optimizers import refuse_fresh_optimizer as refuse_fresh_optimizer
 from shardline.torch.tensors import PLAIN_TYPES, data_of, parts_of
 from shardline.torch.values import from_plain, to_plain
 

@@ -125,10 +125,12 @@ def test_groups_in_another_order_keep_their_options_unless_a_scheduler_counts_on
     run.restore(new)
     assert summary(new) == summary(old)
 
-    new["scheduler"] = torch.optim.lr_scheduler.ReduceLROnPlateau(new["optimizer"])  # It adds nothing to the groups.
+    for each in (old, new):  # This one adds nothing to the groups.
+        each["scheduler"] = torch.optim.lr_scheduler.ReduceLROnPlateau(each["optimizer"])
+    (run := Run(healthy)).save(old)
     with pytest.raises(InvalidInputError, match="a scheduler would give them the wrong learning rate"):
         run.restore(new)
-    del new["scheduler"]
+    del old["scheduler"], new["scheduler"]
 
     torch.optim.lr_scheduler.LambdaLR(old["optimizer"], lambda _: 1)
     (run := Run(healthy)).save(old)

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
 from harness import PATIENCE
 from torch import nn, optim
 from torch.distributed.checkpoint.state_dict import StateDictOptions, get_state_dict, set_state_dict
@@ -23,7 +24,7 @@ from torch_ranks import on_ranks
 
 from integration.torch.oracle import portrait, resumes_as_in_torch, through_torch
 from shardline import InvalidInputError, NotFoundError
-from shardline.torch import Checkpointer
+from shardline.torch import Checkpointer, StorageReader
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::DeprecationWarning")
 
@@ -351,7 +352,7 @@ WRAPPERS = [lambda model: model, partial(torch.compile, backend="eager"), compil
 
 @pytest.mark.parametrize("leaks", [False, True], ids=["module", "state_dict"])
 @torch.compiler.set_stance("force_eager")
-def test_a_job_resumes_with_other_wrappers(ckpt, leaks, caplog):
+def test_a_job_resumes_with_other_wrappers(healthy, ckpt, leaks, caplog):
     for number, before in enumerate(WRAPPERS):
         old, step = plain(before)
         step(0)
@@ -362,7 +363,11 @@ def test_a_job_resumes_with_other_wrappers(ckpt, leaks, caplog):
             new, step = plain(after)
             ckpt.restore(new, unexpected="raise")
             assert [step(1), step(2)] == expected
-    assert not caplog.text
+        reader = StorageReader(healthy.store, ckpt.run, host=healthy.host("host-0"))
+        dcp.load({"model": (loaded := nn.DataParallel(net()))}, storage_reader=reader)
+        ckpt.restore({"model": (restored := net())})
+        assert portrait(loaded.module.state_dict()) == portrait(restored.state_dict())
+    assert "no place" not in caplog.text
 
 
 @pytest.mark.parametrize("is_flattened", [False, True])

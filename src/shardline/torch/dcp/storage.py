@@ -31,10 +31,12 @@ from shardline.adapter import (
     Whole,
     check_run_name,
     gains_keys,
+    is_hidden,
     is_outline,
     keep_from_saves,
     numpy_dtype,
     parse_store,
+    renamed,
     require_saved_keys,
 )
 from shardline.torch.by_name import optimizer_of_group
@@ -43,11 +45,16 @@ from shardline.torch.dcp.launches import RankInfo, job_of
 from shardline.torch.dcp.paths import tree_entries
 from shardline.torch.dcp.places import digests_of_moments, first_to_differ, refuse_misplaced, split_optimizer_error
 from shardline.torch.dcp.versions import require_supported_torch
-from shardline.torch.extra_state import is_no_pickle, require_restorable_extra_state, require_safe_extra_state
+from shardline.torch.extra_state import (
+    is_extra_state,
+    is_no_pickle,
+    require_restorable_extra_state,
+    require_safe_extra_state,
+)
 from shardline.torch.group import identity
-from shardline.torch.optimizers import refuse_reordered_groups
+from shardline.torch.modules import renames
+from shardline.torch.optimizers import refuse_fresh_optimizer, refuse_reordered_groups
 from shardline.torch.tensors import data_of, dtype_named
-from shardline.torch.tree import refuse_fresh_optimizer
 from shardline.torch.values import from_plain, to_plain
 
 T = TypeVar("T")
@@ -188,11 +195,18 @@ class StorageReader(dcp.StorageReader):
         found, tensors = self._list()
         self._planned_by = found
         self._planned_names = {tensor.name for tensor in tensors}
-        self._saved = {each.name: each for each in tensors if each.dtype != PER_RANK and not is_outline(each.name)}
+        tensors = [
+            each for each in tensors if not (each.dtype == PER_RANK or is_outline(each.name) or is_hidden(each.name))
+        ]
+        to_load = _entries_to_load()
+        of_modules = (name for name, value in to_load if isinstance(value, torch.Tensor) or is_extra_state(name))
+        self._rename = renames(of_modules, (each.name for each in tensors))
+        tensors = [Tensor(renamed(self._rename, each.name), each.dtype, each.shape) for each in tensors]
+        self._saved = {each.name: each for each in tensors}
         described = _Entries((name, _describe(tensor)) for name, tensor in self._saved.items())
         self._lists: dict[str, dict[str, list[int]]] = {}
         """For each list that DCP asks for whole, the names under which its items were saved, with their positions."""
-        for name, value in _arrays_to_load():
+        for name, value in (entry for entry in to_load if _has_arrays(entry[1])):
             if isinstance(value, list) and name not in self._saved and (items := _items_under(name, self._saved)):
                 self._lists[name] = items
             if name in self._lists or (name in self._saved and isinstance(value, np.ndarray)):
@@ -237,7 +251,7 @@ class StorageReader(dcp.StorageReader):
                 with pinned.filling(targets):
                     if load := frame_of("load"):  # It calls the objects' `load_state_dict` after this has returned.
                         keep_from_saves(load, targets)
-                    pinned.fill(state)
+                    pinned.fill(state, rename=self._rename)
                     for name, branch in branches:
                         refuse_reordered_groups(name, branch, state)
                     for item, target, filled in tensors:
@@ -357,8 +371,12 @@ def _set_cache_key(planner: Any, ending: str) -> None:
         planner._cached_plans_key = key.removesuffix(_OWN_CACHE) + ending
 
 
-def _arrays_to_load() -> list[tuple[str, Any]]:
-    """DCP asks for these NumPy arrays and lists of them as values, though a Checkpointer stores them as tensors."""
+def _has_arrays(value: object) -> bool:
+    """DCP asks for NumPy arrays and lists of them as values, though a Checkpointer stores them as tensors."""
+    return _is_one_value(value) and any(isinstance(each, np.ndarray) for each in _flat(value))
+
+
+def _entries_to_load() -> list[tuple[str, Any]]:
     frame = frame_of("_load_state_dict")
     state = frame.f_locals.get("state_dict", {}) if frame else {}
     return [
@@ -366,7 +384,6 @@ def _arrays_to_load() -> list[tuple[str, Any]]:
         for prefix, branch in [("", state), *((f"{name}.", branch) for name, branch in _branches_of("", state))]
         if not _is_one_value(branch)
         for key, value in (branch.items() if isinstance(branch, Mapping) else enumerate(branch))
-        if _is_one_value(value) and any(isinstance(each, np.ndarray) for each in _flat(value))
     ]
 
 
