@@ -299,10 +299,13 @@ def test_the_loop_in_the_documentation_runs_and_resumes(healthy: Cluster) -> Non
 def test_a_restore_says_what_has_no_place_yet(
     ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, at_first: Any, later: Any
 ) -> None:
-    """JAX takes None and an empty container for no leaf at all, so the restore would not ask for what was saved."""
+    """A container grows. But None is how a JAX program leaves a part out, so the restore does not ask for that."""
     ckpt.commit(1, {"step": 1, "best": later, "best_step": 1})
     ckpt.restore({"best": later})
     assert caplog.messages == []
+    if at_first is not None:
+        assert (ckpt.restore({"step": 0, "best": at_first}), caplog.messages) == ((1, {"step": 1, "best": later}), [])
+        return
     assert ckpt.restore({"step": 0, "best": at_first}) == (1, {"step": 1, "best": at_first})
     (warning,) = caplog.messages
     assert warning.startswith("'best") and "and 0 more were saved, but" in warning
