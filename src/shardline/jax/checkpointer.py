@@ -61,14 +61,14 @@ class Checkpointer(shardline.Checkpointer):
         self.prepare_adapted(self.adapt(tree, False))
         return pinned.step if pinned else None, tree
 
-    def commit(self, step: int, state: Any) -> None:
+    def commit(self, step: int, state: Any, *, generation: int = 0) -> None:
         """Wait for the steps that compute the state, and then do as `shardline.Checkpointer.commit` does.
 
         A loop can end dozens of steps ahead of the devices, and the copy would overrun `stall_limit` behind those.
         """
         leaves = jax.tree.leaves(state)
         jax.block_until_ready([leaf for leaf in leaves if isinstance(leaf, jax.Array) and not leaf.is_deleted()])
-        super().commit(step, state)
+        super().commit(step, state, generation=generation)
 
     def adapt(self, state: Any, overlap: bool) -> State:
         leaves, structure = named_leaves(state)
@@ -84,8 +84,8 @@ class Checkpointer(shardline.Checkpointer):
 
         def prepare(self, state: Any) -> None: ...
         # `overlap` is off for the reasons that `shardline.Checkpointer.save` gives. See also journal/jax.md.
-        def save(self, step: int, state: Any, *, overlap: bool = False) -> Save: ...
-        def snapshot(self, step: int, state: Any, *, overlap: bool = False) -> Save: ...
+        def save(self, step: int, state: Any, *, overlap: bool = False, generation: int = 0) -> Save: ...
+        def snapshot(self, step: int, state: Any, *, overlap: bool = False, generation: int = 0) -> Save: ...
 
 
 def _new_launch() -> str:
