@@ -83,11 +83,11 @@ def test_kept_steps_outlast_retention_later_launches_and_a_lost_catalog(cluster:
     cluster.restart("coordinator-0", emptied=True)
     assert "shardline recover" in shardline(cluster, "status", "--timeout", PATIENCE, exits=8)
     assert shardline_json(cluster, "recover") == {"recovered": ["run"]}
-    with cluster.launch("run", 2, keep_last=1, keep_every=0) as job:
+    with cluster.launch("run", 2, keep_every=0) as job:
         assert job.each(lambda ckpt: ckpt.restore({})) == [10, 10]
         job.commit(12)
         job.commit(13)
-    assert cluster.steps("run") == [1, 8, 13]
+    assert cluster.steps("run") == [1, 8, 12, 13]
     cluster.assert_restores("run", 1, named=True)
 
 

@@ -176,7 +176,7 @@ def test_a_damaged_copy_is_overwritten_in_place_and_no_node_gets_two() -> None:
 def test_full_disks_fail_the_save_and_retention_still_frees_them(small_disks: Cluster) -> None:
     """There is room for two saves of `WHOLE`, and not for three."""
     cluster = small_disks
-    with cluster.launch("run", 1) as job:
+    with cluster.launch("run", 1, keep_last=2) as job:
         job.commit(1, WHOLE + 1)
         job.commit(2, WHOLE + 2)
         outcome = job.save_tensor(3, WHOLE)
@@ -185,10 +185,10 @@ def test_full_disks_fail_the_save_and_retention_still_frees_them(small_disks: Cl
     eventually(lambda: cluster.stored_serials("run") == {1, 2})
     cluster.assert_restores("run", 2, WHOLE + 2)
 
-    with cluster.launch("run", 1, keep_last=1) as job:
+    with cluster.launch("run", 1) as job:
         assert job.ranks[0].restore({}) == 2
         job.commit(4)
-        eventually(lambda: cluster.stored_serials("run") == {4})
+        eventually(lambda: cluster.stored_serials("run") == {2, 4})
         job.commit(5, WHOLE)
     cluster.assert_restores("run", 5, WHOLE)
 

@@ -48,10 +48,10 @@ def test_a_restore_does_not_fail_a_save_that_every_rank_has_made(cluster: Cluste
 
 def test_overwrite_begins_a_run_again(healthy: Cluster) -> None:
     commit_all(healthy, "begun-again", 98, 99)
-    with healthy.launch("begun-again", 2, overwrite=True, keep_last=2) as job:
-        job.commit(1)
-        job.commit(2)
-    assert healthy.steps("begun-again") == [1, 2]
+    with healthy.launch("begun-again", 2, overwrite=True) as job:
+        for step in (1, 2, 3):
+            job.commit(step)
+    assert healthy.steps("begun-again") == [1, 2, 3]
 
 
 def test_a_job_that_joins_restores_and_leaves_costs_the_running_one_nothing(cluster: Cluster) -> None:

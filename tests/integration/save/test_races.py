@@ -227,7 +227,7 @@ def test_a_late_rank_is_not_stopped_for_being_one_rollback_behind_the_others(hea
 
 
 def test_after_a_rollback_from_200_to_100_a_commit_of_120_is_the_latest(healthy: Cluster) -> None:
-    with healthy.launch("rollback", 2) as job:
+    with healthy.launch("rollback", 2, keep_last=2) as job:
         job.commit(100)
         job.commit(200)
     with healthy.launch("rollback", 3, keep_last=2) as job:
