@@ -13,5 +13,6 @@ That try fenced the new job and discarded its held snapshot, or with `--overwrit
 
 **Cost.** The protocol is version 13, and records have format 5. A record grows by 12 bytes, and by 9 for each of those changes.
 
-**Open: an operator who runs the command again after exit code 3 makes a second rewind.** It fences a job that has restarted meanwhile and has yet to commit, and discards its snapshots.
-The store cannot tell that from an operator who wants to stop a job that has gone wrong a second time, which the same verb promises to do. `test_a_rewind_that_an_operator_asks_for_again_spares_the_restarted_job` is the expected failure.
+**An operator who runs the command again** after exit code 3 has a new number, and so used to fence the restarted job. The store cannot tell that from an operator who wants to stop a job that has gone wrong a second time.
+Having the command look up the launch to fence would not help, since the second command would find the new one. So the store refuses: if the run's last turn is an operator's rewind to this same step, and a launch that has started since may hold work,
+the error names that launch and asks for `--overwrite`. `test_a_rewind_that_an_operator_asks_for_again_spares_the_restarted_job` shows it.

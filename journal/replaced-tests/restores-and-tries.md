@@ -1,0 +1,34 @@
+# Tests that changed with the rules for restores and tries
+
+The new rules are that [a restore only reads](../a-restore-only-reads.md), and that [tries are ordered](../ordering-tries.md).
+
+## A restore only reads
+
+| Test or rule | What became of it |
+|---|---|
+| The simulator's `rollback` | It covers rewinds only. The new `timer` rule covers plain restores, and the fifth promise and `close` now apply across them. The excuse "host lost after its job's restore had raised" is gone. |
+| Its planted `rollback-keeps-snapshots` | Now `rewind-keeps-snapshots`, `timer-ignores-restores` and `restore-discards-snapshots`. |
+| The history checker's `rollback` | It objects only to a commit for which nothing but a timer can account. Its claims now hold across restores, and the excuse for a restore that raised is gone. Four stories in `test_history_snapshots.py` have the opposite verdict, and two are new. |
+| Its three planted bugs about restores and snapshots | Each now makes a plain restore discard the snapshot. |
+| In `test_raised_restores.py`, the eight tests that patched or awaited the leave to return | One test has an outage at each of the restore's four messages and then loses a host. Another has a slow rank get its pinned step while the snapshot commits. Three new ones cover the timers, and what replaces a snapshot. |
+| Its test of a restore that returned only on the lost host; in `test_hanging_up.py`, the three tests of a rollback that is killed, goes on or hangs up; `test_a_restore_that_returns_at_the_second_try_discards_the_snapshots` | The same scenes, renamed. They expect the snapshot's step. |
+| `test_a_launch_s_own_restore_discards_its_snapshots` | Now the case "death" of `test_no_timer_commits_it_after_the_restore_but`. |
+| `test_a_restore_of_a_step_that_is_not_there_discards_no_snapshot` | The restores that discard are rewinds. |
+| `test_a_rewind_before_the_first_commit_returns_and_discards_the_snapshot` | It tells the checker of its rewind, which used to pass for a plain restore. |
+| `test_a_worker_that_cannot_say_that_its_restore_returns_asks_again` | Its failed message is now a case of the test of a signal at the last moment, which passes. |
+| `test_no_snapshot_is_committed_while_its_launch_restores` | A flush now commits it, and the restore still reads its own step. |
+| `test_a_restart_waits_to_hear_that_the_other_ranks_have_died_of_the_first_one_s_error` | The restart gets the same step, and need not wait. |
+
+## Tries are ordered
+
+| Test | What became of it |
+|---|---|
+| `unit/test_tries.py` | Deleted with the counting that it tested. |
+| `test_tries_after_a_failover.py` and `test_two_tries.py` | They drove that counting by hand. `test_two_tries.py` has their faults with a withdrawal: a cut, paused or killed agent, a new leader, repeated rollbacks, a slow rank, and late word without mirrors. |
+| The tests of readers in `test_rollbacks.py` | They read between two ranks' saves on one thread, which now waits. `integration/save/test_tries.py` has rollbacks through readers of one rank and of all, three in a row with uneven evaluations, and evaluators on either side of a save. |
+| Among those, the two about a job whose evaluators cost it saves | Evaluators cost none now. `test_a_job_is_stopped_if_a_rank_never_saves_and_each_save_is_withdrawn` keeps the rule against silence. |
+| `test_a_rollback_on_the_saving_thread_through_a_reader_of_all_mixes_no_tries` | A reader that is opened after the save is covered. **Weaker:** if it was open before, and one rank saves again before another has restored, the job needs `generation`. Those are the calls of `test_saves_go_on_after_only_one_rank_has_read_through_a_reader_of_all`. |
+| The expected failures for a rank that saves again before another has rolled back, and for a rollback from memory | No store can pass them. Two tests in `test_tries.py` make the same calls with `generation`. |
+| `test_a_call_that_only_one_rank_has_repeated_costs_no_later_save` | It no longer counts reads between the saves. |
+
+The history checker also allows the new refusal of an operator's second rewind, if a launch has joined since the first.
