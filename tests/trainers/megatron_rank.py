@@ -59,7 +59,7 @@ class Rank:
         return self.last_save.wait().status
 
     def commit(self, step: int) -> None:
-        self.ckpt.commit(step, self._state(step))
+        self.ckpt.commit(step, self._state(step), generation=1)
 
     def load(self, without: tuple[str, ...] = ()) -> int | None:
         state = {key: value for key, value in self._state(0, is_loading=True).items() if key not in without}

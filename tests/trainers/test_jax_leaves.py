@@ -208,13 +208,13 @@ def test_a_commit_waits_for_the_steps_that_are_queued(ckpt: Checkpointer) -> Non
     train = jax.jit(lambda weights: jnp.linalg.matrix_power(weights, 1024))
     were_ready, save = [], ckpt.save
 
-    def note_and_save(step: int, state: Any) -> Any:
-        were_ready.append(state["w"].is_ready())
-        return save(step, state)
+    def note_and_save(step: int, state: Any, generation: int) -> Any:
+        were_ready.append((state["w"].is_ready(), generation))
+        return save(step, state, generation=generation)
 
     with mock.patch.object(ckpt, "save", note_and_save):
-        ckpt.commit(1, {"w": train(jnp.eye(1024))})
-    assert were_ready == [True]
+        ckpt.commit(1, {"w": train(jnp.eye(1024))}, generation=2)
+    assert were_ready == [(True, 2)]
 
 
 def test_a_box_that_several_devices_hold_is_given_once(ckpt: Checkpointer) -> None:

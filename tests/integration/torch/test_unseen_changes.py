@@ -5,26 +5,17 @@ from collections.abc import Iterator
 
 import pytest
 import torch
-from harness import PATIENCE, Cluster, outcome_of, tensor_of
+from harness import PATIENCE, Cluster
 from overlapping import save_around
 from torch import nn
 
 from shardline.torch import Checkpointer
-
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A sound program makes the same calls.")
 
 
 @pytest.fixture
 def ckpt(healthy: Cluster) -> Iterator[Checkpointer]:
     with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
         yield ckpt
-
-
-@UNSEEN
-def test_a_save_from_before_a_rollback_from_memory_joins_none_from_after_it(healthy: Cluster) -> None:
-    with healthy.launch(secrets.token_hex(8), 2) as job:
-        outcome = outcome_of(job.begin(10, tensor_of(100), ranks=[0]) + job.begin(10, tensor_of(200), ranks=[1]))
-    assert outcome.status != "committed"
 
 
 def test_an_overlapped_save_does_not_commit_a_later_write_through_numpy(ckpt: Checkpointer) -> None:
@@ -44,10 +35,10 @@ def test_an_optimizer_with_no_names_goes_by_position_as_in_torch(ckpt: Checkpoin
     assert new.state[second]["momentum_buffer"].tolist() == [1, 1]
 
 
-@UNSEEN
-def test_a_handler_cannot_save_before_the_program_s_own_load_state_dict(ckpt: Checkpointer) -> None:
+def test_a_save_before_the_program_s_own_load_state_dict_holds_what_was_passed(ckpt: Checkpointer) -> None:
     weight = torch.ones(2)
     ckpt.commit(1, {"w": weight, "rate": 0.5})
     ckpt.restore({"w": weight.zero_(), "rate": (rate := 0.1)})
     outcome = ckpt.save(2, {"w": weight, "rate": rate}).wait(PATIENCE)  # The program has yet to take its rate.
-    assert outcome.status != "committed"
+    ckpt.restore(state := {"w": torch.zeros(2), "rate": 0.0})
+    assert (outcome.status, state["w"].tolist(), state["rate"]) == ("committed", [1, 1], 0.1)
