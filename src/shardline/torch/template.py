@@ -1,7 +1,7 @@
 """Restores a PyTorch state. Each object loads the tree that it saved, and only supplies tensors to fill."""
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any, NamedTuple
@@ -67,6 +67,23 @@ class Held:
         self._contents = contents
         self._visit_entries("", state, is_in_object=False)
 
+    def ask(self, name: str, stateful: Any) -> None:
+        if isinstance(stateful, torch.nn.Module):
+            state = self.modules.setdefault(f"{name}.", ModuleTarget(name, stateful, self._contents)).state
+        else:
+            state = state_of(stateful)
+        self._visit(name, self.states.setdefault((name, id(stateful)), state), is_in_object=True)
+
+    def _has_tensors_to_fill(self, name: str, stateful: Any) -> bool:
+        """Other objects are asked for their state only if the tree is not enough, since asking can change them.
+
+        A loader begins a pass when it is asked, and one of torchdata's then ignores the state that it is given.
+        """
+        if isinstance(stateful, torch.nn.Module | torch.optim.Optimizer):
+            return True
+        has_arrays = any(each.is_array for each in self._contents.under(f"{name}.")) or name in self._contents
+        return not isinstance(stateful, Iterable) and (has_arrays or self._contents.skips_missing)
+
     def _visit_entries(self, prefix: str, branch: Any, is_in_object: bool) -> None:
         ties: dict[object, list[str]] = {}
         for name, item in sorted(
@@ -87,11 +104,8 @@ class Held:
             self.tensors[name] = value
         elif is_stateful(value):
             self.objects[name] = value
-            if isinstance(value, torch.nn.Module):
-                state = self.modules.setdefault(f"{name}.", ModuleTarget(name, value, self._contents)).state
-            else:
-                state = state_of(value)
-            self._visit(name, self.states.setdefault((name, id(value)), state), is_in_object=True)
+            if self._has_tensors_to_fill(name, value):
+                self.ask(name, value)
         elif isinstance(value, Mapping) or (isinstance(value, list) and holds_leaves(value)):
             self._visit_entries(f"{name}.", value, is_in_object)
 
@@ -256,7 +270,9 @@ class TorchTemplate(Template):
             self.saved.assume_dict(prefix, held if isinstance(held, Mapping) else {})
 
     def _object(self, name: str, stateful: Any) -> Later:
-        state = self.held.states[name, id(stateful)]
+        if (name, id(stateful)) not in self.held.states and not (self.can_make(name) and self._is_told_whole(name)):
+            self.held.ask(name, stateful)
+        state = self.held.states.get((name, id(stateful)))
         self.note_taker(name, stateful)
         self.watched.add(f"{name}.")
         if is_usual(stateful, state):
@@ -295,6 +311,17 @@ class TorchTemplate(Template):
             return loaded
 
         return finish
+
+    def _is_told_whole(self, name: str) -> bool:
+        """Whether the entry comes back the same, whatever the state has in its place."""
+        if not (forms := self.saved.branches(f"{name}.")):
+            saved = self.contents.get(name)
+            return bool(saved and saved.dtype != PER_RANK and name in self.saved.leaves)
+        if self.saved.has_leaf(name) or any(
+            isinstance(form.empty, str) or form.keys != forms[0].keys for form in forms
+        ):
+            return False
+        return all(self._is_told_whole(f"{name}.{key}") for key in forms[0].keys)
 
     def _is_fixed(self, name: str, mode: Mode) -> bool:
         if (module := self.held.fixed.get(name)) is None:
