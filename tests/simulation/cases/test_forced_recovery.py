@@ -37,7 +37,7 @@ def test_the_last_of_three_domains_is_read_after_it_and_the_store_saves_again_on
 
 
 @pytest.mark.parametrize("coordinators", [1, 2])
-def test_nodes_that_were_given_up_return_with_later_commits_which_stay_and_stop_nothing(coordinators: int) -> None:
+def test_nodes_that_were_given_up_keep_their_later_commits(coordinators: int) -> None:
     async def script(story: Story) -> None:
         await story.begin()
         story.kill(*nodes(3, 4))

@@ -1,6 +1,8 @@
 """Each failure domain has one voter. With a majority of them the store serves, and without one it waits."""
 
 import asyncio
+import contextlib
+from itertools import product
 
 import pytest
 
@@ -8,7 +10,7 @@ from shardline.admin.client import _until_drained
 from shardline.errors import RefusedError, UnavailableError
 from shardline.format.records import STORE_KEY
 from shardline.protocol.messages import Done, Message
-from shardline.protocol.node_api import GetOrigin, ListRecords, PutRecordCopies, TakeTerm
+from shardline.protocol.node_api import GetOrigin, ListRecords, PutRecordCopies, RecordList, TakeTerm
 from shardline.protocol.operator_api import AnnounceMaintenance, Drain, Keep, Remove, Rewind
 from shardline.rpc.client import Client, LeaderClient
 from simulation.cluster import TOKEN, Shape
@@ -20,9 +22,7 @@ from simulation.stories import Story, nodes, tell
 
 @pytest.mark.parametrize(("domains", "dead"), [(3, 1), (4, 1), (5, 2), (6, 2), (7, 3)])
 @pytest.mark.parametrize("coordinators", [1, 2])
-def test_a_bare_majority_serves_whatever_restarts_and_one_voter_fewer_waits(
-    domains: int, dead: int, coordinators: int
-) -> None:
+def test_a_bare_majority_serves_and_one_voter_fewer_waits(domains: int, dead: int, coordinators: int) -> None:
     async def script(story: Story) -> None:
         await story.begin()
         story.kill(*nodes(*range(dead)))
@@ -35,7 +35,9 @@ def test_a_bare_majority_serves_whatever_restarts_and_one_voter_fewer_waits(
             assert await story.steps() is None
             assert await story.restore() is None and not await story.commits(3)
             said = str(await story.problems())
-            assert all(name in said for name in nodes(*range(dead + 1))) and "recover --force" in said
+            assert all(name in said for name in nodes(*range(dead + 1))) and "recover --force" in said, (
+                "status does not name whom the store lacks"
+            )
             story.restart(story.cluster.leader())
         story.start(*nodes(dead))
         assert await story.commits(4)
@@ -274,3 +276,27 @@ def test_a_coordinator_that_was_paused_as_it_began_does_not_weaken_the_next_lead
         await story.commit()
 
     tell(script, Shape(domains=6, coordinators=2))
+
+
+def test_a_term_that_arrives_late_does_not_replace_a_later_one() -> None:
+    async def script(story: Story) -> None:
+        def keep(_: str, message: Message) -> bool:
+            offers.extend([message] if isinstance(message, TakeTerm) else [])
+            return len(offers) == len(story.cluster.nodes)
+
+        async def deliver_again() -> None:
+            for offer, name in product(offers, story.cluster.nodes):
+                with contextlib.suppress(RefusedError):
+                    await Client(TOKEN).call(story.cluster.address_of(name), offer, RecordList)
+
+        offers = []
+        await story.begin()
+        story.restart("coordinator0")
+        await story.until_sent(keep, lambda: None)
+        await story.commit()
+        story.restart("coordinator0")
+        await story.commit()
+        await story.cluster.new_process("late", "coordinator0").spawn(deliver_again())
+        await story.commit()
+
+    tell(script, Shape(domains=3))

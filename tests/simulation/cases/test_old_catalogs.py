@@ -130,8 +130,8 @@ def test_a_late_rank_gets_its_fellow_s_step_though_the_catalog_has_lost_the_pin(
 
 
 @pytest.mark.parametrize("changes_leader", [False, True])
-def test_a_late_node_s_unknown_commit_is_set_aside_and_stops_nothing(changes_leader: bool) -> None:
-    """Nobody was told of that commit."""
+def test_a_late_node_s_unknown_commit_is_set_aside(changes_leader: bool) -> None:
+    """Nobody was told of that commit. It stops nothing, and its files stay."""
 
     async def script(story: Story) -> None:
         def look(_: str, message: Message) -> bool:
@@ -156,7 +156,8 @@ def test_a_late_node_s_unknown_commit_is_set_aside_and_stops_nothing(changes_lea
         story.restart("node2", "coordinator0")
         await story.commit()
         await asyncio.sleep(700)
-        assert await story.steps() == [1, 5, 6] and 2 in story.serials_on("node2")
+        assert await story.steps() == [1, 5, 6]
+        assert 2 in story.serials_on("node2")
 
     tell(script, Shape(domains=3))
 

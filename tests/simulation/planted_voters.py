@@ -1,0 +1,83 @@
+"""A breach of each rule for the voters. planted.py hunts them like its own bugs."""
+
+from history.planted import Bug
+
+from simulation.rivals import RIVALS
+
+_FENCE, _MAJORITY = "coordinator/voters/fence.py", "coordinator/voters/majority.py"
+
+BUGS = {
+    # One voter in each domain, and a list that changes by one name at a time.
+    "every-node-votes": Bug("unsafe voters", _MAJORITY, {"if domain not in seated:": "if True:"}),
+    "dead-domain-loses-its-seat": Bug(
+        "unsafe voters", _MAJORITY, {"name in failed and domain in successors": "name in failed"}
+    ),
+    "seat-moves-in-one-step": Bug(
+        "unsafe voters",
+        _MAJORITY,
+        {
+            "for each in store.voters if each != name": "for each in [*store.voters, successors.get(domain, name)] if each != name"
+        },
+    ),
+    "empty-voter-counts": Bug(
+        "deaf leader", _FENCE, {"return self._is_majority(caught_up) or": "return self._is_majority(answering) or"}
+    ),
+    # A term begins on a majority, with all that it knows.
+    "half-is-a-majority": Bug("deaf leader", _MAJORITY, {"return count // 2 + 1": "return (count + 1) // 2"}),
+    "voter-takes-any-term": Bug(
+        "broken promise", "node/records.py", {"lead.term != term and lead.term.number <= term.number": "False"}
+    ),
+    "catalog-always-believed": Bug(
+        "lost change", "coordinator/records/lineage.py", {"if not knows(ours, key, stamp)}": "if False}"}
+    ),
+    "set-aside-checkpoints-deleted": Bug(
+        r"assert 2 in", "node/records.py", {"return any(each.run == save.run and": "return any(False and"}
+    ),
+    # Nothing is reported, deleted or given as the latest without a majority.
+    "no-majority-awaited": Bug("reported too soon", _FENCE, {"await registry.changed.until(is_durable, None)": "pass"}),
+    "pins-need-no-majority": Bug(
+        "reported too soon",
+        _FENCE,
+        {
+            "await registry.changed.until(is_durable, None)": (
+                "await registry.changed.until(is_durable, 0 if b'asked_step' in record_copy.body else None)"
+            )
+        },
+    ),
+    "deleted-before-stored": Bug(
+        "wrong deletion",
+        _FENCE,
+        {
+            "        replicas.send(record_copy)\n": (
+                "        replicas.send(record_copy)\n"
+                "        self._note_durable([record_copy] * (record_copy.key != STORE_KEY))\n"
+            )
+        },
+    ),
+    "latest-without-a-roll-call": Bug(
+        "lost change", "coordinator/handlers.py", {"await self._records.fence.confirm()": "pass"}
+    ),
+    "no-room-for-records": Bug("full disks: restore", "node/reserve.py", {"or not self.size:": "or True:"}),
+    # Recovery.
+    "recover-fences-a-bare-majority": Bug(
+        "weak recovery", _MAJORITY, {"count - majority_of(count) + 2": "count - majority_of(count) + 1"}
+    ),
+    "force-keeps-the-identity": Bug(
+        "unsafe voters", "coordinator/voters/recovering.py", {"store_id = lineage.new_store_id(store_id)": "pass"}
+    ),
+    "force-reuses-save-ids": Bug(
+        "id was used again", "coordinator/voters/recovering.py", {"self._registry.term.number << TERM_SHIFT": "1"}
+    ),
+    # Without a majority, `status` says whom the store lacks.
+    "status-hides-the-lack": Bug(
+        "status does not name", _FENCE, {"return None if self.has_majority() else": "return None if True else"}
+    ),
+}
+AFTERMATHS = {"latest-without-a-roll-call": RIVALS, "no-room-for-records": "full disks"}
+CASES = {
+    "voter-takes-any-term": "test_majorities.py::test_a_term_that_arrives_late_does_not_replace_a_later_one",
+    "set-aside-checkpoints-deleted": "test_old_catalogs.py::test_a_late_node_s_unknown_commit_is_set_aside",
+    "force-reuses-save-ids": "test_forced_recovery.py::test_nodes_that_were_given_up_keep_their_later_commits",
+    "status-hides-the-lack": "test_majorities.py::test_a_bare_majority_serves_and_one_voter_fewer_waits",
+}
+"""Random seeds seldom or never come to these, so a scripted case must catch them."""
