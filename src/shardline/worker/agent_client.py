@@ -26,13 +26,14 @@ from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Done, Failure, Message
 from shardline.rpc.host_channel import Channel, SharedMemory
+from shardline.runtime.threads import start_daemon
 from shardline.worker.continuity import memory_of
 from shardline.worker.copy_thread import CopyThread, Latch
-from shardline.worker.flights import Arenas
 from shardline.worker.logs import log
 from shardline.worker.outcome import log_trouble
 from shardline.worker.protocol import WorkerProtocol
 from shardline.worker.spawn import AgentFinder
+from shardline.worker.staging import Stager
 
 C = TypeVar("C")
 
@@ -66,13 +67,14 @@ class _Received(NamedTuple):
 
 class AgentClient:
     def __init__(
-        self, store: str, host: str, token: str, launch: LaunchId, member: LaunchMember, arenas: Arenas
+        self, store: str, host: str, token: str, launch: LaunchId, member: LaunchMember, arenas: Stager
     ) -> None:
         self.protocol = WorkerProtocol(launch, member, self.send, arenas, memory_of(store, launch.run))
         self.lock = threading.RLock()
         """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
         self._copy_thread = CopyThread("shardline-calls")
         self._finder = AgentFinder(store, host, token)
+        self._files = arenas.files
         self._closed = Latch()
         self._channel: Channel[api.FromAgent] | None = None
         self._answers: queue.SimpleQueue[_Received] = queue.SimpleQueue()
@@ -83,8 +85,8 @@ class AgentClient:
         self._send_error: OSError | None = None
         """Why this worker has hung up, if the fault was its own. The listening thread cannot see that."""
         self._ask: api.Ask | None = None
-        self._thread = threading.Thread(target=self._listen, name="shardline", daemon=True)
-        self._thread.start()
+        self._stopped_listening = Latch()
+        start_daemon(self._listen, "shardline")
         _open.add(self)
 
     def locked(self, job: Callable[[], C]) -> C:
@@ -198,7 +200,7 @@ class AgentClient:
         self.locked(self._hang_up)
         self._copy_thread.close()
         # The caller may have the lock, and the thread cannot end then.
-        self._thread.join(CONTROL_SECONDS)
+        self._stopped_listening.wait(CONTROL_SECONDS)
 
     def _send_or_hold_back(
         self, channel: Channel[api.FromAgent], message: Message, memory: SharedMemory | None
@@ -272,6 +274,7 @@ class AgentClient:
             # Back off only from an agent that dies as it starts.
             pause = RETRY_SECONDS / 8 if time.monotonic() - connected > 2 else min(2 * pause, 2)
             self._closed.wait(pause)
+        self._stopped_listening.set()
 
     def _note_loss(self, error: Exception) -> None:
         error, self._send_error = self._send_error or error, None
@@ -312,6 +315,8 @@ class AgentClient:
     def _take(self, message: api.FromAgent, memory: SharedMemory | None) -> None:
         if isinstance(message, api.Proof):  # from an agent that needed none
             return None
+        if isinstance(message, api.SignOfLife | api.BlankFile):
+            return self._files.hear(message, memory)
         if isinstance(message, api.Answer):
             return self._answers.put(_Received(message, memory, self._channel))
         if isinstance(message, api.Decided) and self.protocol.awaits(message.outcome):

@@ -19,11 +19,11 @@ from proxy import TRANSACTION, before_etcd, holding
 
 from shardline.catalog import SqliteCatalog
 from shardline.format.checksums import with_crc, without_crc
-from shardline.format.records import RecordCopy
+from shardline.format.store import RecordCopy
 from shardline.protocol.operator_api import ProblemCode
 from shardline.rpc.auth.tokens import job_token
 
-_STATES = {0: "serving", 7: "unreadable", 9: "no_saves"}
+_STATES = {0: "serving", 1: "unknown", 4: "unknown", 7: "unreadable", 9: "no_saves"}
 _KEYS = {"state", "problems", "coordinators", "leader", "nodes", "saves", "pins", "repair"}
 
 
@@ -118,6 +118,7 @@ def test_the_address_is_a_nodes(healthy: Cluster) -> None:
 def test_the_token_will_not_do(healthy: Cluster, monkeypatch: pytest.MonkeyPatch, token: str) -> None:
     monkeypatch.setenv("SHARDLINE_TOKEN", {"wrong": "wrong", "missing": "", "job": job_token(healthy.token)}[token])
     assert_says(healthy.store, "wrong_token", 4, "SHARDLINE_TOKEN", "operator's token")
+    assert run_status(healthy.store).stdout.startswith("This command cannot tell whether the store serves.")
 
 
 def test_the_coordinator_is_of_another_release(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -205,7 +206,9 @@ def test_an_empty_catalog_waits_for_its_nodes(cluster: Cluster) -> None:
 def test_a_new_leader_waits_for_nodes(cluster: Cluster) -> None:
     kill_nodes(cluster, 1, 2, 3, 4, 5)
     cluster.restart("coordinator-0")
-    assert_says(cluster.store, "waiting_for_nodes", 3, "5 of 6 nodes are down", "node-1", "node-5", "Start the nodes")
+    assert_says(
+        cluster.store, "waiting_for_nodes", 3, "4 of the 6 voters", "node-1 (down", "node-5 (down", "Start those"
+    )
 
 
 def test_the_leader_has_lost_all_nodes(cluster: Cluster) -> None:
