@@ -15,9 +15,7 @@ BUGS = {
     "seat-moves-in-one-step": Bug(
         "unsafe voters",
         _MAJORITY,
-        {
-            "for each in store.voters if each != name": "for each in [*store.voters, successors.get(domain, name)] if each != name"
-        },
+        {"in store.voters if each != name": "in [*store.voters, successors.get(domain, name)] if each != name"},
     ),
     "empty-voter-counts": Bug(
         "deaf leader", _FENCE, {"return self._is_majority(caught_up) or": "return self._is_majority(answering) or"}

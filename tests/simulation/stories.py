@@ -15,7 +15,7 @@ from simulation.auditor import Auditor
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape, format_trace
 from simulation.disk import Drive, Folder
 from simulation.etcd import Etcd, Keys
-from simulation.history import History
+from simulation.history import History, Rewind
 from simulation.loop import Loop, Process
 from simulation.programs import Action, Job, Model, Program
 from simulation.tracing import traced
@@ -71,10 +71,10 @@ class Story:
 
     # What operators do.
 
-    async def begin(self, but: Collection[str] = ()) -> None:
+    async def begin(self, but: Collection[str] = (), **options: Any) -> None:
         """Start the servers, and commit step 1."""
         self.start(*(name for name in self.servers if name not in but))
-        await self.commit()
+        await self.commit(**options)
         await asyncio.sleep(5)
 
     async def call(self, request: Message, reply_type: type[R], at: str = "", seconds: float = 30) -> R:
@@ -85,6 +85,8 @@ class Story:
         if self.auditor and isinstance(request, api.Remove):
             self.auditor.removals.update(SaveId(request.run, serial) for serial in request.serials)
             self.auditor.removed_runs.update([request.run] if request.gives_up == "run" else [])
+        if isinstance(request, api.Rewind):
+            self.history.rewinds.append(Rewind(request.run, request.step, None, self.cluster.loop.now))
         try:
             return await (process := self._terminal()).spawn(run())
         finally:

@@ -60,7 +60,7 @@ def test_a_leader_that_has_found_its_catalog_sound_tells_no_waiting_caller_that_
         copy.root = rehearsed(cluster.drives["node0"].root, cluster.random) or Folder()
         for name in ("coordinator0", *cluster.nodes):
             cluster.kill(name)
-        cluster.drives["node1"].root, cluster.drives["node2"].root = Folder(), Folder()
+        cluster.drives["node1"].root = Folder()
         for name in ("coordinator0", "node1", "node2"):
             cluster.start(name)
         await asyncio.sleep(3)

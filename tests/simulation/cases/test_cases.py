@@ -253,14 +253,25 @@ def test_a_stripe_that_needs_every_node_is_narrowed_around_a_server_that_keeps_g
     play(script, Shape(domains=4, disks=2), seed)
 
 
-def test_two_prompt_nodes_are_a_measure_of_two_that_crawl_when_the_fifth_has_failed() -> None:
+def test_two_prompt_nodes_are_a_measure_of_two_that_crawl_when_the_fifth_has_failed(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Small files stay quick, since a majority includes one of the two."""
+    sync = Mount._sync
+
+    def sync_fragments_slowly(mount: Mount, path: Path) -> None:
+        mount._wait(8 * (mount._drive in crawling and ("saves" in path.parts or "+" in path.name)))
+        sync(mount, path)
+
     async def script(cluster: Cluster, history: History) -> None:
         job = start(cluster, history, Action("save", after_seconds=1))
         await job.changed.until(lambda: job.action == 0, None)
         cluster.drives["node0"].fails_syncs = True
-        cluster.drives["node1"].sync_seconds = cluster.drives["node2"].sync_seconds = 8
+        crawling.extend([cluster.drives["node1"], cluster.drives["node2"]])
         assert await finish(job, 15) == ["committed"] * 2
 
+    crawling: list[Drive] = []
+    monkeypatch.setattr(Mount, "_sync", sync_fragments_slowly)
     play(script, Shape(domains=5))
 
 

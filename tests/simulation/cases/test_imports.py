@@ -87,7 +87,8 @@ def test_an_import_reads_again_what_nodes_have_lost_in_mid_segment(lost: int) ->
             await asyncio.sleep(0.0005)
         for number in range(lost):
             cluster.kill(f"node{number}")
-        await importing
+        await asyncio.wait([importing], timeout=60)
+        assert importing.done() == (lost < 3), "only a majority commits"
         segments = [each.fragment.segment for each in puts if each.fragment.segment.size >= BLOCK_BYTES]
         if lost < 3:
             assert len(segments) > 6 * 6
@@ -96,6 +97,7 @@ def test_an_import_reads_again_what_nodes_have_lost_in_mid_segment(lost: int) ->
         assert not rebuild_reads
         for number in range(lost):
             cluster.start(f"node{number}")
+        await importing
         await asyncio.sleep(30)
         assert b"".join(await stored_segments(cluster)) == b"".join(CONTENTS)
         assert sum(progress) == sum(map(len, CONTENTS))

@@ -3,12 +3,13 @@
 import asyncio
 from typing import Any
 
+import msgspec
 import pytest
 
 from shardline.errors import CatalogLostError
 from shardline.protocol.coordinator_api import Find, Found, HostStatus, Watch
 from shardline.protocol.messages import Message
-from shardline.protocol.node_api import NodeReport
+from shardline.protocol.node_api import NodeReport, RecordList
 from shardline.protocol.operator_api import Recover, Recovered
 from simulation.cases.test_cases import MODEL, finish, start
 from simulation.cases.test_kept import call
@@ -89,8 +90,8 @@ def test_the_polls_of_an_idle_store_do_not_grow_with_the_names_of_old_runs() -> 
     listed: list[int] = []
 
     def count(_: Process, target: str, message: Message) -> None:
-        if isinstance(message, NodeReport):
-            listed.append(len(message.record_versions))
+        if isinstance(message, NodeReport | RecordList):
+            listed.append(msgspec.msgpack.encode(message).count(b"sweep-"))
 
     async def script() -> None:
         cluster.start_servers()
@@ -99,8 +100,7 @@ def test_the_polls_of_an_idle_store_do_not_grow_with_the_names_of_old_runs() -> 
         await asyncio.sleep(5)
         with among(cluster.taps, count):
             await asyncio.sleep(5)
-        if min(listed) >= 40:
-            raise OverflowError(f"Nothing has changed, yet each of {len(listed)} polls listed {min(listed)} records.")
+        assert listed and not any(listed)
 
     cluster, history = Cluster(Loop(0), Shape(domains=3)), History()
     cluster.loop.run(script())

@@ -115,11 +115,13 @@ def test_a_server_with_most_of_the_nodes_has_one_vote_and_is_drained_after_its_d
         story.restart("coordinator0")
         await story.commit()
         story.add_node("spare", "server9")
+        story.add_node("spare2", "server10")
+        await asyncio.sleep(3)
         for name in large:
             await story.drain(name)
         story.restart("coordinator0")
         await story.commit()
-        assert await story.voters() == [*nodes(4, 5, 6), "spare"]
+        assert await story.voters() == [*nodes(4, 5, 6), "spare", "spare2"]
 
     tell(script, Shape(domains=7))
 
@@ -229,10 +231,10 @@ def test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_
         await asyncio.sleep(0.02 * (when == "while it is written"))
         drive.root = Folder()
         leader.kill()
+        announcing.cancel()
         await asyncio.sleep(2)
         assert not durable_note(drive.root, STORE_KEY)
         story.start("coordinator0")
-        await announcing
         await story.commit()
         assert durable_note(drive.root, STORE_KEY)
 

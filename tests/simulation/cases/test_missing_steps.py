@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from simulation.cases.test_drain import add_spare
 from simulation.cases.test_outages import cut_off, hold_step_2
 from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import MODEL, outcomes, start
@@ -30,6 +31,7 @@ def test_it_is_not_found_if_no_host_can_have_it(writer: str) -> None:
             await outcomes(start(cluster, history, [Action("save")]), 1)
         else:
             job = await hold_step_2(cluster, history)
+        add_spare(cluster, "server6")  # so that a majority is left
         await asyncio.sleep(2)
         for node in DOWN:
             cluster.kill(node)

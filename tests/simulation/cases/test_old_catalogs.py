@@ -107,7 +107,7 @@ def test_a_late_rank_gets_its_fellow_s_step_though_the_catalog_has_lost_the_pin(
     """The disks were full when it was made, and the step is retired before the late rank asks."""
 
     async def script(story: Story) -> None:
-        await story.begin()
+        await story.begin(keep_last=1)
         reader = story.job(Action("restore", 5, only_by=0), Action("restore", 70, only_by=1), ranks=2, read_only=True)
         await asyncio.sleep(3)
         story.set_disks(story.cluster.nodes, is_full=True)
@@ -123,6 +123,7 @@ def test_a_late_rank_gets_its_fellow_s_step_though_the_catalog_has_lost_the_pin(
         story.start("coordinator0")
         await require_a_stop_and_recover(story)
         await story.commit(host="host1", keep_last=1)
+        assert await story.steps() == [2]
         await story.finish(reader, 100)
         assert story.restored(reader) == [1, 1]
 

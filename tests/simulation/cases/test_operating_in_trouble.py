@@ -104,7 +104,7 @@ def test_an_import_whose_commit_is_stuck_ends_and_says_that_it_may_yet_commit() 
         assert not (await asyncio.wait([importing], timeout=570))[0]
         with pytest.raises(UnavailableError, match="may yet"):
             await asyncio.wait_for(importing, 300)
-        with pytest.raises(UnavailableError, match="got no further"):
+        with pytest.raises(UnavailableError, match="Lacking: node0"):
             await asyncio.wait_for(second, 60)
         set_read_only(cluster, False)
         await asyncio.sleep(20)

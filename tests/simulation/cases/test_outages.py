@@ -8,6 +8,7 @@ from shardline.admin.client import until_committed
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.protocol.operator_api import AwaitRescue, Flushed, GetStatus, Status
 from shardline.rpc.client import Client, LeaderClient
+from simulation.cases.test_drain import add_spare
 from simulation.cases.test_kept import call
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
 from simulation.cluster import TOKEN, Cluster, Shape
@@ -48,6 +49,11 @@ def cut_off(cluster: Cluster, hosts: list[str]) -> None:
 def change_leader(cluster: Cluster) -> None:
     cluster.kill("coordinator0")
     cluster.start("coordinator0")
+
+
+def set_full(cluster: Cluster, is_full: bool) -> None:
+    for drive in cluster.drives.values():
+        drive.is_full = is_full
 
 
 def flush(cluster: Cluster, timeout: float = 30) -> asyncio.Task[int | ShardlineError | None]:
@@ -146,7 +152,11 @@ def test_a_rescue_that_nobody_waits_for_is_tried_again_soon_after_the_trouble_ha
 def test_a_restore_that_times_out_says_what_it_waits_for_and_the_next_one_finds_the_snapshot() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         job = await hold_step_2(cluster, history)
-        begin_outage(cluster, "most nodes off")
+        add_spare(cluster, "server6")  # so that a majority is left
+        await asyncio.sleep(2)
+        for number in range(3):
+            cluster.power_off(f"server{number}")
+        set_full(cluster, True)
         job.kill()
         first = restart(cluster, history, timeout=60)
         assert await first.changed.until(lambda: first.is_over, 90)
@@ -163,7 +173,7 @@ def test_a_restart_goes_on_after_five_minutes_of_full_disks_and_says_so(timeout:
     async def script(cluster: Cluster, history: History) -> None:
         job = start(cluster, history, [*[Action("save")] * has_a_commit, Action("snapshot"), FOR_GOOD])
         step = len(await outcomes(job, 1 + has_a_commit))
-        set_read_only(cluster, True)
+        set_full(cluster, True)
         job.kill()
         began = cluster.loop.now
         while True:
@@ -270,12 +280,12 @@ def test_a_flush_does_not_take_a_job_that_has_long_been_cut_off_for_one_with_no_
 def test_a_flush_waits_for_full_disks_for_as_long_as_its_timeout() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await hold_step_2(cluster, history)
-        set_read_only(cluster, True)
+        set_full(cluster, True)
         result = await asyncio.wait_for(flush(cluster, timeout=5), 20)
         assert isinstance(result, UnavailableError) and "No space" in str(result)
         flushing = flush(cluster, timeout=100)
         await asyncio.sleep(60)
-        set_read_only(cluster, False)
+        set_full(cluster, False)
         assert await asyncio.wait_for(flushing, 40) == 2
 
     play(script, SHAPE)

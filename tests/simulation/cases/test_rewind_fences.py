@@ -7,6 +7,7 @@ from typing import Any
 import pytest
 
 from shardline.errors import ShardlineError
+from shardline.runtime.tasks import wait_for_event
 from simulation.cases.test_catalog_copies import commit
 from simulation.cases.test_outages import SHAPE, restart, step_of
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
@@ -31,7 +32,7 @@ async def rewind(cluster: Cluster, history: History) -> bool:
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Worker, "restore", restore_with_rewind)
         job = Job(cluster, history, MODEL, Program([Action("restore")], 1))
-        await asyncio.wait_for(is_over.wait(), 40)
+        await wait_for_event(is_over, 40)
     job.kill()
     return bool(returned)
 

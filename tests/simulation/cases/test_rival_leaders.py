@@ -133,7 +133,7 @@ def test_a_successor_whose_term_too_few_disks_could_store_never_serves(stage: ty
 
 @pytest.mark.parametrize("change", [None, Keep("main", 1, True), Remove("main", [1], False), Drain("node3", True)])
 def test_a_change_that_is_on_its_way_as_the_successor_begins_is_not_confirmed(change: Message | None) -> None:
-    """None stands for a commit. It retires every other step."""
+    """None stands for a commit. It retires step 1."""
 
     async def script(story: Story) -> None:
         def is_the_change(_: str, message: Message) -> bool:
@@ -149,14 +149,14 @@ def test_a_change_that_is_on_its_way_as_the_successor_begins_is_not_confirmed(ch
 
         async def is_confirmed() -> bool:
             if change is None:
-                job = story.job(Action("restore"), Action("save"), host="host0", keep_last=1, save_deadline=200)
+                job = story.job(Action("restore"), Action("save"), host="host0", keep_last=2, save_deadline=200)
                 return bool(await job.changed.until(lambda: "committed" in job.outcomes, 90))
             with contextlib.suppress(UnavailableError, CatalogLostError):
                 return bool(await story.call(change, Done, OLD, 90))
             return False
 
-        await story.begin(but=[NEW])
-        await story.commit()
+        await story.begin(but=[NEW], keep_last=2)
+        await story.commit(keep_last=2)
         await asyncio.sleep(5)
         reach(story, range(4), [1, 2, 3])
         backups, asking = [story.backup()], asyncio.create_task(is_confirmed())

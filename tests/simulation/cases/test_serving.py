@@ -77,10 +77,10 @@ def test_a_restore_times_out_if_the_store_never_serves_for_long_enough_to_give_h
     play(script, Shape(domains=6, hosts=2))
 
 
-def test_a_store_that_commits_with_half_of_its_nodes_serves_a_run_that_has_no_commit() -> None:
+def test_a_store_with_a_bare_majority_serves_a_run_that_has_no_commit() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await asyncio.sleep(5)
-        for node in sorted(cluster.nodes)[:3]:
+        for node in sorted(cluster.nodes)[:2]:
             cluster.kill(node)
             await asyncio.sleep(10)
         job = start(cluster, history, [Action("snapshot"), FOR_GOOD])

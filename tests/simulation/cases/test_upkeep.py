@@ -10,6 +10,7 @@ import pytest
 from shardline.coordinator.upkeep import garbage
 from shardline.errors import RefusedError
 from shardline.format.records import SaveId
+from shardline.format.store import Term
 from shardline.node.disk import Disk
 from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.messages import Done, Message
@@ -195,7 +196,7 @@ def test_what_a_dead_agent_had_uploaded_is_collected_and_what_is_unknown_stays()
     play(script, Shape(domains=3))
 
 
-@pytest.mark.parametrize("change", ["record_version", "term_id", "save"])
+@pytest.mark.parametrize("change", ["number", "id", "save"])
 def test_a_node_drops_strays_only_on_the_word_of_its_own_record(change: str) -> None:
     def note_request(_: Process, __: str, message: Message) -> None:
         if isinstance(message, DropOrphans):
@@ -209,10 +210,11 @@ def test_a_node_drops_strays_only_on_the_word_of_its_own_record(change: str) -> 
         plant(cluster, "node0", paths[0])
         cluster.kill("node0")
         (request,) = requests
-        other = SaveId("main", 2) if change == "save" else getattr(request, change) - 1
+        number, id_ = request.term.number, request.term.id
+        other = {"save": SaveId("main", 2), "number": Term(number - 1, id_), "id": Term(number, id_ - 1)}[change]
         disk = Disk(Path(ROOT), Mount(cluster.drives["node0"]))
         with pytest.raises(RefusedError):
-            disk.drop_orphans(msgspec.structs.replace(request, **{change: other}))
+            disk.drop_orphans(msgspec.structs.replace(request, **{"save" if change == "save" else "term": other}))
         assert set(paths) <= set(fragments_on(cluster, "node0"))
 
     requests: list[DropOrphans] = []
@@ -260,7 +262,7 @@ def test_no_request_makes_the_last_good_copy_go(trouble: str, gap: float) -> Non
     async def script(cluster: Cluster, history: History) -> None:
         async def drop(node: str, other_copy: str, after_seconds: float) -> None:
             await asyncio.sleep(after_seconds)
-            request = DropDuplicates(fragment, note.version, note.term_id, address_of(cluster, other_copy))
+            request = DropDuplicates(fragment, note.term, address_of(cluster, other_copy))
             await Client(TOKEN).call(address_of(cluster, node), request, Done)
 
         rebuilds, record_copies = record(cluster, Rebuild), record(cluster, PutRecordCopies)
@@ -311,7 +313,7 @@ def test_a_node_does_not_rebuild_a_fragment_while_its_deletion_waits_for_a_hung_
         (path,) = (each for each in paths if f"{fragment.segment.id:016x}" in each)
         _, other = holders_of(cluster, path)
         process = cluster.new_process("old leader", "desk")
-        process.spawn(ask(DropDuplicates(fragment, note.version, note.term_id, address_of(cluster, other))))
+        process.spawn(ask(DropDuplicates(fragment, note.term, address_of(cluster, other))))
         await next_message(cluster, "Inspected", 1)
         drive.is_hung = True
         await asyncio.wait_for(process.spawn(ask(rebuilds[0])), 10)

@@ -8,6 +8,7 @@ from shardline.admin.verification import Verification, verify
 from shardline.coordinator.launch.state import LaunchState
 from shardline.errors import UnavailableError
 from shardline.rpc.client import Client, LeaderClient
+from simulation.cases.test_drain import add_spare
 from simulation.cases.test_outages import hold_step_2
 from simulation.cases.test_snapshots import MODEL
 from simulation.cluster import TOKEN, Cluster, Shape
@@ -24,6 +25,8 @@ async def verify_step_1(cluster: Cluster) -> Verification:
 def test_it_says_that_a_step_is_unreadable_though_the_job_has_vanished() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         job = await hold_step_2(cluster, history)
+        add_spare(cluster, "server6")  # so that a majority is left
+        await asyncio.sleep(2)
         for host in cluster.hosts:
             cluster.power_off(host)
         job.kill()
