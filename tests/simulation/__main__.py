@@ -9,6 +9,7 @@ import typer
 from simulation.lines import describe_coverage, lines_run
 from simulation.planted import BUGS, hunt
 from simulation.report import Totals, compare, describe, map_seeds, run_seeds, violations_of
+from simulation.rivals import RIVALS
 from simulation.scenario import ENDINGS, simulate
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, no_args_is_help=True)
@@ -19,7 +20,7 @@ _REPLAYS_MAX = 20
 """Replays run one at a time, and a broken store can fail thousands of seeds."""
 
 Jobs = Annotated[int, typer.Option(help="How many processes to use.")]
-Aftermath = Annotated[str, typer.Option(help=f"In place of each seed's own. One of: {', '.join(ENDINGS)}.")]
+Aftermath = Annotated[str, typer.Option(help=f"In place of each seed's own. One of: {', '.join([*ENDINGS, RIVALS])}.")]
 
 
 @app.command()

@@ -62,7 +62,11 @@ class Folder:
                 entry.is_synced = True
 
     def size(self) -> int:
-        return sum(each.size() for each in self.entries.values())
+        return sum(each.size() if isinstance(each, Folder) else len(each.data) for each in self.entries.values())
+
+    def room_taken(self) -> int:
+        """Unlike `size`, this counts what is only set aside."""
+        return sum(each.room_taken() if isinstance(each, Folder) else each.size() for each in self.entries.values())
 
     def durable_file(self, path: str) -> File | None:
         found: File | Folder | None = self
@@ -112,13 +116,13 @@ class Drive:
         total = self.capacity or _SIZE
         self.note_fullness()
         room = min(total, total if self._size_when_filled is None else self._size_when_filled)
-        free = max(room - self.root.size(), 0) if self.is_full or self.capacity else total
+        free = max(room - self.root.room_taken(), 0) if self.is_full or self.capacity else total
         return Usage(total, total - free, free)
 
     def note_fullness(self) -> None:
         """Call this before each change, since anybody may have set `is_full` meanwhile."""
         if self.is_full != (self._size_when_filled is not None):
-            self._size_when_filled = self.root.size() if self.is_full else None
+            self._size_when_filled = self.root.room_taken() if self.is_full else None
 
 
 class Mount(FileSystem):

@@ -23,7 +23,7 @@ from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program, Scheduler
 from simulation.progress import AFTERMATHS, Aftermath
 from simulation.rivals import RIVALS, SHAPES, Rivals
-from simulation.scale import RECORD_ROOM_BYTES, RESERVED_BYTES
+from simulation.scale import RESERVED_BYTES
 from simulation.stories import Story
 from simulation.tracing import traced
 
@@ -95,7 +95,7 @@ async def _storm_and_check(
     if is_nearly_full := is_scaled and random.random() < _NEARLY_FULL_SHARE:
         share = 1.5 * sum(model.size for model in models) / len(cluster.nodes)
         for drive in cluster.drives.values():
-            drive.capacity = RESERVED_BYTES + RECORD_ROOM_BYTES + int(share * random.uniform(3, 6))
+            drive.capacity = RESERVED_BYTES + int(share * random.uniform(3, 6))
     operator = Operator(cluster, history, auditor, models)
     operator.flushes = has_snapshots
     schedulers = [Scheduler(cluster, history, model, has_snapshots) for model in models]

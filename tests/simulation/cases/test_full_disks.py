@@ -46,9 +46,10 @@ def test_restores_rewinds_and_removals_work_with_no_free_block(
         assert not story.serials_on(*story.cluster.nodes.keys() - dead)
 
     def size_in_blocks(folder: Folder) -> int:
-        return sum(-(-each.size() // 4096) * 4096 for each in folder.entries.values())
+        sizes = (size_in_blocks(each) if isinstance(each, Folder) else each.size() for each in folder.entries.values())
+        return sum(-(-size // 4096) * 4096 for size in sizes)
 
-    monkeypatch.setattr(Folder, "size", size_in_blocks)
+    monkeypatch.setattr(Folder, "room_taken", size_in_blocks)
     tell(script, Shape(domains=6))
 
 

@@ -3,18 +3,20 @@
 import asyncio
 import contextlib
 from itertools import product
+from pathlib import Path
 
 import pytest
 
 from shardline.admin.client import _until_drained
 from shardline.errors import RefusedError, UnavailableError
 from shardline.format.records import STORE_KEY
+from shardline.node.disk import Disk
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import GetOrigin, ListRecords, PutRecordCopies, RecordList, TakeTerm
 from shardline.protocol.operator_api import AnnounceMaintenance, Drain, Keep, Remove, Rewind
 from shardline.rpc.client import Client, LeaderClient
-from simulation.cluster import TOKEN, Shape
-from simulation.disk import Folder
+from simulation.cluster import ROOT, TOKEN, Shape
+from simulation.disk import Drive, Folder, Mount
 from simulation.majorities import durable_note
 from simulation.programs import Action
 from simulation.stories import Story, nodes, tell
@@ -217,7 +219,7 @@ def test_an_emptied_voter_counts_only_once_a_majority_without_it_has_let_it_catc
 
 
 @pytest.mark.parametrize("when", ["before the record arrives", "while it is written"])
-def test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_the_runs(when: str) -> None:
+def test_an_emptied_node_gets_no_vote_from_the_record_of_the_store_alone(when: str) -> None:
     """A leader takes a node that has the store's record for one that has caught up."""
 
     async def script(story: Story) -> None:
@@ -233,7 +235,8 @@ def test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_
         leader.kill()
         announcing.cancel()
         await asyncio.sleep(2)
-        assert not durable_note(drive.root, STORE_KEY)
+        (restarted := Drive()).root = story.image("node0")
+        assert not Disk(Path(ROOT), Mount(restarted)).records.origin().caught_up_in
         story.start("coordinator0")
         await story.commit()
         assert durable_note(drive.root, STORE_KEY)

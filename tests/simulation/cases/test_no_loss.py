@@ -107,6 +107,7 @@ def limit_disks(monkeypatch: pytest.MonkeyPatch, fragments: float) -> None:
     def usage(mount: Mount, _: Path) -> Usage:
         total = RESERVED_BYTES + int(fragments * LARGE_FRAGMENT_BYTES)
         used = sum(len(file.data) for _, file in mount._drive.root.durable_files())
+        used += mount._drive.root.room_taken() - mount._drive.root.size()
         return Usage(total, used, max(total - used, 0))
 
     monkeypatch.setattr(Mount, "usage", usage)

@@ -36,7 +36,7 @@ def test_recover_asks_before_it_retires_the_steps_of_a_backup_that_most_disks_co
 ) -> None:
     async def script() -> None:
         cluster.start_servers()
-        await commit(cluster, history)
+        await finish(Job(cluster, history, MODEL, Program([Action("save")], 1, keep_last=1)))
         await asyncio.sleep(2)
         saves = [Action("save")] * (1 if is_saving else 4)
         job = Job(cluster, history, MODEL, Program([Action("restore"), *saves], 1, keep_last=1))

@@ -1,7 +1,6 @@
 """What `status`, the metrics and the verbs tell an operator."""
 
 import asyncio
-from pathlib import Path
 from typing import Any
 
 import pytest
@@ -10,15 +9,14 @@ from shardline.admin.client import Admin
 from shardline.coordinator.leader import Leader
 from shardline.errors import NotFoundError, RefusedError
 from shardline.limits import RESERVED_BYTES
-from shardline.node.identity import RESERVE_FILE
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import GetStatus, Remove, Status
 from simulation.cases.test_cases import MODEL, finish
+from simulation.cases.test_drain import add_spare
 from simulation.cases.test_kept import call, keep
 from simulation.cases.test_room import save
-from simulation.cluster import ROOT, Cluster, Shape
-from simulation.disk import Mount
+from simulation.cluster import Cluster, Shape
 from simulation.history import History
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
@@ -30,9 +28,7 @@ def test_status_counts_the_parity_of_the_next_save(times: float, problems: list[
         await save(cluster, history, 1, model := Model("large", (1024, 1024)))
         size = (await call(cluster, api.Find(model.run, None), api.Found)).checkpoint.size
         for drive in cluster.drives.values():
-            drive.capacity = (
-                drive.root.size() - Mount(drive).size(Path(ROOT, RESERVE_FILE)) + RESERVED_BYTES + int(times * size / 6)
-            )
+            drive.capacity = drive.root.size() + RESERVED_BYTES + int(times * size / 6)
         await asyncio.sleep(5)
         assert [each.code for each in (await call(cluster, GetStatus(), Status)).problems] == problems
 

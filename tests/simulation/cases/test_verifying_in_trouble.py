@@ -32,7 +32,7 @@ def test_it_says_that_a_step_is_unreadable_though_the_job_has_vanished() -> None
         job.kill()
         for node in ("node0", "node1", "node2"):
             cluster.kill(node)
-            await asyncio.sleep(5)
+        await asyncio.sleep(15)
         assert (await verify_step_1(cluster)).tolerates < 0
 
     play(script, Shape(domains=6))
@@ -40,11 +40,8 @@ def test_it_says_that_a_step_is_unreadable_though_the_job_has_vanished() -> None
 
 def test_its_wait_for_a_pin_has_an_end(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        async def never(_: LaunchState) -> bool:
-            return False
-
         await hold_step_2(cluster, history)
-        monkeypatch.setattr(LaunchState, "_is_latest_known", never)
+        monkeypatch.setattr(LaunchState, "_must_wait", lambda *_: True)
         with pytest.raises(UnavailableError, match="did not pin"):
             await verify_step_1(cluster)
 
