@@ -13,6 +13,7 @@ from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import GetStatus, Remove, Status
 from simulation.cases.test_cases import MODEL, finish
+from simulation.cases.test_drain import add_spare
 from simulation.cases.test_kept import call, keep
 from simulation.cases.test_room import save
 from simulation.cluster import Cluster, Shape
@@ -84,6 +85,8 @@ def test_rm_lost_names_a_remedy_that_works_where_drain_is_refused() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await keep(cluster, history, 1)
         serial = (await call(cluster, api.Find("main", None), api.Found)).checkpoint.serial
+        add_spare(cluster, "server6")  # so that a majority is left
+        await asyncio.sleep(2)
         for node in (gone := ["node0", "node1", "node2"]):
             cluster.kill(node)
         await asyncio.sleep(10)
