@@ -196,6 +196,8 @@ class LaunchNews(Message):
     snapshot_commit: SaveOutcome | None = None
     commit_failure: CommitFailure | None = None
     successor: Successor | None = None
+    outage: str = ""
+    """Why the store does not serve this host, if so."""
 
 
 class Fenced(Message):

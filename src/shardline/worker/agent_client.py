@@ -29,7 +29,7 @@ from shardline.runtime.threads import start_daemon
 from shardline.worker.continuity import memory_of
 from shardline.worker.copy_thread import CopyThread, Latch
 from shardline.worker.logs import log
-from shardline.worker.outcome import log_trouble
+from shardline.worker.outcome import TroubleLog
 from shardline.worker.protocol import WorkerProtocol
 from shardline.worker.spawn import AgentFinder
 from shardline.worker.staging import Stager
@@ -70,6 +70,7 @@ class AgentClient:
     ) -> None:
         self._launch, self._memory = launch, memory_of(store, launch.run)
         self.protocol = WorkerProtocol(launch, member, self.send, arenas, self._memory)
+        self.trouble_log = TroubleLog()
         self.lock = threading.RLock()
         """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
         self._copy_thread = CopyThread("shardline-calls")
@@ -257,7 +258,7 @@ class AgentClient:
             self.protocol.no_agent = self._finder.trouble if self._finder.is_hopeless else ""
             outcomes = self.protocol.fail_if_unsent()
         for outcome in outcomes:
-            log_trouble(outcome)
+            self.trouble_log.write(outcome)
 
     def _converse(self, channel: Channel[api.FromAgent]) -> None:
         with self.lock:
@@ -289,10 +290,10 @@ class AgentClient:
         if isinstance(message, api.Answer):
             return self._answers.put(_Received(message, memory, self._channel))
         if isinstance(message, api.Decided) and self.protocol.awaits(message.outcome):
-            log_trouble(message.outcome)
+            self.trouble_log.write(message.outcome)
         elif isinstance(message, api.LaunchNews):
             for outcome in self.protocol.unheard_commits(message):
-                log_trouble(outcome, "background commit")
+                self.trouble_log.write(outcome, "background commit")
         with self.lock:
             if isinstance(message, api.Greeting):
                 self.protocol.no_agent = ""

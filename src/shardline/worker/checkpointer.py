@@ -40,7 +40,7 @@ from shardline.worker.copy_thread import CopyThread
 from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress, note_failed_close
 from shardline.worker.fitting import RestoreOptions, RestoreReport, check_restore_options
 from shardline.worker.flights import Flight
-from shardline.worker.outcome import Commit, Outcome, Save, log_trouble, require_process
+from shardline.worker.outcome import Commit, Outcome, Save, require_process
 from shardline.worker.patterns import Patterns
 from shardline.worker.pinned import Description, Pinned
 from shardline.worker.staging import Copy, Stager
@@ -481,7 +481,7 @@ class Checkpointer:
         try:
             earlier, flight = self._link.locked(partial(self._begin_save, copying, is_snapshot, generation))
             if isinstance(flight, SaveOutcome):
-                log_trouble(flight)
+                self._link.trouble_log.write(flight)
                 save._copy_is_over.set()
                 # A skipped save's `wait_staged` must wait for an earlier save that is still copying the state.
                 if running := [each for each in earlier if each.has_returned]:
@@ -545,7 +545,7 @@ class Checkpointer:
                 self._protocol.stage(flight, copy.layout, samples, copy.arena, deadline, copied)
                 outcomes = self._protocol.fail_if_unsent()
             for outcome in outcomes:
-                log_trouble(outcome)
+                self._link.trouble_log.write(outcome)
         except Exception as error:
             self._fail_copy(flight, error)
         finally:
@@ -581,7 +581,9 @@ class Checkpointer:
     def _give_up(self, flight: Flight, reason: str, is_invalid: bool) -> None:
         """Fail a save that is still copying. A staged one is left alone, since the leader may commit it."""
         if flight.is_copying:
-            log_trouble(outcome := SaveOutcome(flight.attempt, "failed", reason, is_invalid=is_invalid))
+            self._link.trouble_log.write(
+                outcome := SaveOutcome(flight.attempt, "failed", reason, is_invalid=is_invalid)
+            )
             self._link.locked(partial(self._protocol.give_up, outcome))
 
     def _wait_within_deadline(self, snapshots: bool) -> None:

@@ -100,9 +100,8 @@ class WorkerProtocol:
             raise error
         flight = self._new_flight(save, is_snapshot, generation)
         if reason := self.flights.add(flight):
-            return self._end_unflown(
-                flight, SaveOutcome(flight.attempt, "skipped", f"On rank {self.member.rank}, {reason}")
-            )
+            reason = f"On rank {self.member.rank}, {reason} {self._news.outage}".rstrip()
+            return self._end_unflown(flight, SaveOutcome(flight.attempt, "skipped", reason).abridged())
         self.continuity.note_save()
         return flight
 
@@ -173,6 +172,8 @@ class WorkerProtocol:
             case api.Decided(outcome) if self.awaits(outcome):
                 if outcome.status == "committed":
                     self._note_commit(outcome, wall_time)
+                elif outcome.status == "failed":  # the agent may have decided that alone, and die without telling
+                    self._refusals.append(api.Refused(outcome))
                 self._conclude(outcome)
             case api.Decided(outcome):
                 self._attempts.learn(outcome.attempt)
