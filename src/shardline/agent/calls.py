@@ -19,7 +19,7 @@ from shardline.errors import (
     ShardlineError,
     UnavailableError,
 )
-from shardline.format.records import GivenPin, SaveId
+from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS
 from shardline.protocol.agent_api import Admitted, Contents, Resolve, Resolved
 from shardline.protocol.coordinator_api import ListSteps, OperationId, PutTrace, RestoreId, Steps
@@ -45,10 +45,11 @@ async def join(launch: HostLaunch, worker: Worker, call: Call, timeout: float) -
         if clock.now() >= ask_at:
             launch.report_status(urgently=False, asking_who_is_absent=True)
             ask_at = clock.now() + min(_ABSENT_SECONDS_MAX, timeout / 8)
+        hindrance = (launch.view and launch.view.hindrance) or "See `shardline status`."
         why = _passing_trouble(launch) or (
             LaunchError(f"Launch {launch.id.token!r} is missing {launch.absent}, which did not join in time.")
             if launch.absent
-            else UnavailableError(f"The store has yet to record launch {launch.id.token!r}. See `shardline status`.")
+            else UnavailableError(f"The store has yet to record launch {launch.id.token!r}. {hindrance}")
         )
         if str(why) != last_said:
             call.still_waiting(why)
@@ -85,11 +86,10 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
     pin = next((pin for pin in launch.view.pins if pin.answers(request.number)), None)
     if pin is None:
         raise PinExpiredError(
-            f"Rank {worker.member.rank} came to this restore after its pin had expired, or under a new leader that "
-            "has not heard the other ranks, so it cannot be sure to get the step that they got. Start a new launch."
+            f"Rank {worker.member.rank} came to this restore after its pin had expired, so it cannot be sure to get "
+            "the step that the other ranks got. Start a new launch."
         )
     pin = msgspec.structs.replace(pin, number=request.number, repeats=0)
-    worker.member.last_pin = GivenPin.of(pin)
     if (pin.asked_step, pin.is_rewind) != (request.step, request.rewind):
         raise InvalidInputError(
             f"Rank {worker.member.rank} asks to restore step={request.step}, rewind={request.rewind}, but another "

@@ -13,7 +13,6 @@ from shardline.format.manifest import ManifestHeader
 from shardline.format.records import (
     Attempt,
     Checkpoint,
-    GivenPin,
     Natural,
     Pin,
     ResumePoint,
@@ -64,7 +63,6 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """The worker waits for the newest snapshot to be committed, and will then leave."""
     restores_begun: int = 0
     """Counted by the agent. A restore that raised before it asked the agent shows only in `restores_done`."""
-    last_pin: GivenPin | None = None
     has_closed: bool = False
     """Unlike `left`, this is final."""
     has_hung_up: bool = False

@@ -10,7 +10,7 @@ from functools import partial
 from typing import NamedTuple
 
 from shardline.errors import NotFoundError
-from shardline.format.records import GivenPin, Pin
+from shardline.format.records import Pin
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.worker.agent_client import AgentClient
@@ -82,7 +82,6 @@ class Chooser:
         settle_other_saves(self._link, self._timeout)
         resolve = partial(api.Resolve, number=number, step=None if step is None else int(step), rewind=bool(rewind))
         pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
-        self._link.protocol.member.last_pin = GivenPin.of(pin)  # for the next agent, if this one dies
         if pin.warning:
             log.warning("%s", pin.warning)
         if pin.checkpoint is None and step is not None:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 from shardline.coordinator.records.rules import Intent
-from shardline.format.records import GivenPin, Launch, ResumePoint, RetentionChange
+from shardline.format.records import Launch, ResumePoint, RetentionChange
 from shardline.limits import CONTROL_SECONDS, SILENT_WORKER_SECONDS
 from shardline.plan.ranks import name_absent
 from shardline.protocol.coordinator_api import LaunchMember, Watch
@@ -45,7 +45,6 @@ class Membership:
         self.digest: int | None = None
         """A digest of the members' nonces, set once every rank has joined. No member is removed after that."""
         self.closing: set[int] = set()
-        self.closed: set[int] = set()
         self.restores_done = 0
         """The highest that any member has reported."""
         self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
@@ -82,8 +81,6 @@ class Membership:
             self._hung_up_at[member.rank] = now
         if member.is_closing:
             self.closing.add(member.rank)
-        if member.has_closed and member.epoch:
-            self.closed.add(member.rank)
         if member.left:
             self.departed.add(member.rank)
         else:  # a worker that hangs up on a stuck agent looks gone until it has called again
@@ -227,11 +224,6 @@ class Membership:
 
     def have_all_left_for_good(self, world_size: int) -> bool:
         return len(self.departed) == world_size and not any(each.has_hung_up for each in self.members.values())
-
-    def given_pins(self) -> list[GivenPin]:
-        """The last pin that each rank has been given, oldest first."""
-        by_number = {each.last_pin.number: each.last_pin for each in self.members.values() if each.last_pin}
-        return [by_number[number] for number in sorted(by_number)]
 
     def may_overwrite(self) -> bool:
         return bool(self.members) and all(each.overwrite for each in self.members.values())

@@ -9,7 +9,7 @@ Joining and restoring change nothing for other launches. A launch takes the run 
 when it opens a save or rewinds. Its first save must continue the run (`require_continuation`).
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -20,9 +20,7 @@ from shardline.errors import InvalidInputError, LaunchError, NotFoundError, Refu
 from shardline.format.records import (
     Attempt,
     Checkpoint,
-    GivenPin,
     Launch,
-    Muster,
     OpenSave,
     Pin,
     ResumePoint,
@@ -222,47 +220,6 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
     launch.committed_sequence, launch.open = launch.open.sequence, None
 
 
-def beside_commit(before: Run, changed: Run, committed: Run) -> Run | None:
-    """Combine a change and a save's commit, each made to `before`, as if the change had come first.
-
-    Return None unless the change is confined to other launches, as joining and restoring are, or removes older
-    checkpoints, which may be what makes room for the commit.
-    """
-    removed = {each.serial for each in before.checkpoints} - {each.serial for each in changed.checkpoints}
-    if changed.checkpoints[-1:] != before.checkpoints[-1:]:
-        return None
-    before, committed = _without(before, removed), _without(committed, removed)
-    writer = writer_of(committed)
-    is_confined = msgspec.structs.replace(changed, launches=before.launches, next_epoch=before.next_epoch) == before
-    if not is_confined or find_launch(changed, writer.token) != find_launch(before, writer.token):
-        return None
-    launches = [writer if each.epoch == writer.epoch else each for each in changed.launches]
-    combined = msgspec.structs.replace(committed, launches=launches, next_epoch=changed.next_epoch)
-    return _retire_anew(before, combined) if removed else combined
-
-
-def _retire_anew(before: Run, committed: Run) -> Run:
-    """Take back what the commit has retired, if retention has room for it now that other checkpoints are removed."""
-    latest = committed.checkpoints[-1]
-    whole = msgspec.structs.replace(
-        committed,
-        checkpoints=[*(each for each in before.checkpoints if each.step != latest.step), latest],
-        abandoned=before.abandoned,
-        kept_abandoned=before.kept_abandoned,
-    )
-    staying = {each.serial for each in (*committed.checkpoints, *retention.survivors(whole))}
-    if len(staying) == len(committed.checkpoints):
-        return committed
-    whole.checkpoints = [each for each in whole.checkpoints if each.serial in staying]
-    _set_abandoned(whole, sorted(staying.intersection(before.abandoned)))
-    return whole
-
-
-def writer_of(run: Run) -> Launch:
-    """The launch that has saved the latest checkpoint."""
-    return next(each for each in run.launches if each.epoch == run.checkpoints[-1].epoch)
-
-
 def set_kept(run: Run, step: int, is_kept: bool) -> None:
     serial = require_step(run, step).serial
     if is_kept:
@@ -393,65 +350,6 @@ def pin_restore(
         launch.open = None  # The snapshot stays, and is opened again unless it was a timer that began this commit.
 
 
-def put_back_pins(run: Run, token: str, given: Iterable[GivenPin]) -> None:
-    """Make up for a rollback of the catalog that has undone pins, so that no rank gets another answer than the rest.
-
-    A pin need not reach the witnesses, so such a rollback can go unnoticed. If the answer cannot be given again, or no
-    rank remembers it, the restore counts as one whose pin has expired.
-    """
-    if (launch := find_launch(run, token)) is None:
-        return
-    for pin in given:
-        if pin.number < launch.restores and pin.number not in launch.unasked:
-            continue
-        checkpoint = readable(run).get(pin.point.serial)
-        if not pin.is_refused and (checkpoint or not pin.point.serial):
-            again = Pin(pin.number, pin.asked_step, checkpoint, pin.is_rewind, "", pin.point)
-            _add_pin(run, launch, again)
-        launch.unasked = [each for each in launch.unasked if each != pin.number]
-        launch.restores = max(launch.restores, pin.number + 1)
-
-
-def note_muster(run: Run, token: str, term: int) -> None:
-    if (launch := find_launch(run, token)) and launch.world_size > 1:
-        launch.muster = Muster(term, max((each.serial for each in run.checkpoints), default=0))
-
-
-def closed_ranks(launch: Launch) -> set[int]:
-    return {8 * index + bit for index, byte in enumerate(launch.closed) for bit in range(8) if byte >> bit & 1}
-
-
-def note_closed(run: Run, token: str, ranks: Iterable[int], given: Iterable[GivenPin]) -> None:
-    """These ranks restore no more, so once the record has their last pins, no later leader needs to hear them."""
-    put_back_pins(run, token, given)
-    if launch := find_launch(run, token):
-        bits = sum(1 << rank for rank in closed_ranks(launch).union(ranks))
-        launch.closed = bits.to_bytes((bits.bit_length() + 7) // 8, "little")
-
-
-def may_have_had_another_answer(
-    run: Run, token: str, number: int, step: int | None, rewinds: bool, term: int, commit_term: int
-) -> bool:
-    """Whether a rank that this leader has not heard may have had another answer to this restore than it would get now.
-
-    That takes a pin which a rollback has undone, and a rollback ends the term. One that undoes a commit is noticed, so
-    the answer can differ only if a later term has made or settled one. But a rewind may also have been refused.
-    """
-    launch = find_launch(run, token)
-    if launch is None or launch.world_size == 1 or (number < launch.restores and number not in launch.unasked):
-        return False
-    if rewinds:
-        return launch.muster.term < term
-    if launch.epoch == run.writer_epoch or commit_term <= launch.muster.term:  # its own commits had all of its ranks
-        return False
-    return step is None or any(each.step == step and each.serial > launch.muster.serial for each in run.checkpoints)
-
-
-def expire_restore(run: Run, token: str, number: int) -> None:
-    """Every rank that comes to this restore gets `PinExpiredError`."""
-    put_back_pins(run, token, [GivenPin(number, None, False, ResumePoint(), is_refused=True)])
-
-
 def rewind(run: Run, step: int, overwrite: bool) -> None:
     """An operator's rewind. It takes an epoch of its own, which fences every launch so far."""
     checkpoint = require_step(run, step)
@@ -467,14 +365,6 @@ def rewind(run: Run, step: int, overwrite: bool) -> None:
 
 def note_change(run: Run, change_id: int) -> None:
     run.change_ids = [*run.change_ids, change_id][-_CHANGE_IDS_KEPT:]
-
-
-def is_fenced_by_a_rewind(before: Run, run: Run) -> bool:
-    """Whether a launch's rewind has just fenced another. Even one that has ended may only be cut off."""
-    rewound = {each.epoch: each.rewound for each in before.launches}
-    return any(each.rewound > rewound.get(each.epoch, 0) for each in run.launches) and any(
-        why_fenced(run, each) and not why_fenced(before, each) for each in before.launches
-    )
 
 
 def release_pins(run: Run, token: str, numbers: Collection[int], have_ended: bool = False) -> None:
@@ -626,8 +516,8 @@ def _seniority(launch: Launch) -> tuple[int, int]:
 
 
 def _turns(run: Run) -> list[Turn]:
-    """List the run's latest checkpoints over time, from serial 0 for none. Older records lack `turns`, so derive it."""
-    return run.turns if run.turns and run.checkpoints else [Turn(0), *(Turn(each.serial) for each in run.checkpoints)]
+    """List the run's latest checkpoints over time, from serial 0 for none."""
+    return run.turns if run.checkpoints else [Turn(0)]
 
 
 def _note_turn(run: Run, turn: Turn) -> None:
