@@ -47,7 +47,7 @@ test-all: test
 
 # The trainers bring many packages, so they get an environment of their own. Each of these tests runs several ranks.
 test-trainers: .venv-trainers/installed
-	$(TRAINERS_BIN)/pytest --numprocesses $$(($(JOBS) / 2)) --maxprocesses 4 --dist load --maxschedchunk 1 tests/trainers
+	$(TRAINERS_BIN)/pytest --numprocesses $$(($(JOBS) / 2)) --maxprocesses 6 --dist load --maxschedchunk 1 tests/trainers
 
 # What depends on how Python exits, or on the insides of DCP. Python 3.12.1 refuses threads at exit.
 test-pythons: $(OTHER_PYTHONS:%=.venv-%/installed)

@@ -10,6 +10,9 @@ and looking up a host's name needs one. So a process's first `dcp.async_save` wa
 | Refuse those three releases | Not built. Jobs that work on them would stop. |
 | Let the C library start the thread when Python refuses for this reason | Chosen. It is in one function, and gives those releases the behaviour of 3.11 and 3.13. |
 
+Tests on 3.12.1 then found two threads that are not ours. `asyncio.run` starts one to shut its pool down, so the client now uses a loop that does not. `multiprocessing` starts one to pass tensors to
+`async_save`'s process, so on those releases a `StorageWriter` has it start early.
+
 `async_save` also keeps every other error in a future that an ending program never reads. The writer now logs them.
 
 **Torch.** The DCP backend reads DCP's frames and its cache of plans, and under 2.11 a save could commit without an entry. It refuses anything before 2.13. It only warns of a release after 2.14, since

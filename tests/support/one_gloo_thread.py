@@ -13,9 +13,11 @@ from torch.distributed import ProcessGroupGloo
 _init: Any = ProcessGroupGloo.__init__
 
 
-def _init_with_one_thread(self: Any, store: Any, rank: int, size: int, timeout: Any) -> None:
+def _init_with_one_thread(self: Any, store: Any, rank: int, size: int, timeout: Any, **newer: Any) -> None:
     options: Any = ProcessGroupGloo._Options()  # type: ignore[attr-defined]
     options._devices, options._threads, options._timeout = [ProcessGroupGloo.create_device(interface="lo")], 1, timeout
+    for name, value in newer.items():
+        setattr(options, name, value)
     _init(self, store, rank, size, options)
 
 

@@ -11,10 +11,11 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from safetensors import safe_open
-from safetensors.torch import load_file, save_file
+from safetensors.torch import load_file, save_file, save_model
 from torch.distributed.checkpoint._extension import ZStandard
 from torch.distributed.checkpoint.filesystem import SerializationFormat
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
+from torch.distributed.checkpoint.state_dict import get_state_dict
 from torch.distributed.tensor import Shard
 from torch_ranks import is_identical, mesh_of, on_ranks, spread
 
@@ -137,7 +138,9 @@ def test_the_nesting_comes_back_whichever_way_the_state_went_in(verbs, tmp_path)
     state = {"model": {"layers.0.w": one}, "moments": {0: {"m": one}}, "list": [one, {"a": one, "lr": 0.5}], "step": 3}
     dcp.save(state, checkpoint_id=tmp_path / "in")
     dcp.save(state, storage_writer=StorageWriter(verbs.store, written := secrets.token_hex(8), 1))
-    for run in (verbs.take_in(tmp_path / "in"), written):
+    with Checkpointer(verbs.store, committed := secrets.token_hex(8)) as ckpt:
+        ckpt.commit(1, state)
+    for run in (verbs.take_in(tmp_path / "in"), written, committed):
         assert nested(verbs.give_out(run, format=DCP)) == nested(tmp_path / "in")
     some = verbs.give_out(verbs.take_in(tmp_path / "in", prefix="app."), format=DCP, match=["app.model.*"])
     assert nested(some) == {"app": {"model": state["model"]}}
@@ -149,6 +152,39 @@ def test_a_backup_keeps_the_types_and_the_order_of_keys(verbs):
     with shardline.Checkpointer(verbs.store, run, rank=0, world_size=1, launch="a") as ckpt:
         ckpt.restore(state := {"extra": None})
     assert repr(state["extra"]) == repr(saved)
+
+
+def tied_job(seed):
+    torch.manual_seed(seed)
+    model = torch.nn.Sequential(torch.nn.Embedding(9, 4), torch.nn.Linear(4, 4), torch.nn.Linear(4, 9))
+    model[2].weight = model[0].weight
+    return {"model": model, "optimizer": torch.optim.AdamW(model.parameters(), lr=0.1 / seed)}
+
+
+def three_losses(model, optimizer):
+    losses = []
+    for _ in range(3):
+        (loss := model(torch.arange(9)).square().mean()).backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        losses.append(loss.item())
+    return losses
+
+
+def test_a_model_with_tied_weights_and_its_optimizer_resume_from_imports(verbs, tmp_path):
+    three_losses(**(old := tied_job(1)))
+    dcp.save(dict(zip(old, get_state_dict(*old.values()), strict=True)), checkpoint_id=tmp_path / "tutorial")
+    save_model(old["model"], tmp_path / "once.safetensors")
+    fresh = verbs.restore(
+        verbs.take_in(tmp_path / "once.safetensors", prefix="model."), {"model": tied_job(2)["model"]}
+    )
+    assert all(map(is_identical, fresh["model"].state_dict().values(), old["model"].state_dict().values()))
+    with Checkpointer(verbs.store, run := secrets.token_hex(8)) as ckpt:
+        ckpt.commit(3, old)
+    backup, expected = verbs.give_out(run, format=DCP), three_losses(**old)
+    assert nested(backup).keys() == old.keys() and nested(backup)["model"].keys() == old["model"].state_dict().keys()
+    for folder in (tmp_path / "tutorial", backup):
+        assert three_losses(**verbs.restore(verbs.take_in(folder), tied_job(2))) == expected
 
 
 def test_fp4_goes_in_and_out_as_the_library_writes_it(verbs, tmp_path):

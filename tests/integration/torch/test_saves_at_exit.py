@@ -1,5 +1,6 @@
 """A process's first save commits though the main module has ended. `make test-pythons` runs this on other releases."""
 
+import os
 import secrets
 import subprocess
 import sys
@@ -33,6 +34,12 @@ def snapshot():
 """
 ROADS = {
     "async_save": "dcp.async_save(state, storage_writer=writer())",
+    "async_save in a process": (
+        "torch.distributed.init_process_group('gloo', store=torch.distributed.HashStore(), rank=0, world_size=1)\n"
+        "kind = dcp.state_dict_saver.AsyncCheckpointerType.PROCESS\n"
+        "usual = shardline.torch.StorageWriter(store, run, 1, host=host)\n"
+        "dcp.async_save(state, storage_writer=usual, async_checkpointer_type=kind)"
+    ),
     "dcp.save in an exit function": "atexit.register(lambda: dcp.save(state, storage_writer=writer()))",
     "a Checkpointer in an exit function": "atexit.register(snapshot)",
     "a Checkpointer on a thread": "threading.Thread(target=snapshot).start()",
@@ -42,7 +49,8 @@ ROADS = {
 def run_to_the_end(cluster, last_line):
     words = cluster.store.replace("127.0.0.1", "localhost"), (run := secrets.token_hex(8)), cluster.host(run)
     argv = [sys.executable, "-c", PROGRAM + last_line, *words]
-    return run, subprocess.run(argv, timeout=PATIENCE, capture_output=True, text=True, check=True).stderr
+    env = os.environ | {"MASTER_ADDR": "127.0.0.1", "GLOO_SOCKET_IFNAME": "lo"}
+    return run, subprocess.run(argv, env=env, timeout=PATIENCE, capture_output=True, text=True, check=True).stderr
 
 
 @pytest.mark.parametrize("road", ROADS)

@@ -42,7 +42,7 @@ from shardline.torch.dcp.endings import Load, frame_of
 from shardline.torch.dcp.launches import RankInfo, job_of
 from shardline.torch.dcp.paths import tree_entries
 from shardline.torch.dcp.places import digests_of_moments, first_to_differ, refuse_misplaced, split_optimizer_error
-from shardline.torch.dcp.versions import require_supported_torch
+from shardline.torch.dcp.versions import prepare_for_exit, require_supported_torch
 from shardline.torch.extra_state import is_no_pickle, require_restorable_extra_state, require_safe_extra_state
 from shardline.torch.group import identity
 from shardline.torch.optimizers import refuse_reordered_groups
@@ -76,6 +76,7 @@ class StorageWriter(dcp.StorageWriter):
 
     def __init__(self, store: str, run: str, step: int, **options: Any) -> None:
         require_supported_torch()
+        prepare_for_exit()
         parse_store(store)
         self.step = step
         self._store, self._run = store, check_run_name(run)

@@ -1,7 +1,11 @@
-"""The releases of PyTorch that the DCP backend works with. It relies on more of DCP than DCP's documents promise."""
+"""What the DCP backend must know of the releases of PyTorch and Python. It relies on more than DCP promises."""
 
+import contextlib
 import logging
+import os
+import sys
 from functools import cache
+from multiprocessing.resource_sharer import DupFd
 
 import torch
 
@@ -22,6 +26,16 @@ def require_supported_torch() -> None:
         )
     if release > _NEWEST_TESTED:
         _warn_once(torch.__version__)
+
+
+def prepare_for_exit() -> None:
+    """`async_save` passes tensors to its process through a thread of `multiprocessing`, which starts on first use.
+
+    Three releases of Python refuse that thread once the main module has ended, so there we use it beforehand.
+    """
+    if (3, 12) <= sys.version_info < (3, 12, 3):
+        with contextlib.suppress(RuntimeError), open(os.devnull) as file:  # If it has ended, `async_save` raises too.
+            os.close(DupFd(file.fileno()).detach())
 
 
 @cache
