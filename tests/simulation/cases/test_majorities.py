@@ -1,18 +1,22 @@
 """Each failure domain has one voter. With a majority of them the store serves, and without one it waits."""
 
 import asyncio
+import contextlib
+from itertools import product
+from pathlib import Path
 
 import pytest
 
 from shardline.admin.client import _until_drained
 from shardline.errors import RefusedError, UnavailableError
 from shardline.format.records import STORE_KEY
+from shardline.node.disk import Disk
 from shardline.protocol.messages import Done, Message
-from shardline.protocol.node_api import GetOrigin, ListRecords, PutRecordCopies, TakeTerm
+from shardline.protocol.node_api import GetOrigin, ListRecords, PutRecordCopies, RecordList, TakeTerm
 from shardline.protocol.operator_api import AnnounceMaintenance, Drain, Keep, Remove, Rewind
 from shardline.rpc.client import Client, LeaderClient
-from simulation.cluster import TOKEN, Shape
-from simulation.disk import Folder
+from simulation.cluster import ROOT, TOKEN, Shape
+from simulation.disk import Drive, Folder, Mount
 from simulation.majorities import durable_note
 from simulation.programs import Action
 from simulation.stories import Story, nodes, tell
@@ -20,9 +24,7 @@ from simulation.stories import Story, nodes, tell
 
 @pytest.mark.parametrize(("domains", "dead"), [(3, 1), (4, 1), (5, 2), (6, 2), (7, 3)])
 @pytest.mark.parametrize("coordinators", [1, 2])
-def test_a_bare_majority_serves_whatever_restarts_and_one_voter_fewer_waits(
-    domains: int, dead: int, coordinators: int
-) -> None:
+def test_a_bare_majority_serves_and_one_voter_fewer_waits(domains: int, dead: int, coordinators: int) -> None:
     async def script(story: Story) -> None:
         await story.begin()
         story.kill(*nodes(*range(dead)))
@@ -35,7 +37,9 @@ def test_a_bare_majority_serves_whatever_restarts_and_one_voter_fewer_waits(
             assert await story.steps() is None
             assert await story.restore() is None and not await story.commits(3)
             said = str(await story.problems())
-            assert all(name in said for name in nodes(*range(dead + 1))) and "recover --force" in said
+            assert all(name in said for name in nodes(*range(dead + 1))) and "recover --force" in said, (
+                "status does not name whom the store lacks"
+            )
             story.restart(story.cluster.leader())
         story.start(*nodes(dead))
         assert await story.commits(4)
@@ -113,11 +117,13 @@ def test_a_server_with_most_of_the_nodes_has_one_vote_and_is_drained_after_its_d
         story.restart("coordinator0")
         await story.commit()
         story.add_node("spare", "server9")
+        story.add_node("spare2", "server10")
+        await asyncio.sleep(3)
         for name in large:
             await story.drain(name)
         story.restart("coordinator0")
         await story.commit()
-        assert await story.voters() == [*nodes(4, 5, 6), "spare"]
+        assert await story.voters() == [*nodes(4, 5, 6), "spare", "spare2"]
 
     tell(script, Shape(domains=7))
 
@@ -213,7 +219,7 @@ def test_an_emptied_voter_counts_only_once_a_majority_without_it_has_let_it_catc
 
 
 @pytest.mark.parametrize("when", ["before the record arrives", "while it is written"])
-def test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_the_runs(when: str) -> None:
+def test_an_emptied_node_gets_no_vote_from_the_record_of_the_store_alone(when: str) -> None:
     """A leader takes a node that has the store's record for one that has caught up."""
 
     async def script(story: Story) -> None:
@@ -227,10 +233,11 @@ def test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_
         await asyncio.sleep(0.02 * (when == "while it is written"))
         drive.root = Folder()
         leader.kill()
+        announcing.cancel()
         await asyncio.sleep(2)
-        assert not durable_note(drive.root, STORE_KEY)
+        (restarted := Drive()).root = story.image("node0")
+        assert not Disk(Path(ROOT), Mount(restarted)).records.origin().caught_up_in
         story.start("coordinator0")
-        await announcing
         await story.commit()
         assert durable_note(drive.root, STORE_KEY)
 
@@ -274,3 +281,27 @@ def test_a_coordinator_that_was_paused_as_it_began_does_not_weaken_the_next_lead
         await story.commit()
 
     tell(script, Shape(domains=6, coordinators=2))
+
+
+def test_a_term_that_arrives_late_does_not_replace_a_later_one() -> None:
+    async def script(story: Story) -> None:
+        def keep(_: str, message: Message) -> bool:
+            offers.extend([message] if isinstance(message, TakeTerm) else [])
+            return len(offers) == len(story.cluster.nodes)
+
+        async def deliver_again() -> None:
+            for offer, name in product(offers, story.cluster.nodes):
+                with contextlib.suppress(RefusedError):
+                    await Client(TOKEN).call(story.cluster.address_of(name), offer, RecordList)
+
+        offers = []
+        await story.begin()
+        story.restart("coordinator0")
+        await story.until_sent(keep, lambda: None)
+        await story.commit()
+        story.restart("coordinator0")
+        await story.commit()
+        await story.cluster.new_process("late", "coordinator0").spawn(deliver_again())
+        await story.commit()
+
+    tell(script, Shape(domains=3))

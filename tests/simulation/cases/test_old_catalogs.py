@@ -107,7 +107,7 @@ def test_a_late_rank_gets_its_fellow_s_step_though_the_catalog_has_lost_the_pin(
     """The disks were full when it was made, and the step is retired before the late rank asks."""
 
     async def script(story: Story) -> None:
-        await story.begin()
+        await story.begin(keep_last=1)
         reader = story.job(Action("restore", 5, only_by=0), Action("restore", 70, only_by=1), ranks=2, read_only=True)
         await asyncio.sleep(3)
         story.set_disks(story.cluster.nodes, is_full=True)
@@ -123,6 +123,7 @@ def test_a_late_rank_gets_its_fellow_s_step_though_the_catalog_has_lost_the_pin(
         story.start("coordinator0")
         await require_a_stop_and_recover(story)
         await story.commit(host="host1", keep_last=1)
+        assert await story.steps() == [2]
         await story.finish(reader, 100)
         assert story.restored(reader) == [1, 1]
 
@@ -130,8 +131,8 @@ def test_a_late_rank_gets_its_fellow_s_step_though_the_catalog_has_lost_the_pin(
 
 
 @pytest.mark.parametrize("changes_leader", [False, True])
-def test_a_late_node_s_unknown_commit_is_set_aside_and_stops_nothing(changes_leader: bool) -> None:
-    """Nobody was told of that commit."""
+def test_a_late_node_s_unknown_commit_is_set_aside(changes_leader: bool) -> None:
+    """Nobody was told of that commit. It stops nothing, and its files stay."""
 
     async def script(story: Story) -> None:
         def look(_: str, message: Message) -> bool:
@@ -156,7 +157,8 @@ def test_a_late_node_s_unknown_commit_is_set_aside_and_stops_nothing(changes_lea
         story.restart("node2", "coordinator0")
         await story.commit()
         await asyncio.sleep(700)
-        assert await story.steps() == [1, 5, 6] and 2 in story.serials_on("node2")
+        assert await story.steps() == [1, 5, 6]
+        assert 2 in story.serials_on("node2")
 
     tell(script, Shape(domains=3))
 

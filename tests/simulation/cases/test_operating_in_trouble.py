@@ -36,7 +36,7 @@ def test_recover_asks_before_it_retires_the_steps_of_a_backup_that_most_disks_co
 ) -> None:
     async def script() -> None:
         cluster.start_servers()
-        await commit(cluster, history)
+        await finish(Job(cluster, history, MODEL, Program([Action("save")], 1, keep_last=1)))
         await asyncio.sleep(2)
         saves = [Action("save")] * (1 if is_saving else 4)
         job = Job(cluster, history, MODEL, Program([Action("restore"), *saves], 1, keep_last=1))
@@ -104,7 +104,7 @@ def test_an_import_whose_commit_is_stuck_ends_and_says_that_it_may_yet_commit() 
         assert not (await asyncio.wait([importing], timeout=570))[0]
         with pytest.raises(UnavailableError, match="may yet"):
             await asyncio.wait_for(importing, 300)
-        with pytest.raises(UnavailableError, match="got no further"):
+        with pytest.raises(UnavailableError, match="Lacking: node0"):
             await asyncio.wait_for(second, 60)
         set_read_only(cluster, False)
         await asyncio.sleep(20)
