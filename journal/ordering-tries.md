@@ -26,7 +26,8 @@ After 30 s it withdraws the save, and waits to hear either that it has failed or
 **Why that is enough.** Let rank A make a first try, and rank B a second. B's call comes after a training step that follows the rollback, and that step needs A, so it comes after A's restore has returned.
 By then A's save has failed or has a call from every rank. In both cases B's call cannot become part of it. No clock enters this. The 30 s decide only whether a slow rank costs the save.
 
-Ranks need not train together if they open their reader together. A Checkpointer of several ranks waits before it joins, and no rank is admitted until all have joined.
+Ranks need not train together if they open their reader together. A read-only Checkpointer of several ranks waits before it joins, and no rank is admitted until all have joined.
+At first writers waited there too. A new launch could then not replace an old one in the same process whose agents were frozen, though its first save fences that one anyway.
 
 **The leader decides a withdrawal.** The agent cannot drop a snapshot by itself, since the leader may just have called it held and released the one before.
 The withdrawal travels in the same status as the host's report and its mirror, so the leader has it before it can commit or hold the step with that host's help.

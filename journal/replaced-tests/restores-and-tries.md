@@ -12,7 +12,8 @@ The new rules are that [a restore only reads](../a-restore-only-reads.md), and t
 | Its three planted bugs about restores and snapshots | Each now makes a plain restore discard the snapshot. |
 | In `test_raised_restores.py`, the eight tests that patched or awaited the leave to return | One test has an outage at each of the restore's four messages and then loses a host. Another has a slow rank get its pinned step while the snapshot commits. Three new ones cover the timers, and what replaces a snapshot. |
 | Its test of a restore that returned only on the lost host; in `test_hanging_up.py`, the three tests of a rollback that is killed, goes on or hangs up; `test_a_restore_that_returns_at_the_second_try_discards_the_snapshots` | The same scenes, renamed. They expect the snapshot's step. |
-| `test_a_launch_s_own_restore_discards_its_snapshots` | Now the case "death" of `test_no_timer_commits_it_after_the_restore_but`. |
+| `test_a_launch_s_own_restore_discards_its_snapshots` | Now the case "death" of `test_no_timer_commits_it_after_the_restore_but`. Its namesake with real processes is now `test_a_rollback_outlasts_close_only_with_a_rewind`. |
+| `test_after_a_restore_that_raised_close_commits_the_last_snapshot_or_says_that_it_is_gone` | If the restore has returned on one rank only, `close` now commits the snapshot too. |
 | `test_a_restore_of_a_step_that_is_not_there_discards_no_snapshot` | The restores that discard are rewinds. |
 | `test_a_rewind_before_the_first_commit_returns_and_discards_the_snapshot` | It tells the checker of its rewind, which used to pass for a plain restore. |
 | `test_a_worker_that_cannot_say_that_its_restore_returns_asks_again` | Its failed message is now a case of the test of a signal at the last moment, which passes. |
@@ -29,6 +30,7 @@ The new rules are that [a restore only reads](../a-restore-only-reads.md), and t
 | Among those, the two about a job whose evaluators cost it saves | Evaluators cost none now. `test_a_job_is_stopped_if_a_rank_never_saves_and_each_save_is_withdrawn` keeps the rule against silence. |
 | `test_a_rollback_on_the_saving_thread_through_a_reader_of_all_mixes_no_tries` | A reader that is opened after the save is covered. **Weaker:** if it was open before, and one rank saves again before another has restored, the job needs `generation`. Those are the calls of `test_saves_go_on_after_only_one_rank_has_read_through_a_reader_of_all`. |
 | The expected failures for a rank that saves again before another has rolled back, and for a rollback from memory | No store can pass them. Two tests in `test_tries.py` make the same calls with `generation`. |
+| The expected failure for a save before the program's own `load_state_dict` | No store can pass it. It now asserts that the checkpoint holds what was passed. |
 | `test_a_call_that_only_one_rank_has_repeated_costs_no_later_save` | It no longer counts reads between the saves. |
 
 The history checker also allows the new refusal of an operator's second rewind, if a launch has joined since the first.

@@ -212,7 +212,7 @@ class Checkpointer:
         self._protocol = self._link.protocol
         self._chooser = Chooser(run, self._link, timeout)
         try:
-            if self.world_size > 1:  # The others wait for this rank to join, so none of them can restore before this.
+            if read_only and self.world_size > 1:  # No other rank can then restore first, since all must join.
                 settle_other_saves(self._link, timeout)
             self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
         except BaseException:

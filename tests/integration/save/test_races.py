@@ -146,7 +146,7 @@ def test_a_rank_that_comes_after_the_pin_has_expired_does_not_resolve_again(shor
 def test_a_restore_that_one_rank_gave_up_unheard_is_still_answered_for_another(cluster: Cluster) -> None:
     with cluster.launch("run", 2) as job:
         job.commit(1)
-        impatience = mock.patch.object(job.ranks[0], "_timeout", 0.5)
+        impatience = mock.patch.object(job.ranks[0]._chooser, "_timeout", 0.5)
         with cluster.frozen(cluster.agent("host-0")), impatience, pytest.raises(UnavailableError):
             job.ranks[0].restore({})
         assert job.ranks[0].restore({}) == 1

@@ -140,15 +140,7 @@ def test_the_workers_tell_a_new_agent_of_their_snapshots(cluster: Cluster) -> No
     cluster.assert_restores("run", 2)
 
 
-def test_a_launch_s_own_restore_discards_its_snapshots(healthy: Cluster) -> None:
-    with healthy.launch("own-restore", 2) as job:
-        job.commit(1)
-        assert snapshot(job, 2, 3) == {"held"}
-        assert job.restore_tensor(tensor_of(1))[0] == 1
-    assert healthy.steps("own-restore") == [1]
-
-
-def test_after_a_restore_that_raised_close_commits_the_last_snapshot_or_says_that_it_is_gone(healthy: Cluster) -> None:
+def test_after_a_restore_that_raised_close_commits_the_last_snapshot(healthy: Cluster) -> None:
     with healthy.launch("mistyped-step", 1) as job:
         job.commit(1)
         assert snapshot(job, 2) == {"held"}
@@ -170,10 +162,9 @@ def test_after_a_restore_that_raised_close_commits_the_last_snapshot_or_says_tha
     assert lucky.restore({"w": tensor_of(0)}) == 1
     with pytest.raises(NotFoundError):
         unlucky.restore({"no such name": None})
-    with pytest.raises(NotSavedError, match="restore that returned on another rank has discarded"):
-        unlucky.close()
+    unlucky.close()
     lucky.close()
-    assert healthy.steps("half-a-misfit") == [1]
+    healthy.assert_restores("half-a-misfit", 2)
 
 
 def test_when_snapshots_need_every_arena_a_save_is_skipped_and_commit_waits(cluster: Cluster) -> None:

@@ -76,16 +76,17 @@ class StorageWriter(dcp.StorageWriter):
 
     `dcp.save` returns once the step is committed, and raises if it is skipped or fails. `options` are those of
     `shardline.Checkpointer`. Later writers reuse the launch of the job's first save, and so its options.
+    `generation` is as in `Checkpointer.save`.
 
     `overwrite=False` refuses a step that the run already has, as DCP's own writer does. Without the option that step
     is replaced. `overwrite=True` means more than in DCP: as in the Checkpointer, the job may begin the run again.
     """
 
-    def __init__(self, store: str, run: str, step: int, **options: Any) -> None:
+    def __init__(self, store: str, run: str, step: int, *, generation: int = 0, **options: Any) -> None:
         require_supported_torch()
         prepare_for_exit()
         parse_store(store)
-        self.step = step
+        self.step, self._generation = step, generation
         self._store, self._run = store, check_run_name(run)
         self._must_be_new = options.get("overwrite") is False
         if self._must_be_new:
@@ -133,9 +134,8 @@ class StorageWriter(dcp.StorageWriter):
         with self._logging_errors():
             launch = job_of(self._store, self._run).join(_seat_in(plan, planner), self._options)
             with launch.turns:
-                save = launch.checkpointer.save(
-                    self.step, cast(Any, partial(_state_to_save, plan, planner, self._split_moment))
-                )
+                state = cast(Any, partial(_state_to_save, plan, planner, self._split_moment))
+                save = launch.checkpointer.save(self.step, state, generation=self._generation)
         outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
         if outcome.status != "committed":
             raise launch.checkpointer.error_for(outcome)
