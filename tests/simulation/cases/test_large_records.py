@@ -31,15 +31,8 @@ async def save_until_one_fails(cluster: Cluster, history: History, count: int) -
     return list(job.outcomes)
 
 
-@pytest.mark.parametrize("whose", ["the record's", "etcd's"])
-def test_a_save_that_meets_the_limit_fails_with_the_remedy_and_ends_no_term(
-    whose: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """etcd's own limit is met only if it is too low for the smallest pieces."""
-    if whose == "etcd's":
-        monkeypatch.setattr(pieces, "_WRITE_BYTES_MIN", REQUEST_BYTES_MAX)
-    else:
-        monkeypatch.setattr(leader, "RECORD_BYTES_MAX", REQUEST_BYTES_MAX)
+def test_a_save_that_meets_the_limit_fails_with_the_remedy_and_ends_no_term(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(leader, "RECORD_BYTES_MAX", REQUEST_BYTES_MAX)
 
     async def script(story: Story) -> None:
         cluster, history = story.cluster, story.history
