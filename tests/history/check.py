@@ -208,8 +208,6 @@ class _Judge(Model):
         match event.error:
             case "UnavailableError" if self.excuses.outage(began, event.at, launch, is_patient=True, text=event.text):
                 return
-            case "UnavailableError" if event.restore is not None and self._may_lack_a_muster(event):
-                return
             case "LaunchError" if (event.launch, event.rank) not in self.members:
                 if FENCED in event.text and check_slips.may_be_fenced(self, launch, event.at):
                     return  # a newer launch was quicker
@@ -224,20 +222,10 @@ class _Judge(Model):
             case "PinExpiredError" if event.restore is not None:
                 if self.excuses.allow("restore outlasted its pin", event.at - began > PIN_SECONDS):
                     return
-                if self._may_lack_a_muster(event):
-                    return
                 promise = "pin"
             case "DataLossError":
                 promise = "survives"
         yield Violation(promise, f"rank {event.rank} of launch {event.launch} raised {event.error}: {event.text}")
-
-    def _may_lack_a_muster(self, event: record.Raised) -> bool:
-        """A new leader cannot know what a rank that it has not heard was told, if the answer may have changed since."""
-        launch = self.launches[event.launch]
-        others = (each for each in self.changes_of(launch.run) if each.launch is not launch)
-        changes = [min(each.over, event.at) for each in others if each.possible < event.at]
-        last_change = event.at if self.is_of_rewind(event) else max(changes, default=-inf)
-        return self.excuses.unheard_ranks(launch, event.at, last_change, event.error == "PinExpiredError")
 
     def _supplanter(self, got: Save, restore: Restore, at: float) -> Change | None:
         """Return a change that the restore should have seen instead of the save that it got, if there is one."""

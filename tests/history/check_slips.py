@@ -110,8 +110,6 @@ def _may_be_refused(model: Model, rewind: Rewind, at: float, text: str) -> bool:
 
     If both are an operator's, a launch that has joined since is enough.
     """
-    if model.excuses.too_few_witnesses(text, rewind.began, at):
-        return True
     firsts = [each for each in model.rewinds_of[rewind.run] if each.step == rewind.step and each.possible < at]
     if "has started since" in text and not (rewind.launch or rewind.overwrite):
         since = min((each.began for each in firsts if each is not rewind and not each.launch), default=inf)

@@ -17,16 +17,13 @@ from history import record
 from history.record import Entry, Launch
 
 CATALOG_FAULTS = ("empty catalog", "old catalog")
-NO_WITNESSES = "needs a record copy on witnesses"
 WAITS_FOR_A_LAUNCH = "The restore waits for"
 _SHORTAGES = {"no memory": ("MemoryError", "Cannot allocate memory"), "no descriptors": ("Too many open files",)}
 _ROT = ("flipped bits", "swapped fragments", "truncated fragments")
 _DAMAGE = ("empty disk", "old disk", *_ROT)
 """These last until repair has mended them, which the record does not show."""
-_NODES_PAUSED_SECONDS = 20.0
-"""An outage of anything else begins with a pause of most nodes, of up to 11 s. The leader must then hear them again."""
 _RETURN_SECONDS = 10.0
-"""After any other fault, a server may have to start, and the leader must hear the nodes again."""
+"""After `recover`, a call may still hear from an agent that the catalog is lost."""
 _HEALING_SECONDS = 20.0
 """The store gets over a fault in 5 to 15 s, and a command that was waiting may give up 5 s after it began."""
 _HEALING_SECONDS_AFTER_A_CUT = 35.0
@@ -40,7 +37,6 @@ _LAUNCHING_SECONDS = 5.0
 """The conductor may give ranks to a host that has just been killed."""
 _LOGGING_SECONDS = 1.0
 """A coordinator may take this long to learn that it no longer leads, and the conductor to read of it."""
-_MUSTER_SECONDS = 60.0
 _STARVED_SECONDS_MIN = 3
 _TIMEOUT_SECONDS = 15.0
 _LONG_WAIT = "outage in a wait for another launch"
@@ -129,37 +125,6 @@ class Excuses:
             or self.allow("launch that has lost a rank", launch is not None and self._lacks_a_rank(launch, ended))
             or self.allow("overloaded machine", self._is_overloaded(ended))
         )
-
-    def unheard_ranks(self, launch: Launch, at: float, last_change: float, has_given_up: bool) -> bool:
-        """Whether a new leader may be waiting for a lost rank of the launch, or has given that up after its minute.
-
-        It does so only if the run has changed under a new leader, which it may have until `last_change`.
-        """
-        spells = (each for each in self._spells if _may_change_the_leader(each.fault) and each.fault.at < last_change)
-        spells = (each for each in spells if launch.at < each.ended + _HEALING_SECONDS)
-        if has_given_up:
-            is_due = any(max(each.fault.at, launch.at) + _MUSTER_SECONDS < at for each in spells)
-        else:
-            is_due = any(at < each.ended + _HEALING_SECONDS + _MUSTER_SECONDS for each in spells)
-        is_short = len(launch.hosts) > 1 and self._lacks_a_rank(launch, at)
-        return self.allow("restore that lacks a rank under a new leader", is_due and is_short)
-
-    def too_few_witnesses(self, text: str, began: float, ended: float) -> bool:
-        """Whether such a call was refused for lack of witnesses while most nodes may have been out of reach."""
-
-        def end_of(spell: _Spell) -> float:
-            if spell.fault.kind != "outage":
-                return spell.ended + _RETURN_SECONDS
-            is_of_nodes = spell.fault.target.endswith("nodes")
-            return spell.ended if is_of_nodes else min(spell.ended, spell.fault.at + _NODES_PAUSED_SECONDS)
-
-        spells = [each for each in self._spells if each.fault.at < ended and began < end_of(each)]
-        faults = {each: self._without_standbys(each.fault, ended) for each in spells}
-        away = [(each, domain) for each, fault in faults.items() for domain in _domains_away(fault)]
-        are_away = any(each.kind == "outage" or _deafens_a_coordinator(each) for each in faults.values()) or any(
-            one != other and a.fault.at <= b.fault.at < end_of(a) for a, one in away for b, other in away
-        )
-        return self.allow("rewind with too few witnesses", NO_WITNESSES in text and are_away)
 
     def shortage(self, text: str, began: float, ended: float) -> bool:
         """Whether a coordinator may have met what this `InternalError` names. A call must go around a node that has."""
@@ -256,26 +221,6 @@ def _stop_a_patient_call(spells: Sequence[_Spell], damage: Sequence[_Spell], at:
 
 def _domains_among(names: Sequence[str]) -> set[str]:
     return {each for each in names if each.startswith(("node", "domain"))}
-
-
-def _domains_away(fault: record.Fault) -> set[str]:
-    """Those of which a coordinator may not get a record copy stored."""
-    if "partition" not in fault.kind:
-        return set() if fault.kind in _ROT else _domains_among(fault.victims)
-    sides = (fault.victims, fault.others), (fault.others, fault.victims)
-    cut_off = (there for here, there in sides if any(each.startswith("coordinator") for each in here))
-    return _domains_among([name for side in cut_off for name in side])
-
-
-def _may_change_the_leader(fault: record.Fault) -> bool:
-    names = (*fault.victims, *fault.others)
-    return fault.kind == "outage" or any(each.startswith(("coordinator", "etcd", "catalog")) for each in names)
-
-
-def _deafens_a_coordinator(fault: record.Fault) -> bool:
-    """It takes all nodes for silent when it wakes, or while it cannot call them."""
-    is_struck = any(each.startswith("coordinator") for each in fault.victims)
-    return is_struck and fault.kind in ("pause", "no descriptors", "no memory")
 
 
 def _find_terms(history: Sequence[Entry]) -> list[_Term]:

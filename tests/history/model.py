@@ -10,7 +10,7 @@ from math import inf
 from typing import NamedTuple
 
 from history import record
-from history.excuses import CATALOG_FAULTS, NO_WITNESSES, Excuses
+from history.excuses import CATALOG_FAULTS, Excuses
 from history.record import Entry, Launch
 
 REFUSALS = ("InvalidInputError", "RefusedError")
@@ -157,21 +157,6 @@ class Model:
             self._take(event)
         for save in self.saves.values():
             self.saves_of[save.launch.run].append(save)
-        for rewind in self._operators:
-            rewind.is_refused = self._has_lacked_witnesses(rewind)
-
-    def _has_lacked_witnesses(self, rewind: Rewind) -> bool:
-        """Whether an operator's rewind was refused so, and no earlier try of the same command can have succeeded.
-
-        A repetition needs witnesses only if it changes the latest step again. That takes `overwrite`, and a change in
-        between by a launch that the first try had not fenced.
-        """
-        end = rewind.ended
-        if not (end and end.exit_code == EXIT_REFUSED and NO_WITNESSES in end.text):
-            return False
-        between = (each for each in self.changes_of(rewind.run) if each.launch and each.possible < end.at)
-        between = (each for each in between if rewind.began < each.over)
-        return not rewind.overwrite or all(each.launch and self.fences(rewind, each.launch) for each in between)
 
     def _take(self, event: Entry) -> None:
         match event:

@@ -147,7 +147,8 @@ BUGS = {
     "no-fsync": Bug(
         "survives",
         "node/disk.py",
-        {"sync=True": "sync=False", "partial.file.sync()": "pass", "self._files.sync_folder(": "str("},
+        {"partial.file.sync()": "pass"},
+        elsewhere={"node/folder.py": {"sync=True": "sync=False", "self.files.sync_folder(": "str("}},
     ),
 }
 

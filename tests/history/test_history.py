@@ -12,7 +12,6 @@ import pytest
 from history import record
 from history.check import check, idleness
 from history.content import State
-from history.excuses import NO_WITNESSES
 from history.planted import BUGS, LOW_LIMITS, copy_with, plant
 from history.record import DRILL, PIN_SECONDS, SLIPS, STALL_LIMIT, WARM, Copying, Entry, Launch
 
@@ -195,19 +194,6 @@ def outside(exit_code: int = 0, story: Story | None = None, overwrite: bool = Fa
     return (story or Story()).add(record.Rewinding("run", 1, overwrite), record.Rewound(exit_code))
 
 
-def refused_in_a_partition(
-    *victims: str, is_over: bool = False, others: tuple[str, ...] = ("coordinator-1", "domain-2", "domain-3")
-) -> Story:
-    story = Story().add(record.Fault("partition", "sides", victims, others))
-    story = story.add(record.Lifted("partition", "sides")) if is_over else story
-    return story.add(record.Rewinding("run", 1, False), after=11).add(record.Rewound(6, NO_WITNESSES))
-
-
-def refused_in_an_outage(target: str, after: float = 1, is_over: bool = False) -> Story:
-    story = Story().add(record.Fault("outage", target), *[record.Lifted("outage", target)] * is_over)
-    return story.add(record.Rewinding("run", 1, False), after=after).add(record.Rewound(6, NO_WITNESSES))
-
-
 def outgrown() -> Story:
     return Story().rewind(1).save(1, 3)
 
@@ -318,20 +304,6 @@ STORIES |= {
         Story().rewind(1).resume(1, rewind=0).fail("RefusedError"),
     ),
     "a first rewind that is refused": ("rewind", Story().resume(1, rewind=0).fail("RefusedError")),
-    "a rewind without witnesses": ("", refused_in_an_outage("most nodes", 60).ask().get(2)),
-    "a rewind without witnesses that happens": ("latest", refused_in_an_outage("most nodes").ask().get(1)),
-    "no witnesses after the outage": ("rewind", refused_in_an_outage("most nodes", is_over=True)),
-    "no witnesses as another outage begins": ("", refused_in_an_outage("network")),
-    "no witnesses in an outage that spares the nodes": ("rewind", refused_in_an_outage("network", 60)),
-    "no witnesses for a leader that is cut off": ("", refused_in_a_partition("coordinator-0")),
-    "no witnesses without two domains": ("", refused_in_a_partition("domain-0", "domain-1")),
-    "no witnesses without one domain and a host": ("rewind", refused_in_a_partition("domain-0", "host-0")),
-    "no witnesses for a leader without hosts": ("rewind", refused_in_a_partition("coordinator-0", others=("host-0",))),
-    "no witnesses for two domains without hosts": (
-        "rewind",
-        refused_in_a_partition("domain-0", "domain-1", others=("host-0",)),
-    ),
-    "no witnesses long after a partition": ("rewind", refused_in_a_partition("coordinator-0", is_over=True)),
     "an operator's rewind": ("", outside().refuse(0, 3, "LaunchError").ask().get(1)),
     "an operator's rewind that is lost": ("rewind", outside().ask().get(2)),
     "an operator's rewind that fences nobody": ("fence", outside().save(0, 3)),

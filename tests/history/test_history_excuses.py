@@ -4,7 +4,7 @@ import pytest
 
 from history import record
 from history.check import check, check_and_count_excuses
-from history.excuses import NO_WITNESSES, WAITS_FOR_A_LAUNCH
+from history.excuses import WAITS_FOR_A_LAUNCH
 from history.test_history import RANKS, Story
 from history.test_history_snapshots import Snapshots
 
@@ -41,14 +41,6 @@ def led(*events: record.Entry) -> Story:
     return Story().add(record.Leading("coordinator-0"), *events)
 
 
-def refused(story: Story) -> Story:
-    return story.add(record.Rewinding("run", 1), record.Rewound(6, NO_WITNESSES))
-
-
-def cut_from_the_nodes(coordinator: str) -> record.Fault:
-    return record.Fault("partition", coordinator, (coordinator,), ("node-0", "node-1"))
-
-
 def lost(*events: record.Entry, after: float = 1) -> Story:
     """Another fault stays in force, so no commit shows that the store has healed."""
     story = Story().add(fault("pause", "node-0"), *passed("old catalog", "catalog"), *events)
@@ -59,31 +51,16 @@ def starved(seconds: int) -> list[record.Entry]:
     return [record.Passed("a", 0) for _ in range(30)] + [record.Starved() for _ in range(seconds)]
 
 
-def overwriting(*faults: record.Fault, commits: bool = False) -> Story:
-    """An operator's rewind to step 1 with `overwrite` is refused for lack of witnesses."""
-    story = Story().add(*faults, record.Rewinding("run", 1, overwrite=True))
-    story = story.launch().save(1, 3, ()) if commits else story
-    return story.add(record.Rewound(6, NO_WITNESSES))
-
-
 def taken(status: str) -> Snapshots:
     """Step 3 is skipped only after step 4 has got this outcome, and a save of step 5 has begun."""
     story = Snapshots().add(*(record.Saving(1, rank, 3, False, is_snapshot=True) for rank in RANKS))
     return story.snapshot(1, 4, status).save(1, 5, ()).add(record.Decided(1, 0, 3, "skipped"))
 
 
-def unheard(error: str, after: float, victim: str = "a", server: str = "coordinator-0", commits: bool = True) -> Story:
+def unheard(error: str, after: float) -> Story:
     """A reader loses a host, a server restarts, and the store heals. So long after that, a restore raises."""
-    story = Story().launch(writes=False).add(*passed("kill", victim), *passed("kill", server))
-    story = story.save(0, 3) if commits else story.launch(run="other").save(2, 1)
+    story = Story().launch(writes=False).add(*passed("kill", "a"), *passed("kill", "coordinator-0")).save(0, 3)
     return story.add(record.Restoring(1, 1, 0), after=after).add(record.Raised(1, 1, 0, error))
-
-
-def unheard_since_its_launch(seconds: float) -> Story:
-    """The reader comes only as a coordinator's long pause ends."""
-    story = Story().add(fault("pause", "coordinator-0")).add(record.Lifted("pause", "coordinator-0"), after=50)
-    story = story.launch(writes=False).add(*passed("kill", "a")).save(0, 3)
-    return story.add(record.Restoring(1, 1, 0), after=seconds).add(record.Raised(1, 1, 0, "PinExpiredError"))
 
 
 def away(kind: str, *victims: str) -> list[record.Fault]:
@@ -110,16 +87,13 @@ STORIES = {
     "signals": ("errors", silent(fault("signals", "a", "worker-of-a"))),
     "a paused leader": ("", led(fault("pause", "coordinator-0")).ask().fail("UnavailableError")),
     "a paused standby": ("errors", led(fault("pause", "coordinator-1")).ask().fail("UnavailableError")),
-    "no witnesses for a standby that wakes": ("rewind", refused(led(*passed("pause", "coordinator-1")))),
-    "no witnesses for a standby that is cut off": ("rewind", refused(led(cut_from_the_nodes("coordinator-1")))),
-    "no witnesses for a leader that is cut off": ("", refused(led(cut_from_the_nodes("coordinator-0")))),
-    "no witnesses for a standby that has taken over": (
+    "a standby that has taken over": (
         "",
-        refused(led(cut_from_the_nodes("coordinator-1"), record.Leading("coordinator-1"))),
+        led(fault("pause", "coordinator-1"), record.Leading("coordinator-1")).ask().fail("UnavailableError"),
     ),
-    "no witnesses for a standby whose leader has died": (
-        "",
-        refused(led(cut_from_the_nodes("coordinator-1"), fault("kill", "coordinator-0"))),
+    "a rewind that is refused for lack of a majority, and does not wait": (
+        "rewind",
+        led(record.Fault("outage", "most nodes"), record.Rewinding("run", 1), record.Rewound(6, "too few voters")),
     ),
     "one domain that is away": ("errors", silent(fault("pause", "domain-0"), fault("full disk", "domain-0"))),
     "two domains that are away": ("", silent(*away("pause", "domain-0", "domain-1"))),
@@ -135,26 +109,11 @@ STORIES = {
     "a moment of load": ("errors", silent(*passed("kill", "node-0"), *starved(2))),
     "load long ago": ("errors", silent(*passed("kill", "node-0"), *starved(9), after=21)),
     "load alone": ("errors", silent(*starved(9))),
-    "a new leader that waits for a lost rank": ("", unheard("UnavailableError", 40)),
-    "one that waits too long": ("errors", unheard("UnavailableError", 90)),
-    "one that gives it up after a minute": ("", unheard("PinExpiredError", 60)),
-    "one that gives it up too soon": ("pin", unheard("PinExpiredError", 20)),
-    "one that has lost no rank": ("pin", unheard("PinExpiredError", 60, victim="c")),
-    "one under which the run has not changed": ("pin", unheard("PinExpiredError", 60, commits=False)),
-    "an old leader that gives a rank up": ("pin", unheard("PinExpiredError", 60, server="node-0")),
-    "one that gives a later launch its minute": ("", unheard_since_its_launch(60)),
-    "one that counts that minute from the fault": ("pin", unheard_since_its_launch(20)),
+    "a new leader that waits for a lost rank": ("errors", unheard("UnavailableError", 40)),
+    "one that gives it up after a minute": ("pin", unheard("PinExpiredError", 60)),
     "a catalog that nobody has recovered": ("", lost(after=60)),
     "a catalog that was just recovered": ("", lost(record.Recovered())),
     "a catalog that was recovered long ago": ("errors", lost(record.Recovered(), after=11)),
-    "a refused rewind with overwrite": ("", overwriting(*away("kill", "node-0", "node-1")).ask().get(2)),
-    "one that happens": ("latest", overwriting(*away("kill", "node-0", "node-1")).ask().get(1)),
-    "one whose first try may have succeeded": (
-        "",
-        overwriting(*away("kill", "node-0", "node-1"), commits=True).ask().get(1),
-    ),
-    "no witnesses for rot": ("rewind", overwriting(fault("kill", "node-0"), fault("flipped bits", "node-1"))),
-    "no witnesses for a leader that wakes": ("", overwriting(fault("pause", "coordinator-0"))),
     "no rescue after a lost catalog": ("rescue", Snapshots().die().suffer("old catalog", "catalog").restart(1)),
     "a save that takes the arena of a replaced snapshot": ("", taken("held")),
     "a save that takes the arena of one that is needed": ("skip", taken("failed")),

@@ -28,7 +28,7 @@ BUGS = {
         {"            partial.file.sync()": "            partial.next_blocks or partial.file.sync()"},
     ),
     "manifest-not-checked": Bug(
-        "unsafe commit", "coordinator/launch/commit.py", {"[*segments, *manifest], ": "segments, "}
+        "unsafe commit", "coordinator/launch/commit.py", {"[*segments, *manifest])": "segments)"}
     ),
     "stale-surveys-trusted": Bug(
         "unsafe commit", "coordinator/nodes/registry.py", {"if job.done() and node.up": "if node.up"}
