@@ -11,6 +11,7 @@ from shardline.admin.client import _until_drained
 from shardline.errors import RefusedError, UnavailableError
 from shardline.format.records import STORE_KEY
 from shardline.node.disk import Disk
+from shardline.node.identity import TERM_FILE
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import GetOrigin, ListRecords, PutRecordCopies, RecordList, TakeTerm
 from shardline.protocol.operator_api import AnnounceMaintenance, Drain, Keep, Remove, Rewind
@@ -302,6 +303,54 @@ def test_a_term_that_arrives_late_does_not_replace_a_later_one() -> None:
         story.restart("coordinator0")
         await story.commit()
         await story.cluster.new_process("late", "coordinator0").spawn(deliver_again())
+        await story.commit()
+
+    tell(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize("seconds", [0.7, 5, 100])
+def test_a_restore_that_began_without_a_majority_returns_once_there_is_one(seconds: float) -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        reader = story.job(Action("restore", 5), ranks=2, read_only=True)
+        await asyncio.sleep(2)
+        story.kill(*nodes(0, 1))
+        await asyncio.sleep(3 + seconds)
+        story.start("node0")
+        await story.finish(reader, 10)
+        assert story.restored(reader) == [1, 1]
+
+    tell(script, Shape(domains=3, hosts=2))
+
+
+def test_a_running_launch_holds_snapshots_without_a_majority_and_the_last_is_rescued() -> None:
+    async def script(story: Story) -> None:
+        story.start(*story.servers)
+        job = story.job(*(Action("snapshot", 2) for _ in range(30)), Action("save", 1e6), ranks=2, commit_every=5)
+        assert await job.on_outcome.until(lambda: job.outcomes, 20)
+        story.kill(*nodes(0, 1))
+        await asyncio.sleep(70)
+        assert job.outcomes == ["held"] * 60
+        job.kill()
+        story.start("node0")
+        await story.finish(restart := story.job(Action("restore")))
+        assert story.restored(restart) == [30]
+
+    tell(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.parametrize("name", [TERM_FILE, "notes/run.main"])
+def test_a_voter_that_starts_with_a_rotten_file_has_no_vote_however_often_it_restarts(name: str) -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        story.kill(*nodes(0, 1))
+        file = story.cluster.drives["node0"].root.durable_file(f"{ROOT}/{name}")
+        file.data, file.is_rotten = file.data[::-1], True
+        for _ in range(2):
+            story.restart("node0")
+            await asyncio.sleep(30)
+            assert await story.steps() is None
+        story.start("node1")
         await story.commit()
 
     tell(script, Shape(domains=3))
