@@ -347,7 +347,7 @@ def test_a_voter_that_starts_with_a_rotten_file_has_no_vote_however_often_it_res
         file = story.cluster.drives["node0"].root.durable_file(f"{ROOT}/{name}")
         file.data, file.is_rotten = file.data[::-1], True
         for _ in range(2):
-            story.restart("node0")
+            story.restart("node0", "coordinator0")
             await asyncio.sleep(30)
             assert await story.steps() is None
         story.start("node1")
