@@ -57,3 +57,32 @@ standby first would depend on two processes. The heartbeats are one request ever
 - A test of a leader with three of six nodes failed for another reason: it took 57 s to give up the save that was in flight. 4fb436b ended that, and the test then passed unchanged.
 
 **Not covered.** Nobody relays between hosts and nodes. A slow link counts as a good one while it answers within 3 s. Hosts are counted and not jobs, so with the coordinators cut from each other, the larger job wins.
+
+
+## Resigning in place of scoring
+
+The rules above moved the lead for a single node, and so needed the ten-minute hold-off, with four exceptions. That gave three known issues. A coordinator whose path to etcd dropped large packets
+got the lead back for its one more node. A healthy one was held off while hosts waited for it. And a leader with many nodes in one domain stayed, though it could not commit.
+
+Fixed voters give "can serve" a plain meaning, so we tried two simpler rules against 2346c71. Neither has a timer for past terms.
+
+- **Majority only:** a leader without a majority resigns to a standby that has one.
+- **Kept:** that, and it also resigns if more hosts reach a standby that cannot relay, or if it lacks nodes in several domains and the standby lacks fewer.
+
+These are seconds of outage and changes of leader from `python -m partitions`, one run each, with the three versions side by side on six cores. The nodes still had witnesses then, so "a majority" was "enough to begin".
+
+| What is cut | Scoring (2346c71) | Majority only | Kept |
+|---|---|---|---|
+| The leader from five nodes | 10.8 (1) | 10.8 (1) | 10.8 (1) |
+| The leader's calls to five nodes | 10.3 (1) | 9.6 (1) | 11.2 (1) |
+| Each coordinator from another node | 1.6 | 1.6 | 1.5 |
+| The leader from the standby and all hosts | 13.0 (1) | never | 13.0 (1) |
+| The leader from the standby and one host | 13.0 (1) | never | 13.0 (1) |
+| The coordinators from each other, and one host from each in turn | 20.8 (1) | 20.8 | 13.0 (3) |
+
+A leader that no host reaches can still "commit", so the first rule alone is worse than what we had. Nor is a majority enough to read a manifest, which is promised to outlast the loss of only one domain.
+So nodes still count, but not those of any one domain. The lead now follows a link that keeps failing for whoever leads, which in the last row shortened the outage.
+
+The third issue is gone with the count of nodes, and the second with the hold-off. For the first, each claim of the lead now carries 10 kB of padding, so a coordinator that cannot write a record cannot claim either.
+
+**Still there.** A standby takes over from a leader that begins three terms in five minutes, since each new claim removes its challenge. A leader that wants to resign to a standby which cannot claim refuses that standby's calls, so the standby does not relay meanwhile.

@@ -14,6 +14,7 @@ from shardline.format.records import STORE_KEY
 from shardline.format.store import RecordCopy, Store, Term
 from shardline.node.identity import TERM_FILE
 from shardline.node.records import Promise
+from shardline.protocol.coordinator_api import Relay
 from shardline.protocol.messages import Done, Failure, Message
 from shardline.protocol.node_api import OriginReply, RecordList
 from shardline.protocol.operator_api import Recover, Recovered
@@ -86,6 +87,8 @@ class Majorities:
                 self._roll_calls[sender] = self._cluster.loop.now
             case Recover(force=True, is_dry_run=False):
                 self._is_force_asked_for = True
+            case Relay(request) if b"Recover" in request[:20]:
+                self.note_message(sender, msgspec.msgpack.decode(request, type=Recover))
 
     def note_write(self, note: RecordCopy, is_recovered: bool) -> None:
         """Call this for each write to the catalog. A recovered note is one that the catalog has had before."""

@@ -1,6 +1,6 @@
 """After the storm: some faults stay for good, and the store must work in spite of them, within a bound.
 
-Each aftermath leaves a catalog majority, a way from every host to a coordinator, and enough healthy nodes.
+Each aftermath leaves a catalog majority, a way from every host to a coordinator, and a majority of the voters.
 """
 
 import asyncio
@@ -450,7 +450,7 @@ AFTERMATHS = {
     "slow node": Aftermath(Progress.slow_node, 1, domains=3),
     "slow catalog": Aftermath(Progress.slow_catalog, 1),
     "dead leader and etcd member": Aftermath(Progress.dead_leader_and_etcd_member, 1, coordinators=2),
-    "two machines lost in a save": Aftermath(Progress.two_machines_lost_in_a_save, 1, domains=4),
+    "two machines lost in a save": Aftermath(Progress.two_machines_lost_in_a_save, 1, domains=5),
     "standby with a catalog of its own": Aftermath(Progress.standby_with_a_catalog_of_its_own, 0.5, coordinators=2),
     "standby with the leader's address": Aftermath(Progress.standby_with_the_leaders_address, 0.5, coordinators=2),
     "another store on the same etcd": Aftermath(Progress.another_store_on_the_same_etcd, 0.5),

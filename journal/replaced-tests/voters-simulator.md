@@ -1,0 +1,36 @@
+# Simulator cases and checkers' rules that the fixed voters and the new election replaced
+
+Files are in `tests/simulation/cases/`, without their `test_`. Many old cases paused a leader inside a method that is gone. The new ones pause it at each stage's first message.
+
+## Cases
+
+| Old | Why it was wrong now | New |
+|---|---|---|
+| `stale_leaders`, `woken_leaders`, `stale_reports`, `overlapping_terms`, `overlooked_changes`, `unmarked_changes`, `unfinished_changes`, and the rivals of `undisturbed_nodes` | They needed a list that shrinks by itself, or a successor that serves on disks which cannot store its term. | `rival_leaders`: still at most one of two leaders commits or names a step. The list changes by joins and drains. `rivals.py` draws such stories at random. |
+| `unmarked_changes`: a forced recovery on three of seven nodes, beside a successor with the other four | A forced recovery beside a leader that has a majority is outside the fault model. | The same on three of six. |
+| `displacing`, `largest_server`, and those of `stale_leaders`, `undisturbed_nodes`, `serving` and `told_the_truth` that serve with half of the nodes or on read-only disks | The store waits then. | `majorities`: it serves with a bare majority, waits with one fewer, and names the lacking. |
+| `no_trace_left`, `undone_settling`, `replaced_nodes`, and the undone pins of `one_answer` | Pins and removals now reach a majority, so a rollback of one is noticed. | `old_catalogs`. A late rank must get its fellow's step, where an error was allowed. |
+| `no_trace_left`: two old disks of three, a silent node and an old catalog (expected to fail) | It is outside the fault model. | Deleted. The cases in which one node that answers knows more remain. |
+| The musters of `one_answer` | A new leader waits for no rank. A rewind without a majority waits, and is not refused. | A silent fellow costs no wait. The rewind is made once, for both ranks. |
+| `stuck_commits`, `rm_beside_a_stuck_commit`, `verbs_on_full_disks` | Full disks take records, and nothing is served beside a commit that waits. | `full_disks`. Other files that need a waiting commit turn the disks read-only. |
+| `rewind_fences`: a rewind that fences nobody needs no witnesses | There is no exception. | Deleted. |
+| `recovery`, `recovering_as_nodes_start`, `slow_recovery`, `verbs_in_doubt`, `forced_recovery`, `change_mark` | Commits on two or three of seven nodes, and the change mark, are gone. | `recovery` and `forced_recovery`, with a bare majority in their place. Two of three voters now need `--force`. |
+| `terms_of_one_number`, and the clones and ties of `no_loss` | A node that knows more at a start stops the store, and is not outvoted. A term cannot reach only one of two voters. | `foreign_disks`: it stops no leader that serves, and `recover` deletes nothing on its word. |
+| `missing_steps`, `verifying_in_trouble`, `told_the_truth`, `outages`: three or five of six nodes die, so that a step is unreadable | No majority was left to answer. | A seventh domain joins first, and three die at once. |
+| `imports`: three of six die in the upload | The commit waits. | It must not end until they are back. |
+| `cases`: two crawling disks and a failed one, of five | A majority includes a crawling disk. | Only their fragments crawl. The bound is the same. |
+| `large_records`: etcd refuses even the smallest pieces | It relied on a commit being twice the size of other writes. No etcd that takes a claim does that. | Deleted. The case with the record's own bound remains. |
+| `../test_excuses.py`: two of three nodes are empty | The leader could not begin. | One is empty. |
+| `partitions`, `failing_leaders`, `integration/leader/test_giving_way.py`: the hold-off, and a move for one node | Both are gone. | One node moves the lead never, two domains do, and a flapping host between parted coordinators moves it each time. The pure tests are in `unit/test_resigning.py`. |
+
+## Checkers
+
+| Old | New |
+|---|---|
+| `witnesses.py`: a commit is on two or four domains; a term hears all but one or two; lists overlap. `--force` excused all three. | `majorities.py` and `durability.py`: a majority, for pins, removals and save ids too. Nothing is excused after the forced term has begun. |
+| Every serial below `next_serial` that is not live counted as dead. | Only one that a stored record had as live. Saves that were open at a forced recovery may stay on the disks. |
+| A clone's node excused "catalog lost" only while half of the nodes lacked records. | It always does, until it has stopped. This is weaker, as the rule is. |
+| The store had to serve after any storm. | The operator runs `recover --force` if the disks show that too few voters have their records. Nothing may be lost by it. |
+| "Two machines lost in a save" ran on four domains or more. | On five or more. With four, the save waits. |
+| The history checker excused a rewind refused for lack of witnesses, and a restore that waited for a muster. | Both are violations. |
+| Nine planted bugs in the witnesses, and "copy-believed" | `planted_voters.py` has seventeen. |
