@@ -306,7 +306,8 @@ class SnapshotChecks:
         living = {name: machine for name, machine in cluster.nodes.items() if cluster.is_alive(name)}
         sick = {living[name] for name in living if any(getattr(cluster.drives[name], each) for each in ailments)}
         well = {living[name] for name in living if not any(getattr(cluster.drives[name], each) for each in ailments)}
-        if len(sick) >= 2 and len(well) < 2 and 2 * len(living) > len(cluster.nodes):
+        needed = 4 if len(set(cluster.nodes.values())) >= 7 else 2
+        if len(sick) >= 2 and len(well) < needed and 2 * len(living) > len(cluster.nodes):
             self._cannot_commit.append(cluster.loop.now)
 
     def _note_copies(self, sender: Process, _: str, message: Message) -> None:
