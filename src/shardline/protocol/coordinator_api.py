@@ -577,7 +577,6 @@ class CandidateInfo(msgspec.Struct):
     address: str
     nodes: list[str] = []
     hosts: int = 0
-    has_stepped_down_lately: bool = False
 
 
 class IsLeading(Message):
