@@ -44,6 +44,7 @@ def test_a_lost_file_costs_the_vote_until_the_store_s_record_comes_again(tmp_pat
     disk, old = caught_up(tmp_path)
     if fate == "rots":
         (tmp_path / name).write_bytes(b"rotten")
+        Disk(tmp_path, Files()).records.mend(tmp_path / name)
         disk = Disk(tmp_path, Files())
     else:
         (tmp_path / name).unlink()

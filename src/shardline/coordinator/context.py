@@ -38,7 +38,7 @@ class LeaderContext:
         self.background = background
         self.registry = NodeRegistry(client, background)
         self.confirm_with_catalog = SharedCheck(leadership.confirm, background)
-        self.voters = Voters(client, self.registry, background)
+        self.voters = Voters(client, self.registry, background, self.confirm_with_catalog)
         self.records = Records(leadership, self.voters)
         self.manifest_store = ManifestStore(client, self.records, self.registry, nodes_planned)
         self.tolerances = Tolerances(self.records, self.registry, self.manifest_store)

@@ -108,7 +108,6 @@ class Handlers:
 
     async def _confirm(self) -> None:
         """Without this, a deposed leader would answer from outdated records."""
-        await self._context.confirm_with_catalog()
         await self._records.fence.confirm()
 
     async def _serve_launch(self, request: _OfLaunch) -> Message:

@@ -176,6 +176,8 @@ class RecordFolder:
             self._reserve.refill(max((len(each.body) for each in list(self.copies.values())), default=0))
 
     def _value_at(self, path: Path) -> Promise | RecordCopy | None:
+        if STORE_KEY not in self.copies:  # the damage has cost the vote already, and must do so after a restart too
+            return None
         return self._promise if path == self._term_file and self._has_term_file else self.copies.get(path.name)
 
     def _must_yield(self, held: RecordCopy, lead: Lead) -> bool:

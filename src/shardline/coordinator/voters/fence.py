@@ -25,12 +25,15 @@ _LAST_NODE_SECONDS = 0.5
 
 
 class Voters:
-    def __init__(self, client: Client, registry: NodeRegistry, background: TaskScope) -> None:
+    def __init__(
+        self, client: Client, registry: NodeRegistry, background: TaskScope, confirm_with_catalog: SharedCheck
+    ) -> None:
         self.names: list[str] = []
         self.replicas = Replicas(client, registry, self.confirm)
         self._next_names: list[str] = []
         """They differ from `names` while a change of the list is not yet durable. Everything then needs both."""
         self._registry = registry
+        self._confirm_with_catalog = confirm_with_catalog
         self._roll_call = RollCall(client, background)
         self._shared_roll_call = SharedCheck(self._require_roll, background)
 
@@ -57,6 +60,8 @@ class Voters:
             await registry.changed.until(have_prompt_nodes_heard, _LAST_NODE_SECONDS)
 
     async def confirm(self) -> None:
+        """The catalog may be a copy, and a voter may have an old disk. So both are asked."""
+        await self._confirm_with_catalog()
         await self._shared_roll_call()
 
     def hindrance(self) -> str:
