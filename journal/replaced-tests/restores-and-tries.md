@@ -31,6 +31,7 @@ The new rules are that [a restore only reads](../a-restore-only-reads.md), and t
 | `test_a_rollback_on_the_saving_thread_through_a_reader_of_all_mixes_no_tries` | A reader that is opened after the save is covered. **Weaker:** if it was open before, and one rank saves again before another has restored, the job needs `generation`. Those are the calls of `test_saves_go_on_after_only_one_rank_has_read_through_a_reader_of_all`. |
 | The expected failures for a rank that saves again before another has rolled back, and for a rollback from memory | No store can pass them. Two tests in `test_tries.py` make the same calls with `generation`. |
 | The expected failure for a save before the program's own `load_state_dict` | No store can pass it. It now asserts that the checkpoint holds what was passed. |
+| `test_a_save_that_a_newer_launch_cuts_off_is_logged_and_counted` | The newer launch shares the test's process, so its restore would abort the save before the fence. It now only commits. |
 | `test_a_call_that_only_one_rank_has_repeated_costs_no_later_save` | It no longer counts reads between the saves. |
 
 The history checker also allows the new refusal of an operator's second rewind, if a launch has joined since the first.

@@ -102,7 +102,8 @@ def test_a_save_that_a_newer_launch_cuts_off_is_logged_and_counted(cluster: Clus
     with cluster.launch("run", 2) as old:
         partial = old.begin(1, ranks=[0])
         eventually(lambda: cluster.status().saves)
-        commit_all(cluster, "run", 2)
+        with cluster.launch("run", 2) as new:
+            new.commit(2)
         assert "fenced" in outcome_of(partial).reason
     assert scrape(leader.metrics_port)["saves_total run failed"] == 1
     assert "aborted step 1" in cluster.log(leader.name)
