@@ -210,6 +210,11 @@ class Cluster:
     def until_nodes_are_up(self) -> None:
         eventually(lambda: all(node.up for node in self.status().nodes))
 
+    def give_up_lost_voters(self) -> None:
+        """Do what an operator must once half of them are lost."""
+        eventually(lambda: any(each.code == "too_few_witnesses" for each in self.status().problems))
+        assert Admin(self.store, self.token, PATIENCE).recover(force=True).is_done
+
     def until_full_width(self, run: str) -> None:
         eventually(lambda: {each.tolerates for each in self.listing(run)} == {2})
 

@@ -79,7 +79,7 @@ def edited_catalog(cluster: Cluster) -> Iterator[SqliteCatalog]:
 
 @pytest.fixture
 def replicated(tmp_path: Path) -> Iterator[Cluster]:
-    with Cluster(tmp_path, nodes=2, etcd=1) as cluster:
+    with Cluster(tmp_path, nodes=3, etcd=1) as cluster:
         yield cluster
 
 
@@ -243,6 +243,8 @@ def test_all_nodes_are_in_one_domain(tmp_path: Path) -> None:
 
 def test_too_few_domains_are_up(cluster: Cluster) -> None:
     kill_nodes(cluster, 1, 2, 3, 4, 5)
+    assert_says(cluster.store, "too_few_witnesses", 9, "4 of the 6 voters", "node-1 (down", "recover --force")
+    cluster.give_up_lost_voters()
     found = assert_says(cluster.store, "too_few_domains", 9, "5 of 6 nodes are down", "Start the nodes")
     assert [node["up"] for node in found["nodes"]] == [True] + 5 * [False]
 
@@ -251,6 +253,7 @@ def test_a_checkpoint_has_lost_too_many_nodes(cluster: Cluster) -> None:
     with cluster.launch("run", 1) as job:
         job.commit(1)
     kill_nodes(cluster, 1, 2, 3)
+    cluster.give_up_lost_voters()
     assert_says(cluster.store, "unreadable", 7, "checkpoints of run", "node-3", "shardline ls")
 
 

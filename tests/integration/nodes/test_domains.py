@@ -70,6 +70,8 @@ def test_a_checkpoint_survives_as_many_domains_as_it_is_said_to(
         eventually(lambda: tolerates(cluster) == [margin] and cluster.status().repair.tolerates == margin)
         assert shardline_json(cluster, "verify", "run")["tolerates"] == margin
         kill(cluster, nodes_in(cluster, *range(margin)))
+        if 2 * margin == domains:
+            cluster.give_up_lost_voters()
         cluster.assert_restores("run", 1, WHOLE)
         eventually(lambda: tolerates(cluster) == [later])
 
@@ -80,15 +82,17 @@ def test_with_few_domains_any_two_disks_may_go_as_well(tmp_path: Path) -> None:
             job.commit(1, WHOLE)
         assert shardline_json(cluster, "show", "run")["segments"].keys() == {"4+2"}
         kill(cluster, ["node-0", "node-1"])
+        cluster.give_up_lost_voters()  # they were two of the three
         cluster.assert_restores("run", 1, WHOLE)
 
 
 def test_a_commit_while_one_domain_is_down_survives_the_loss_of_another(tmp_path: Path) -> None:
     with Cluster(tmp_path, nodes=9, domains=3) as cluster:
-        kill(cluster, [*nodes_in(cluster, 0), "node-1"])
+        kill(cluster, [*nodes_in(cluster, 0), nodes_in(cluster, 1)[-1]])
         with cluster.launch("run", 4) as job:
             job.commit(1, WHOLE)
             kill(cluster, nodes_in(cluster, 2))
+            cluster.give_up_lost_voters()
             cluster.assert_restores("run", 1, WHOLE)
             outcome = job.save_tensor(2)
         assert outcome.status == "failed" and "different failure domains" in outcome.reason
@@ -132,7 +136,7 @@ def test_the_commit_check_counts_the_domains_that_nodes_are_in_by_then(tmp_path:
             assert "could not survive the loss of another failure domain" in outcome_of(saves).reason
 
 
-def test_a_commit_is_not_reported_before_two_domains_have_witnessed_it(tmp_path: Path) -> None:
+def test_a_commit_is_not_reported_before_two_domains_have_stored_it(tmp_path: Path) -> None:
     with Cluster(tmp_path, nodes=4, domains=2) as cluster:
         second_domain = before_nodes(cluster)[1::2]
         with cluster.launch("run", 1) as job:
@@ -154,7 +158,7 @@ def test_a_leader_begins_and_recovers_without_a_whole_domain(tmp_path: Path, fat
             job.commit(2)
         first, *rest = gone = nodes_in(cluster, 0)
         kill(cluster, [*gone, "coordinator-0"])
-        if fate == "emptied":  # one disk stays silent, or the leader would simply have heard from all
+        if fate == "emptied":
             shutil.rmtree(cluster.folder(first))
             cluster.local.start(first)
         if catalog == "kept":
@@ -162,7 +166,8 @@ def test_a_leader_begins_and_recovers_without_a_whole_domain(tmp_path: Path, fat
         else:
             replace_catalog(cluster, tmp_path / "copy" if catalog == "rolled back" else None)
             assert_stopped(cluster)
-            shardline(cluster, "recover", "--timeout", PATIENCE / 2)
+            assert "3 of the 3 voters" in shardline(cluster, "recover", "--timeout", 4, exits=3)
+            shardline(cluster, "recover", "--force", "--timeout", PATIENCE / 2)
         cluster.assert_restores("run", 2)
         assert {node.domain for node in cluster.status().nodes if node.name in rest} == {"domain-0"}
 

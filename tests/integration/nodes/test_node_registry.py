@@ -17,6 +17,7 @@ from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of
+from shardline.format.store import RecordCopy
 from shardline.node.server import Node
 from shardline.protocol.coordinator_api import NodeRow, NodeSet
 from shardline.protocol.listing import pack_holding
@@ -32,7 +33,7 @@ SAVE = SaveId("run", 1)
 async def uploaded_to_two_nodes(folder: Path) -> AsyncIterator[tuple[NodeRegistry, Segment]]:
     background, client = TaskScope(), Client("token")
     registry = NodeRegistry(client, background)
-    registry.set_open_saves(SAVE.run, [SAVE.serial])
+    registry.note_saves(RecordCopy("store", f"run.{SAVE.run}", 1, b"", SAVE.serial + 1, (SAVE.serial,)))
     try:
         for name in "ab":
             listener = listen("127.0.0.1:0")

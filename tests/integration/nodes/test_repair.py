@@ -93,6 +93,7 @@ def test_an_emptied_node_is_not_counted(cluster: Cluster) -> None:
         cluster.local.kill(node)
     shutil.rmtree(cluster.folder("node-2"))
     cluster.local.start("node-2")
+    cluster.give_up_lost_voters()
     eventually(lambda: (cluster.folder("node-2") / "notes/store").exists())
     assert tolerates(cluster) == [-1]
 

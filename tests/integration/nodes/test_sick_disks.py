@@ -83,6 +83,13 @@ def timed(what: str) -> Iterator[None]:
     print(f"{what}: {time.monotonic() - began:.1f} s")
 
 
+@pytest.fixture
+def mostly_well(tmp_path: Path, ailments: tuple[str, ...]) -> Iterator[Cluster]:
+    """A store in which the disks without those ailments are a majority."""
+    with Cluster(tmp_path, nodes=max(6, 2 * len(ailments) + 1)) as cluster:
+        yield cluster
+
+
 @pytest.mark.parametrize(
     "ailments",
     [
@@ -95,9 +102,9 @@ def timed(what: str) -> Iterator[None]:
     ids=", ".join,
 )
 def test_saves_go_around_sick_disks_which_are_named_and_used_again_when_well(
-    cluster: Cluster, ailments: tuple[str, ...]
+    mostly_well: Cluster, ailments: tuple[str, ...]
 ) -> None:
-    disks = Disks(cluster, on_first_nodes(*ailments))
+    disks = Disks(cluster := mostly_well, on_first_nodes(*ailments))
     with cluster.launch("run", 4, hosts=4, keep_last=1, save_deadline=OUTAGE_SECONDS) as job:
         disks.sicken()
         for step in range(3):
@@ -124,9 +131,11 @@ def test_with_one_healthy_disk_a_save_fails_with_the_cause_and_restores_go_on(
     with cluster.launch("run", 4, hosts=4, save_deadline=OUTAGE_SECONDS) as job:
         job.commit(1)
         disks.sicken()
+        waiting = job.begin(2)
+        cluster.give_up_lost_voters()
         for step in (2, 3):
             with timed(f"failure {step}"):
-                outcome = job.save_tensor(step)
+                outcome = outcome_of(waiting) if step == 2 else job.save_tensor(step)
             assert outcome.status == "failed"
             assert "The disk of node-" in outcome.reason and cause in outcome.reason
         assert "do not: node-0, node-1" in " ".join(shardline(cluster, "status", exits=9).split())
@@ -155,6 +164,7 @@ def test_disks_that_cannot_be_read_are_read_around_and_not_counted_on(
         with timed("commit"):
             job.commit(2)
     with cluster.frozen("node-5"):
+        cluster.give_up_lost_voters()
         cluster.assert_restores("run", 2)
     disks.heal()
     with timed("recovery"):

@@ -51,6 +51,8 @@ def test_a_save_goes_around_ailing_nodes_and_survives_one_more(cluster: Cluster,
             assert outcome_of(saves) == COMMITTED
     for number in (*range(count), 5):
         cluster.local.kill(f"node-{number}")
+    if count == 2:
+        cluster.give_up_lost_voters()
     cluster.assert_restores("run", 1, whole)
 
 
@@ -76,10 +78,14 @@ def test_stripes_narrow_as_nodes_die_until_one_is_left_and_the_save_fails(cluste
     with cluster.launch("run", 2, keep_last=1) as job:
         for step, code in enumerate(["4+2", "3+2", "2+2", "1+2"], 1):
             cluster.local.kill(f"node-{step}")
+            if step == 3:
+                cluster.give_up_lost_voters()
             job.commit(step)
-            stored = [path.name for path in cluster.fragments("run") if path.parent.name == str(step)]
+            serial = str(max(cluster.stored_serials("run")))
+            stored = [path.name for path in cluster.fragments("run") if path.parent.name == serial]
             assert any(f"-{code}." in name for name in stored)
         cluster.local.kill("node-5")
+        cluster.give_up_lost_voters()
         outcome = job.save_tensor(5)
         assert outcome.status == "failed"
         assert "Fewer than two storage nodes" in outcome.reason
