@@ -30,7 +30,10 @@ import typer
 
 from shardline import Checkpointer, Shard
 from shardline.agent.save import mirror
+from shardline.agent.save.room import Folders, Room
+from shardline.agent.save.sealed import InMemory, SealedPart
 from shardline.agent.save.state import HostSaveState, Staging
+from shardline.agent.save.warm_cache import WarmCache
 from shardline.bench import meters
 from shardline.bench.figures import Figures
 from shardline.bench.job import own_store, unwind_on_signals
@@ -40,7 +43,7 @@ from shardline.limits import MIB
 from shardline.protocol.agent_api import Staged
 from shardline.protocol.coordinator_api import LaunchId, SnapshotStatus
 from shardline.protocol.messages import Done
-from shardline.protocol.peer_api import BeginMirror, PutMirror
+from shardline.protocol.peer_api import BeginMirror, PutMirror, Seal
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
@@ -100,13 +103,17 @@ def play_agent(pipe: Pipe, stagings: dict[int, Staging], listener: socket.socket
                 await mirrors.put(request, connection)
             return Done()
 
-        mirrors, client, requests = mirror.Mirrors(), Client(_TOKEN), BeginMirror | PutMirror
+        mirrors, client = mirror.Mirrors(Room(Folders(), WarmCache())), Client(_TOKEN)
+        requests = BeginMirror | PutMirror
         serving = asyncio.create_task(serve(listener, _TOKEN, requests, handle, for_jobs=requests))
         while step := await asyncio.to_thread(pipe.recv):
             part = HostSaveState(Attempt(step, 0, is_snapshot=True))
-            part.stagings, part.status = stagings, SnapshotStatus(part.attempt, step, None)
-            part.pack(None)
-            await mirror.send(client, LaunchId("run", "only"), part, partner)
+            part.stagings = stagings
+            layout = part.pack(None)
+            content = InMemory(part.arenas, layout.places(np.ones(len(layout), np.bool_)), [])
+            sealed = SealedPart(Seal(step, content.size, b"plan", layout.layout, (b"", {}), part.summary()), content)
+            sealed.checksums = await sealed.take_checksums()
+            await mirror.send(client, LaunchId("run", "only"), SnapshotStatus(part.attempt, step), sealed, partner)
             pipe.send(0)
         serving.cancel()
 

@@ -33,12 +33,21 @@ spec:
         runAsUser: 1000 # same
       tolerations:
         - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}
+      volumes: # the trainers need neither
+        - {name: memory, hostPath: {path: /dev/shm, type: Directory}} # it must hold six times a host's share
+        - {name: spill, hostPath: {path: /var/tmp, type: Directory}}
       containers:
         - name: agent
           image: registry.example.com/trainer:1
           command: [shardline, agent, --stay]
           envFrom: # same
             - secretRef: {name: shardline-job}
+          env:
+            - {name: SHARDLINE_MEMORY_DIR, value: /memory} # snapshots outlive this pod
+            - {name: SHARDLINE_SPILL_DIR, value: /spill}
+          volumeMounts:
+            - {name: memory, mountPath: /memory}
+            - {name: spill, mountPath: /spill}
           resources:
             # The mirror takes three times a host's share of the state, here 19.5 GB, and a restore up to 4.5 GiB.
             # Set no limit on memory. See "Sizing" in docs/deployment.md.

@@ -17,6 +17,8 @@ set -a
 . "${JOB_ENV:-/etc/shardline/job-$(id -un).env}"
 SHARDLINE_REQUIRE_SERVICE=1 # fail with the reason, instead of starting an agent that nobody waits for
 AGENTS=${AGENTS:-service}
+# With AGENTS=job, what an agent that Slurm kills has not committed stays here for this user's next job on the node.
+SHARDLINE_MEMORY_DIR=${SHARDLINE_MEMORY_DIR-/dev/shm}
 set +a
 
 # The agent may die. It also exits at once while another job of this user on the node has one, which goes with that job.

@@ -33,7 +33,7 @@ from simulation.snapshot_checks import launches_on
 LOSSES = [
     *("workers", "one worker", "host", "host cut off", "host in the rescue", "agent and then its host"),
     *("host and partner", "hang", "agents stop", "flush", "close", "rot in an arena", "rot in a mirror"),
-    "rot in a mirror and its source",
+    *("rot in a mirror and its source", "workers and agents", "memory needed"),
 ]
 MOMENTS = [
     "HostStatus",
@@ -238,6 +238,10 @@ class Drill:
                 cluster.network.cuts += [({host}, set(cluster.hosts))] * random.randrange(2)  # it cannot mirror
                 await asyncio.sleep(random.uniform(0, 3))
                 cluster.power_off(host)
+            case "workers and agents":
+                await self._kill_job_and_agents(job, host)
+            case "memory needed":
+                await self._spill(job, host)
             case "host and partner":
                 cluster.power_off(host)
                 cluster.power_off(self._partners.get(host, host))
@@ -263,6 +267,30 @@ class Drill:
         if plot.loss != "host" or random.random() < 0.5:  # otherwise the other workers wait for the lost ones
             job.kill()
         return None
+
+    async def _kill_job_and_agents(self, job: Job, host: str) -> None:
+        """An epilog kills all of the user's processes, and one host may be lost besides."""
+        job.kill()
+        if self._random.random() < 0.5:
+            await self._moment(self._random.choice(MOMENTS), 1)
+        for each in sorted(job.launch.hosts):
+            self._cluster.kill(f"agent@{each}")
+        if self._random.random() < 0.5:
+            self._cluster.power_off(host)
+
+    async def _spill(self, job: Job, host: str) -> None:
+        """The nodes are slow, so that the dead job's parts go to the hosts' disks before they are committed."""
+        cluster, delays = self._cluster, dict(self._cluster.network.delays)
+        cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.3))
+        job.kill()
+        await asyncio.sleep(self._random.uniform(0.01, 0.5))
+        for each in sorted(job.launch.hosts):
+            cluster.need_memory(each)
+        await asyncio.sleep(self._random.choice([0.001, 0.5]) * self._random.random())
+        cluster.drilled["drill: parts on disk"] += len(cluster.host_folders.files("spill/*/*/description"))
+        cluster.network.delays.update(delays)
+        if self._random.random() < 0.5:
+            await self._kill_job_and_agents(job, host)
 
     async def _stop_agents(self, job: Job) -> None:
         """The machines are reclaimed, and each is taken as soon as its agent has exited."""
@@ -357,10 +385,10 @@ class Drill:
                 copies = (each for _, other in everywhere if other.id == launch.id for each in other.saves.parts())
                 whole = [each for each in copies if each.attempt == part.attempt]
                 whole = [each for each in whole if each.state is not StateOnHost.STAGING]
-                ranks = {rank for each in whole if not _is_damaged(each) for rank in each.stagings}
-                damaged = Counter(rank for each in whole if _is_damaged(each) for rank in each.stagings)
+                ranks = {rank for each in whole if not _is_damaged(each) for rank in each.ranks}
+                damaged = Counter(rank for each in whole if _is_damaged(each) for rank in each.ranks)
                 ranks |= {rank for rank, count in damaged.items() if count > 1}  # no host can bring a third copy
-                member = next(iter(launch.workers.values())).member
+                member = [*(each.member for each in launch.workers.values()), *launch.saves.keeper._absent()][0]
                 idle_seconds = cluster.processes[f"agent@{host}"].now() - launch._last_worker_left
                 kept_seconds = max(member.save_deadline, SNAPSHOT_KEPT_SECONDS) + _ABANDON_SECONDS
                 # One that was whole stays until its memory is needed, and no host here ever lacks any.

@@ -5,11 +5,13 @@ Only faults that destroy data are rationed, to what the store has promised to su
 
 import asyncio
 import contextlib
+import ctypes
 import errno
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any
 
+from shardline.agent.save.sealed import InMemory
 from shardline.format.records import SaveId
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import Fragment, PutFragment, PutRecordCopies
@@ -81,7 +83,7 @@ class Storm:
             self._lose_catalog: 1.5 * self._auditor.may_lose_catalog,
         }
         if self._has_snapshots:
-            kinds |= {self._stop_agent: 1, self._rot_mirror: 2}
+            kinds |= {self._stop_agent: 1, self._rot_mirror: 2, self._lack_memory: 1.5}
         # Each seed leaves some kinds out and stresses others, since a bug that needs three of a kind hides in a mix.
         weights = [weight * self._random.choice([0, 1, 1, 1, 3]) + 1e-9 for weight in kinds.values()]
         self._cluster.loop.call_later(seconds, self._is_over.set)
@@ -133,6 +135,17 @@ class Storm:
         if hosts := list(self._cluster.living_agents()):
             self._begin("agent told to stop", host := self._choose(hosts))
             self._cluster.stop_agent(host)
+
+    async def _lack_memory(self) -> None:
+        """All hosts spill what dead jobs have left, and one of them may have a full disk."""
+        cluster, full = self._cluster, set(self._random.sample(self._cluster.hosts, self._random.randrange(2)))
+        cluster.host_folders.full_disks.update(full)
+        suffering = asyncio.create_task(self._suffer("short of memory", f"full disks on {sorted(full)}"))
+        while not suffering.done():
+            for host in cluster.hosts:
+                cluster.need_memory(host)
+            await asyncio.wait([suffering], timeout=0.1)
+        cluster.host_folders.full_disks.difference_update(full)
 
     async def _rot_mirror(self) -> None:
         if rot_snapshot(self._cluster, self._choose(self._cluster.hosts), in_mirror=True):
@@ -434,12 +447,12 @@ class Storm:
 def rot_snapshot(cluster: Cluster, host: str, in_mirror: bool) -> bool:
     """Flip a bit in the newest snapshot of which the host has checksums. Return False if there is none."""
     parts = [part for launch in launches_on(cluster, host) for part in launch.saves.parts()]
-    if not (
-        parts := [part for part in parts if part.is_mirror == in_mirror and part.checksums and not part.is_overwritten]
-    ):
+    parts = [part for part in parts if part.is_mirror == in_mirror and not part.is_overwritten]
+    contents = [(part, part.sealed.content) for part in parts if part.sealed and part.attempt.is_snapshot]
+    if not (sealed := [(part, each) for part, each in contents if isinstance(each, InMemory) and each.size]):
         return False
-    part, piece = parts[-1], cluster.random.choice(sorted(parts[-1].checksums))
-    part.arenas[piece.rank].view[piece.offset + cluster.random.randrange(piece.size)] ^= 4
+    part, content = sealed[-1]
+    ctypes.c_uint8.from_address(int(content.spans(cluster.random.randrange(content.size), 1)[0, 0])).value ^= 4
     cluster.note(f"rot in {'a mirror' if in_mirror else 'an arena'}: step {part.attempt.step} on {host}", "FAULT")
     cluster.memory_losses.append((cluster.loop.now, host))
     return True

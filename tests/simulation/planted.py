@@ -108,19 +108,24 @@ _SNAPSHOT_BUGS = {
         {"all(each.slot != slot for each in self._flights)": "all(each.slot != slot for each in self.undecided())"},
     ),
     "held-without-a-mirror": Bug(
-        "held too soon", "coordinator/launch/snapshots.py", {"min(2, len(barrier.parts))": "1"}
+        "held too soon",
+        "coordinator/launch/snapshots.py",
+        {"is_sealed(self._needs_mirrors(snapshot))": "is_sealed(False)"},
     ),
-    "mirror-not-checked-at-upload": Bug("bytes|one step", "agent/save/saves.py", {"or not is_intact": ""}),
+    "mirror-not-checked-at-upload": Bug(
+        "bytes|one step",
+        "agent/save/upload.py",
+        {"sealed.require_intact(each.segment.address, each.checksums)": "pass"},
+    ),
     "mirror-not-checked-on-arrival": Bug(
         "bytes|one step",
         "agent/save/mirror.py",
-        {
-            "if checksum != request.checksum": "if False",
-            "part.checksums[piece] = request.checksum": "part.checksums[piece] = crc64(data)",
-        },
+        {"if checksums.tobytes() != request.checksums": "if False"},
     ),
+    "parts-not-found": Bug("fifth promise", "agent/server.py", {"in find_parts(folder)": "in ()"}),
+    "spilled-bytes-lost": Bug("fifth promise", "agent/save/files.py", {"await in_thread(write, address)": "pass"}),
     "partner-never-uploads": Bug(
-        "fifth promise|restart", "agent/save/saves.py", {" or part.layout.digest in view.fallbacks": ""}
+        "fifth promise|restart", "agent/save/saves.py", {" or part.layout_digest in view.fallbacks": ""}
     ),
     "new-leader-awaits-no-hosts": Bug(
         "fifth promise",

@@ -1,6 +1,6 @@
 """Shrinks the store's units together, so that a state of a megabyte takes the paths that one of terabytes does.
 
-A segment then has several sections, which are streamed and can be sealed early. A restore has many partitions, which
+A segment then has several sections, which are streamed and can be ended early. A restore has many partitions, which
 fill the homes' caches. The block stays at 64 KiB, since the C code has it too. The waits before repair and before
 surplus copies are deleted shrink as well, or a storm would be over before either began.
 """
@@ -33,7 +33,7 @@ def _units(section_blocks: int) -> dict[str, float]:
         "_STRIPS_BYTES": section * 3 // 4,
         "_BATCH_BYTES_MAX": section,
         "PIECE_BYTES_MIN": 16,
-        "agent.save.mirror.PIECE_BYTES": BLOCK_BYTES // 2,
+        "agent.save.mirror.PIECE_BYTES": BLOCK_BYTES,
         "PARTITION_BYTES": partition,
         "PARTITION_BYTES_MAX": 2 * partition + 2 * BLOCK_BYTES,
         "WIDE_PARTITION_BYTES_MIN": section,

@@ -76,7 +76,7 @@ def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> R
     shape = _draw_shape(loop.random, ENDINGS[aftermath], page_saves=(PAGE_SAVES, 1)[seed % 2])
     if has_snapshots and "hosts" not in ENDINGS[aftermath].shape:
         shape = replace(shape, hosts=loop.random.randint(2, 5))
-    cluster = Cluster(loop, shape)
+    cluster = Cluster(loop, replace(shape, keeps_files=has_snapshots and seed % 4 < 2))
     with traced(cluster, traces_messages):
         return loop.run(_storm_and_check(cluster, history, seed, aftermath, foreign_disk, has_snapshots))
 
@@ -122,6 +122,7 @@ async def _storm_and_check(
         cluster.violate("safety", name, detail)
     traits = ["scaled down"] * is_scaled + ["nearly full"] * is_nearly_full + ["with snapshots"] * has_snapshots
     traits += [cluster.phase] * (cluster.phase == "random mix")
+    traits += ["with a memory folder"] * cluster.shape.keeps_files
     result = _result(cluster, history, seed, aftermath, storm.counts, traits)
     return replace(result, waits=progress.waits | result.waits, snapshots=auditor.snapshots.checked)
 

@@ -45,7 +45,7 @@ def bytes_held_on(cluster: Cluster, host: str, run: str) -> int:
     if (agent := cluster.living_agents().get(host)) is None:
         return 0
     saves = [each.saves for each in launches_on(cluster, host) if each.id.run == run]
-    own = [arena for each in saves for part in each.own.values() for arena in part.arenas.values()]
+    own = [arena for each in saves for part in each.own.values() for arena in part.arenas]
     in_cache = (kept for save, kept in agent._context.warm_cache._kept.items() if save.run == run and saves)
     cached = [arena for kept in in_cache for arena in kept.generations]
     return sum(arena.capacity for arena in {*own, *cached}) + sum(each.mirrors.size for each in saves)
@@ -113,8 +113,8 @@ class SnapshotChecks:
         """By run and step, until when an operator has kept it."""
         self._copies = defaultdict[tuple[str, Attempt | None, int], dict[str, float]](dict)
         """For each launch, snapshot and rank, the hosts that have had a whole copy, and since when."""
-        self._garbled = defaultdict[tuple[str, Attempt, int], list[tuple[int, bytes]]](list)
-        """For each launch, snapshot and rank, the pieces that were damaged on their way to a partner, with offsets."""
+        self._garbled = defaultdict[int, list[tuple[int, bytes]]](list)
+        """For each seal, the pieces that were damaged on their way to a partner, with their addresses."""
         cluster.taps += [self._check_memory, self._note_copies, self._note_flush]
         cluster.network.on_garbled.append(self._note_garbled)
         self._sample()
@@ -242,7 +242,9 @@ class SnapshotChecks:
 
     def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
-        lost = {host for time, host in cluster.memory_losses if began <= time <= restore.ended}
+        # A snapshot is called staged also if an agent has died before it had sealed its part.
+        losses = cluster.memory_losses + (cluster.agent_deaths if call.status == "staged" else [])
+        lost = {host for time, host in losses if began <= time <= restore.ended}
         lost |= {host for host in old.hosts if self._was_out_of_reach(host, old, restore)}
         copies = min(len(old.hosts), 2 if call.status == "held" else 1)
         holders = (self._copies[old.name, call.attempt, rank].keys() for rank in range(old.world_size))
@@ -313,29 +315,28 @@ class SnapshotChecks:
     def _note_copies(self, sender: Process, _: str, message: Message) -> None:
         for launch in launches_on(self._cluster, sender.machine) if isinstance(message, HostStatus | Relay) else ():
             for part in (each for each in launch.saves.parts() if each.state is not StateOnHost.STAGING):
-                for rank in part.stagings:
+                for rank in part.ranks:
                     self._copies[launch.id.token, part.attempt, rank].setdefault(sender.machine, self._cluster.loop.now)
-                    if part.is_mirror and self._has_garbled_piece(launch, part, rank):
-                        detail = f"{sender.name} has accepted a damaged piece of rank {rank} of {part.attempt}"
-                        self._violate("wrong bytes in a mirror", detail)
+                if part.is_mirror and self._has_garbled_piece(part):
+                    detail = f"{sender.name} has accepted a damaged piece of ranks {part.ranks} of {part.attempt}"
+                    self._violate("wrong bytes in a mirror", detail)
 
     def _note_garbled(self, message: Message, payload: bytes) -> None:
         if isinstance(message, PutMirror):
-            self._garbled[message.launch.token, message.attempt, message.rank].append((message.offset, payload))
+            self._garbled[message.seal].append((message.address, payload))
 
-    def _has_garbled_piece(self, launch: HostLaunch, part: HostSaveState, rank: int) -> bool:
+    def _has_garbled_piece(self, part: HostSaveState) -> bool:
         """A restore would show this only if the source were lost too, before the next snapshot. That is rare."""
-        pieces = self._garbled.get((launch.id.token, part.attempt, rank), ())
-        return any(part.arenas[rank].view[offset : offset + len(data)] == data for offset, data in pieces)
+        pieces = self._garbled.get(part.sealed.seal.id, ()) if part.sealed else ()
+        return any(arena.view[at : at + len(data)] == data for at, data in pieces for arena in part.arenas)
 
     def _check_memory(self, sender: Process, _: str, message: Message) -> None:
         if not isinstance(message, HostStatus | Relay):
             return
         for launch in launches_on(self._cluster, sender.machine):
             mirrors, own = launch.saves.mirrors, launch.saves.own.values()
-            arenas = Counter(
-                rank for rank, _ in {(rank, each.inode) for part in own for rank, each in part.arenas.items()}
-            )
+            staged = {(rank, each.arena.inode) for part in own for rank, each in part.stagings.items() if each.arena}
+            arenas = Counter(rank for rank, _ in staged)
             if len(mirrors.parts) + len(mirrors._spare) > _ARENAS or max(arenas.values(), default=0) > _ARENAS:
                 self._violate("memory", f"{sender.name} has {len(mirrors.parts)} mirrors, and these arenas: {arenas}")
 

@@ -1,7 +1,8 @@
 """The checkpoint in tests/fixtures, and how it was made: `python tests/support/specimen.py
-tests/fixtures/format-2.tar.xz`.
+tests/fixtures/format-3.tar.xz`.
 
-Never make a fixture again. Its use is that older code wrote it: format 1 is of commit bebfca8, and 2 of 90ca3b9.
+Never make a fixture again. Its use is that older code wrote it: format 1 is of commit bebfca8, 2 of 90ca3b9, and
+3 of the commit that added it.
 """
 
 import sqlite3

@@ -14,18 +14,17 @@ import pytest
 
 from shardline.agent.context import AgentContext
 from shardline.agent.save import freeing, memory
-from shardline.agent.save.mirror import Mirrors
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
 from shardline.agent.server import Conversation
 from shardline.format.records import Attempt
 from shardline.limits import ARENAS, MIB
 from shardline.protocol.agent_api import Staged
-from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
-from shardline.protocol.peer_api import BeginMirror
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.staging import Stager
+from unit.test_mirror_arenas import mirror_of, new_mirrors
 
 LAUNCH, PATIENCE = LaunchId("run", "only"), 60
 
@@ -37,11 +36,6 @@ def staged_of(step: int, size: int = 4096) -> tuple[Staged, Arena]:
     return Staged(
         attempt, copy.layout, samples, 0, False, (), sequence=step, generation=copy.arena.generation
     ), copy.arena
-
-
-def mirror_of(step: int, size: int = 4096) -> BeginMirror:
-    staged = staged_of(step, size)[0]
-    return BeginMirror(LAUNCH, SnapshotStatus(staged.attempt, step), {0: staged})
 
 
 def is_open(inode: tuple[int, int]) -> bool:
@@ -66,6 +60,7 @@ def free_next(monkeypatch: pytest.MonkeyPatch) -> Iterator[Callable[[], bool]]:
 def test_the_loop_does_not_free_a_dead_worker_s_arena(free_next: Callable[[], bool]) -> None:
     """The conversation, the parts and the warm cache all hold this one object."""
     (staged, arena), anything = staged_of(1), mock.Mock(stage=lambda *_: None, clock_offset=0)
+    anything.room.folders.memory = None
     received = SharedMemory(os.dup(arena.fd))
     conversation = Conversation(anything, anything, anything, anything)
     conversation.hear(staged, received)
@@ -76,7 +71,7 @@ def test_the_loop_does_not_free_a_dead_worker_s_arena(free_next: Callable[[], bo
 
 def test_a_mirror_that_lacks_room_waits_for_the_arenas_that_it_replaces(free_next: Callable[[], bool]) -> None:
     async def main() -> None:
-        await (mirrors := Mirrors()).begin(mirror_of(1))
+        await (mirrors := new_mirrors()).begin(mirror_of(1))
         inode, larger, connection = mirrors.parts[0].arenas[0].inode, mirror_of(2, MIB), mock.AsyncMock()
         mirrors.drop(mirrors.parts[0])
         with mock.patch.object(memory, "available_bytes", lambda: 0 if is_open(inode) else 1 << 40):
@@ -125,6 +120,8 @@ def test_a_new_agent_counts_the_arenas_that_its_workers_have(arenas: int, shares
         staged.arenas = arenas
         saves.stage(0, Staging(None, staged, arena))
         with mock.patch.object(memory, "available_bytes", lambda: memory._RESERVE_BYTES + shares_free * MIB):
+            await saves.pack(False)
+            await saves._context.room.make()
             await saves.pack(False)
         assert (saves.own[staged.attempt].failure is None) == fits
 

@@ -17,6 +17,7 @@ from layouts import Case, cases, tiling
 
 from shardline import Shard
 from shardline.agent.save.host_layout import HostLayout
+from shardline.agent.save.sealed import InMemory
 from shardline.coordinator.launch.planner import make_plan
 from shardline.format.lookup import Lookup
 from shardline.format.manifest import Index, build_index
@@ -29,7 +30,7 @@ from shardline.plan.restore import overlaps, owners
 from shardline.plan.restore.fetches import by_section, plan_fetches
 from shardline.plan.restore.overlaps import Overlaps
 from shardline.plan.restore.owners import no_partitions, share_out
-from shardline.plan.save import plan_save
+from shardline.plan.save import plan_save, segment_starts
 from shardline.plan.tiling import find_flaw
 from shardline.protocol.agent_api import BlocksReady, Placed, PlanId, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
@@ -55,7 +56,8 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
         for rows in packing.batches(hashes):
             packing.add_fingerprints(found, arenas, rows, step=1)
         reports.append(packing.report(found))
-        for number, spans in enumerate(packing.segments(arenas, uploads), share.first_segment):
+        part, starts = InMemory(arenas, packing.places(uploads), []), segment_starts(share.size)
+        for number, spans in enumerate((part.spans(start, starts.step) for start in starts), share.first_segment):
             segments[number] = b"".join(ctypes.string_at(pointer, size) for pointer, size in spans.tolist())
     assert plan.copy_check.compare(*zip(*reports, strict=True)) == []
     return plan.page_index, segments

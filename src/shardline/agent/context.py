@@ -5,6 +5,7 @@ import socket
 from collections.abc import Callable
 
 from shardline.agent.restore.peer_server import PeerServer
+from shardline.agent.save.room import Folders, Room
 from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
 from shardline.protocol.agent_api import AgentTraffic
@@ -20,13 +21,16 @@ from shardline.storage.writer import coding_buffers
 
 
 class AgentContext:
-    def __init__(self, store: str, token: str, peer_address: str, is_warm: bool, host: str = "") -> None:
+    def __init__(
+        self, store: str, token: str, peer_address: str, is_warm: bool, host: str = "", folders: Folders | None = None
+    ) -> None:
         self.host = host
         self.clock_offset = clock.monotonic_offset()
         self.peer_address = peer_address
         """Where the other hosts reach this one. Empty if it takes no part in sharing."""
         self._is_warm = is_warm
         self.warm_cache = WarmCache()
+        self.room = Room(folders or Folders(), self.warm_cache)
         self.client = Client(token)
         self.leader = LeaderClient(self.client, store)
         self.reader = SegmentReader(self.client)
@@ -36,10 +40,6 @@ class AgentContext:
         self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
         """Whether another launch has snapshots on this host, whose memory may soon be free."""
         self._background = TaskScope()
-
-    def free_spare_memory(self) -> None:
-        """Call this when a live job lacks memory."""
-        self.warm_cache.forget_ended_launches()
 
     @property
     def warm_address(self) -> str:

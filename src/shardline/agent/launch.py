@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from shardline.agent.context import AgentContext
 from shardline.agent.reach import NodeReach
+from shardline.agent.save.keeping import FoundPart
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import WorkerChannel
@@ -88,7 +89,7 @@ class HostLaunch:
         self._told = HostStatusReply(session=0, epoch=0)
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
-        self._is_reporting = False
+        self._is_reporting = self._has_finished = False
         self._untold_since: float | None = None
         self._last_worker_left = clock.now()
         self._seconds_counted = 0.0
@@ -115,10 +116,17 @@ class HostLaunch:
         self._background.keep_running(lambda: self._context.leader.send_heartbeats(self._hold_seconds))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
             self._fail_stranded_saves()
+            if self.saves.keeper.notice_deaths():
+                self.report_status(urgently=True)
+        self._has_finished = True
 
     async def close(self) -> None:
         await self._background.close()
-        await self.saves.close()
+        await self.saves.close(keeps_files=not self._has_finished)
+
+    def add_found(self, found: FoundPart) -> None:
+        self.saves.keeper.found.append(found)
+        self._last_worker_left = clock.now()
 
     def add(self, member: LaunchMember, channel: WorkerChannel) -> Worker:
         self.workers[member.nonce] = worker = Worker(member, channel)
@@ -175,6 +183,8 @@ class HostLaunch:
             self.changed.fire()
 
     async def _report_status_once(self) -> None:
+        # The first status must have the parts that were found, or a new leader would think that this host has none.
+        await self.changed.until(lambda: self.view or not self.saves.keeper.found, None)
         if (excess := len(self.saves.refusals) - _REFUSALS_KEPT) > 0:
             forgotten = (each.attempt for each in self.saves.refusals[: excess + _REFUSALS_KEPT // 2])
             self._forgotten_until = max(self._forgotten_until, *((each.restores, each.step) for each in forgotten))
@@ -210,8 +220,9 @@ class HostLaunch:
 
     def _describe(self) -> HostStatus:
         members = [worker.member for worker in self.workers.values() if not worker.refusal]
-        known = (part.layout for part in self.saves.parts() if part.layout is not None)
-        layouts = {each.digest: each.layout for each in known if each.digest in self._told.unknown_layouts}
+        members += self.saves.keeper.departed()
+        unknown = (part for part in self.saves.parts() if part.layout_digest in self._told.unknown_layouts)
+        layouts = {part.layout_digest: part.packed_layout for part in unknown}
         while len(layouts) > 1 and sum(map(len, layouts.values())) > MIB:  # the leader asks for the others again
             layouts.popitem()
         restores = {each.restore.number: each.restore for each in self.workers.values() if each.restore}
@@ -344,10 +355,11 @@ class HostLaunch:
             self.saves.give_up_unreported(reason)
 
     def _has_snapshots(self) -> bool:
-        return any(part.attempt.is_snapshot for part in self.saves.parts())
+        return bool(self.saves.keeper.found) or any(part.attempt.is_snapshot for part in self.saves.parts())
 
     def _seconds_to_keep(self) -> float:
-        return max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
+        members = [*(each.member for each in self.workers.values()), *self.saves.keeper.departed()]
+        return max([SNAPSHOT_KEPT_SECONDS, *(each.save_deadline for each in members)])
 
     def _is_finished(self) -> bool:
         if self.present():

@@ -14,9 +14,12 @@ from shardline.agent.context import AgentContext
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.restore.host_restore import Reader
 from shardline.agent.save import freeing
+from shardline.agent.save.blanks import Blanks
+from shardline.agent.save.keeping import find_parts
+from shardline.agent.save.room import Folders
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import Call, Messages, WorkerChannel
-from shardline.errors import AuthenticationError, NotFoundError, UnavailableError
+from shardline.errors import AuthenticationError, NotFoundError, StagingError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import ARENAS, KIB, RETRY_SECONDS
 from shardline.protocol import agent_api as api
@@ -61,12 +64,20 @@ def claim_host(store: str, host: str, token: str, is_service: bool = False) -> s
 
 
 class Agent:
-    def __init__(self, store: str, token: str, peer_listener: socket.socket | None, is_warm: bool, host: str) -> None:
+    def __init__(
+        self,
+        store: str,
+        token: str,
+        peer_listener: socket.socket | None,
+        is_warm: bool,
+        host: str,
+        folders: Folders | None = None,
+    ) -> None:
         self._store, self._token = store, token
         self._is_service = self._is_relieved = False
         self._peer_listener = peer_listener
         self._key = AgentKey()
-        self._context = AgentContext(store, token, self._address_of(peer_listener), is_warm, host)
+        self._context = AgentContext(store, token, self._address_of(peer_listener), is_warm, host, folders)
         self._batches = calls.Batches(self._context)
         self._launches: dict[LaunchId, HostLaunch] = {}
         self._background = TaskScope()
@@ -74,10 +85,13 @@ class Agent:
         self._stop_by: float | None = None
         self._stopping = Notifier()
         self._context.others_hold_memory = lambda own: any(
-            launch.saves.parts() or (launch.saves.mirrors.size and not launch.present())
+            any(part.arenas for part in launch.saves.parts()) or (launch.saves.mirrors.size and not launch.present())
             for name, launch in self._launches.items()
             if name != own
         )
+        self._context.room.dead_jobs = lambda: {
+            name: launch.saves for name, launch in self._launches.items() if not launch.present()
+        }
 
     def stop(self) -> None:
         """Have `run` return once nothing would be lost. The newest snapshot is committed first."""
@@ -89,6 +103,7 @@ class Agent:
     async def run(self, listener: socket.socket | None, idle_seconds: float, stays: bool) -> None:
         """With no `listener`, workers come only through `attend`, as the simulator's do."""
         self._is_service = stays
+        await self._tidy(idle_seconds)
         if listener:
             self._background.keep_running(lambda: accept_forever(listener, self._serve))
             self._background.keep_running(self._take_host if stays else self._yield_to_service)
@@ -97,13 +112,9 @@ class Agent:
         while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._news_for_a_stop().until(self._may_stop, 1):
                 break
-            try:
-                self._context.peer_server.forget_idle()
-                self._context.client.close_unused()
-                self._context.warm_cache.forget_spent(idle_seconds)
-            except Exception as error:  # this process may hold the only copy of a snapshot
-                log.warning("The agent could not tidy up, and will try again: %r", error)
+            await self._tidy(idle_seconds)
         await self._background.close()
+        await self._context.room.close()
 
     def listen_later(self, listen: Callable[[], socket.socket]) -> None:
         """Keep trying to listen for peers. While one host does not, no snapshot of its jobs is held on any host."""
@@ -127,6 +138,21 @@ class Agent:
         yield Metric("agent_fetched_bytes_total", "For restores, from nodes and peers.", traffic.bytes_in)
         yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
         yield Metric("agent_warm_bytes_total", "Read from a save kept in memory.", traffic.bytes_warm, "run")
+
+    async def _tidy(self, idle_seconds: float) -> None:
+        """This looks for parts each time, since another agent of this host may have died with its job."""
+        context = self._context
+        try:
+            for folder in filter(None, context.room.folders):
+                for found in find_parts(folder):
+                    self._launch(found.description.standing.launch).add_found(found)
+            context.peer_server.forget_idle()
+            context.client.close_unused()
+            context.warm_cache.forget_spent(idle_seconds)
+            workers = ((name.run, each) for name, launch in self._launches.items() for each in launch.present())
+            await context.room.tidy({run for run, worker in workers if not worker.member.read_only})
+        except Exception as error:  # this process may hold the only copy of a snapshot
+            log.warning("The agent could not tidy up, and will try again: %r", error)
 
     def _news_for_a_stop(self) -> Notifier:
         """A job that saves without a pause leaves only the moment after each outcome in which to stop."""
@@ -255,6 +281,8 @@ class Conversation:
         """The arenas that the worker used last. They stay mapped, since a new mapping would fault every page again."""
         self._reader: Reader | None = None
         self._answering: asyncio.Task[None] | None = None
+        self._blanks = Blanks(context.room.folders.memory, worker.member, worker.channel)
+        self._blanks.top_up()
 
     def hear(self, message: api.FromWorker, memory: SharedMemory | None) -> None:
         launch, worker = self._launch, self._worker
@@ -268,6 +296,9 @@ class Conversation:
                 except Exception as error:
                     arena, trouble = None, error
                 launch.stage(worker, Staging(worker.channel, message, arena), trouble)
+                self._blanks.top_up()
+            case api.Alive():
+                self._blanks.top_up()
             case api.Withdraw(attempt, withdrawal):
                 launch.saves.withdraw(attempt, withdrawal)
             case api.Refused(last, earlier):
@@ -317,9 +348,10 @@ class Conversation:
                 case api.AskContents():
                     await calls.list_contents(self._context, launch, ask.serial, call)
                 case api.MakeRoom():
-                    self._context.free_spare_memory()
-                    await freeing.until_freed()
-                    call.answer(Done())
+                    call.still_waiting(StagingError(self._context.room.describe_spilling()))
+                    obstacle = await self._context.room.make()
+                    self._blanks.top_up()
+                    call.answer(Failure.of(StagingError(obstacle)) if obstacle else Done())
         except Exception as error:
             call.answer(Failure.of(as_shardline_error(error, "agent")))
 

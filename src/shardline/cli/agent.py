@@ -1,21 +1,27 @@
 """`shardline agent`"""
 
 import asyncio
+import contextlib
 import logging
 import signal
 import socket
+import tempfile
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from shardline.agent.context import listen_for_peers
 from shardline.agent.save import freeing
+from shardline.agent.save.folder import HostFolder
+from shardline.agent.save.room import Folders
 from shardline.agent.server import Agent, claim_host
 from shardline.cli.options import Store
 from shardline.cli.serving import LogFormat, Logs, Metrics, begin_logging, run_server
-from shardline.errors import UnavailableError
+from shardline.errors import InvalidInputError, UnavailableError
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import token_from_environment
+from shardline.rpc.host_address import folder_name
 
 
 def agent(
@@ -42,6 +48,19 @@ def agent(
         bool,
         typer.Option(envvar="SHARDLINE_WARM", help="Keep the last save in memory, and serve it to the next launch."),
     ] = True,
+    # With this, a held snapshot outlives the agents. It is off because its files would outlast an agent that nobody
+    # starts again. Turn it on in a service. It costs the trainer nothing. See journal/parts-as-files.md.
+    memory_dir: Annotated[
+        Path | None,
+        typer.Option(envvar="SHARDLINE_MEMORY_DIR", help="A folder in memory, where snapshots outlive the agent."),
+    ] = None,
+    spill_dir: Annotated[
+        Path | None,
+        typer.Option(
+            envvar="SHARDLINE_SPILL_DIR",
+            help="Where a dead job's snapshots go when memory is short. By default the temporary folder.",
+        ),
+    ] = None,
     metrics: Metrics = None,
     log_format: Logs = LogFormat.TEXT,
 ) -> None:
@@ -51,6 +70,7 @@ def agent(
     """
     begin_logging(log_format)
     token = job_token(token_from_environment())
+    folders = _folders(folder_name(store, host, token), memory_dir, spill_dir)
     listener, peer_listener = claim_host(store, host, token, is_service=stay), None
     if peer_ports != "off":
         try:
@@ -58,7 +78,7 @@ def agent(
         except UnavailableError as error:  # saves and restores work without peers
             logging.warning("This host cannot mirror snapshots or share blocks yet, and will keep trying. %s", error)
     freeing.start()
-    role = Agent(store, token, peer_listener, warm, host)
+    role = Agent(store, token, peer_listener, warm, host, folders)
 
     async def run() -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)
@@ -68,3 +88,18 @@ def agent(
         await role.run(listener, idle_seconds, stay)
 
     run_server(run, metrics, role.metrics)
+
+
+def _folders(name: str, memory_dir: Path | None, spill_dir: Path | None) -> Folders:
+    """A folder that was named must be usable from the start. The temporary one is left alone until it is needed."""
+    for variable, root in ("SHARDLINE_MEMORY_DIR", memory_dir), ("SHARDLINE_SPILL_DIR", spill_dir):
+        if root and not root.is_absolute():  # an agent that a worker starts has another working folder
+            raise InvalidInputError(f"{variable} must be an absolute path, and is {str(root)!r}.")
+        try:
+            if root:
+                HostFolder(root / name).make()
+        except OSError as error:
+            raise InvalidInputError(f"{variable} cannot be used: {error.strerror}: {error.filename}.") from None
+    with contextlib.suppress(FileNotFoundError):  # as in a container whose file systems are all read-only
+        spill_dir = spill_dir or Path(tempfile.gettempdir())
+    return Folders(*(HostFolder(root / name) if root else None for root in (memory_dir, spill_dir)))

@@ -1,8 +1,8 @@
 """The bytes that are stored or sent: pure, versioned, and never pickled."""
 
-FORMAT_VERSION = 2
-READABLE_FORMATS = (1, 2)
-"""Format 1 is format 2 with no segment of more than one section, so the same code reads both."""
+FORMAT_VERSION = 3
+READABLE_FORMATS = (1, 2, 3)
+"""Format 2 is format 3 with no seals, and format 1 has no segment of several sections. So the same code reads all."""
 
 RECORD_FORMAT = 6
 """A leader rewrites records whole, and drops the fields that it does not know. So each new field raises this."""

@@ -7,11 +7,19 @@ from typing import Annotated
 import msgspec
 
 from shardline.format.parsing import require
-from shardline.format.records import Attempt, Natural, SaveId
+from shardline.format.records import Natural, SaveId
+from shardline.format.segments import Address, RandomId
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.plan.restore.fetches import BlockRun
-from shardline.protocol.agent_api import Staged
-from shardline.protocol.coordinator_api import LaunchId, Placement, Rank, RestoreId, Seconds, SnapshotStatus
+from shardline.protocol.coordinator_api import (
+    Fingerprints,
+    HostSave,
+    LaunchId,
+    Placement,
+    RestoreId,
+    Seconds,
+    SnapshotStatus,
+)
 from shardline.protocol.messages import Message
 
 RunList = Annotated[tuple[BlockRun, ...], msgspec.Meta(min_length=1, max_length=1 << 16)]
@@ -79,22 +87,34 @@ class Served(Message):
     """For whole blocks, the checksums that their writer made. For strips, one that the owner has made."""
 
 
+class Seal(msgspec.Struct):
+    """All that a commit needs of a host's part, besides its bytes and their checksums. The owner makes it once."""
+
+    id: RandomId
+    size: Address
+    plan_digest: bytes
+    """The plan that has chosen the part's bytes from those that the host has staged."""
+    layout: bytes
+    fingerprints: Fingerprints
+    summary: HostSave
+    """What the owner has told the leader of the part."""
+
+
 class BeginMirror(Message):
-    """All that a partner needs, besides the bytes, to upload this host's part of a snapshot. Answered by `Done`."""
+    """Answered by `Done` once the partner has room for the part."""
 
     launch: LaunchId
     status: SnapshotStatus
-    ranks: Annotated[dict[Rank, Staged], msgspec.Meta(min_length=1)]
+    seal: Seal
 
 
 class PutMirror(Message):
-    """One piece of a rank's arena is the payload. Answered by `Done` once the partner has checked it."""
+    """One piece of a sealed part is the payload. Answered by `Done` once the partner has checked it."""
 
     launch: LaunchId
-    attempt: Attempt
-    rank: Rank
-    offset: Natural
-    checksum: int
+    seal: RandomId
+    address: Address
+    checksums: bytes
 
 
 class IsWarm(Message):

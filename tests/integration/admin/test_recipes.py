@@ -13,7 +13,8 @@ STAND_INS = {
     "srun": 'exec "$@"',
     "scontrol": "echo first",
     "torchrun": "until [ -e finish ]; do sleep 0.1; done; exit 7",
-    "shardline": "trap 'sleep 0.5; touch committed; exit' TERM; echo $$ >> agents; while :; do sleep 0.1; done",
+    "shardline": "trap 'sleep 0.5; env | grep MEMORY_DIR > committed; exit' TERM; "
+    "echo $$ >> agents; while :; do sleep 0.1; done",
 }
 
 
@@ -31,7 +32,8 @@ def test_a_slurm_task_replaces_its_agent_and_waits_for_the_last_one(tmp_path: Pa
             os.kill(int(agents.read_text()), signal.SIGKILL)
             eventually(lambda: len(agents.read_text().split()) == 2)
             (tmp_path / "finish").touch()
-            assert job.wait(PATIENCE) == 7 and (tmp_path / "committed").exists()
+            assert job.wait(PATIENCE) == 7
+            assert "SHARDLINE_MEMORY_DIR=/dev/shm" in (tmp_path / "committed").read_text().splitlines()
         finally:
             if job.poll() is None:
                 os.killpg(job.pid, signal.SIGKILL)
@@ -44,3 +46,13 @@ def test_no_user_s_agent_reads_a_file_of_another_user() -> None:
     assert "%i" in setting
     assert f"-o alice job.env {setting.replace('%i', 'alice')}\n" in (ROOT / "docs/deployment.md").read_text()
     assert setting.replace("%i", "$(id -un)") in (ROOT / "deploy/slurm.sbatch").read_text()
+
+
+def test_the_unit_and_the_daemon_set_mount_the_memory_folder_that_they_name() -> None:
+    unit = (ROOT / "deploy/systemd/shardline-agent@.service").read_text()
+    (folder,) = re.findall(r"SHARDLINE_MEMORY_DIR=(\S+)", unit)
+    mount = (ROOT / f"deploy/systemd/{folder[1:].replace('/', '-')}.mount").read_text()
+    assert f"RequiresMountsFor={folder}\n" in unit and f"Where={folder}\nType=tmpfs\n" in mount
+    manifest = (ROOT / "deploy/kubernetes.yml").read_text()
+    (folder,) = re.findall(r"SHARDLINE_MEMORY_DIR, value: (\S+)}", manifest)
+    assert f"name: memory, mountPath: {folder}}}" in manifest

@@ -19,7 +19,7 @@ from shardline import PerRank
 from shardline.format import READABLE_FORMATS
 
 
-@pytest.fixture(params=sorted({1, 2, *READABLE_FORMATS}))
+@pytest.fixture(params=sorted({1, 2, 3, *READABLE_FORMATS}))
 def version(request: pytest.FixtureRequest) -> int:
     """A new format needs a fixture, and an old one cannot drop out of these tests unseen."""
     return int(request.param)
@@ -56,7 +56,7 @@ def assert_restores(cluster: Cluster) -> None:
 def test_it_restores_and_its_run_goes_on(folder: Path) -> None:
     with Cluster(folder) as cluster:
         assert_restores(cluster)
-        with cluster.launch(RUN, 2) as job:
+        with cluster.launch(RUN, 2, keep_last=3) as job:
             job.commit(STEP + 100)
         assert cluster.steps(RUN) == [STEP, STEP + 100]
 
@@ -90,6 +90,7 @@ def test_the_document_is_enough_to_read_it(folder: Path, version: int) -> None:
     manifest = b"".join(read_segment(folder, saves, *segment) for segment in checkpoint["manifest"])
     assert manifest[0] == version
     segments, ((dimensions, first_names, _, _), pages), *_ = decode(manifest[1:])
+    assert all(segment[4:5] not in ([], [None]) for segment in segments) == (version >= 3)
     data = [read_segment(folder, saves, *segment) for segment in segments]
     tensors = [tensor for page in pages[: len(first_names)] for tensor in decode(zlib.decompress(page))[0]]
     wanted = tensors.index(["model.rows", "int32", list(ROWS.shape)])
@@ -106,8 +107,10 @@ def read_table(data: bytes) -> Any:
     return np.frombuffer(zlib.decompress(deltas), "<i8").reshape(-1, rows).cumsum(axis=1).T.tolist()
 
 
-def read_segment(folder: Path, saves: str, id: int, size: int, k: int, m: int) -> bytes:
-    def checksum(number: int, index: int, data: bytes) -> bytes:
+def read_segment(
+    folder: Path, saves: str, id: int, size: int, k: int, m: int, seal: int | None = None, address: int = 0
+) -> bytes:
+    def checksum(id: int, number: int, index: int, data: bytes) -> bytes:
         return crc64(id ^ (17 * number + index + 1) * 0x9E3779B97F4A7C15 % (1 << 64), data).to_bytes(8, "little")
 
     files = [next(folder.glob(f"{saves}/{id:016x}-{size}-{k}+{m}.{index}")).read_bytes() for index in range(k + m)]
@@ -116,8 +119,9 @@ def read_segment(folder: Path, saves: str, id: int, size: int, k: int, m: int) -
         records = [file[number * (-(-65536 // k) + 16) :][: -(-65536 // k) + 16] for file in files]
         cells = [record[:-16] for record in records]
         blocks.append(b"".join(cells[:k])[: min(65536, size - start)])
+        of_block = checksum(id if seal is None else seal, address // 65536 + number, 16, blocks[-1])
         for index, record in enumerate(records):
-            assert record[-16:] == checksum(number, 16, blocks[-1]) + checksum(number, index, record[:-8])
+            assert record[-16:] == of_block + checksum(id, number, index, record[:-8])
         for index in range(k, k + m):
             terms = (np.frombuffer(cells[j].translate(dividing_by(index ^ j)), np.uint8) for j in range(k))
             assert reduce(xor, terms).tobytes() == cells[index]

@@ -66,7 +66,7 @@ def fails_and_then_commits(cluster: Cluster, run: str, switch: Path) -> None:
     [
         "rpc.host_channel:Arena.of",
         "agent.save.host_layout:HostLayout.__init__",
-        "agent.save.host_layout:HostLayout.segments",
+        "agent.save.host_layout:HostLayout.places",
         "agent.save.state:HostSaveState.describe",
         "agent.save.saves:HostSaves._begin_upload",
         "storage.writer:SegmentWriter.write",

@@ -45,11 +45,12 @@ def test_the_job_goes_on_though_only_the_old_leader_knew_why_two_snapshots_faile
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        def fail_on_rank_1(self: HostSaves, part: HostSaveState) -> None:
+        def fail_on_rank_1(self: HostSaves, part: HostSaveState) -> bool:
             if 1 in part.stagings and part.attempt.step in (2, 3):
                 raise UnavailableError("This host has a passing trouble.")
+            return True
 
-        monkeypatch.setattr(HostSaves, "_require_room", fail_on_rank_1)
+        monkeypatch.setattr(HostSaves, "_has_room", fail_on_rank_1)
         actions = [Action("snapshot"), Action("snapshot", 5, waits=False), *[Action("snapshot", 1)] * 2, Action("save")]
         job = Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True, is_in_lockstep=False))
         await outcomes(job, 1)

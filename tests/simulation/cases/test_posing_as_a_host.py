@@ -7,9 +7,9 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from shardline.agent.save.mirror import _bytes_of, _pieces
+from shardline.agent.save.mirror import _pieces
 from shardline.errors import ShardlineError
-from shardline.native.library import crc64
+from shardline.format.segments import checksum_blocks, spans_of
 from shardline.protocol.messages import Done
 from shardline.protocol.peer_api import BeginMirror, PutMirror
 from shardline.rpc.auth.tokens import job_token
@@ -38,19 +38,23 @@ def test_a_rescue_commits_no_mirror_that_another_job_has_sent(is_forged: bool) -
         partner: Any = cluster.living_agents()["host1"]
         (launch,) = partner._launches.values()
         (part,) = launch.saves.mirrors.parts
-        begin = next(each for each in overheard if each.ranks.keys() == part.stagings.keys())
-        pieces = {each: bytes(_bytes_of(part.arenas[each.rank], each)) for each in _pieces(part.layout)}
+        begin = next(each for each in overheard if each.seal.summary.ranks == part.ranks)
+        seal, starts = begin.seal, _pieces(begin.seal.size)
+        pieces = {each: b"".join(part.sealed.content.views(each, starts.step)) for each in starts}
+        wider = replace(seal, summary=replace(seal.summary, ranks=[*part.ranks, 9]))
 
         async def forge() -> None:
             client, address = Client(job_token(TOKEN)), partner._context.peer_address
             with contextlib.suppress(ShardlineError):
                 # A part with other ranks takes the place of the real one, and the forged one takes its place in turn.
-                await client.call(address, replace(begin, ranks=begin.ranks | {9: begin.ranks[min(begin.ranks)]}), Done)
+                await client.call(address, replace(begin, seal=wider), Done)
                 await client.call(address, begin, Done)
                 for piece, real in pieces.items():
                     data = memoryview(bytearray(real))
                     data[len(real) // 2] ^= 1
-                    put = PutMirror(begin.launch, part.attempt, piece.rank, piece.offset, crc64(data))
+                    put = PutMirror(
+                        begin.launch, seal.id, piece, checksum_blocks(seal.id, piece, spans_of(data)).tobytes()
+                    )
                     await client.call(address, put, Done, payload=data)
 
         cluster.power_off("host0")

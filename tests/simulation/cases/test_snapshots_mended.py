@@ -11,7 +11,7 @@ from shardline.coordinator.records.store import Records
 from shardline.errors import NotSavedError
 from shardline.format.records import Run
 from shardline.protocol.coordinator_api import HostStatus
-from shardline.protocol.messages import Done
+from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import Keep
 from shardline.rpc.client import Client, LeaderClient
 from shardline.worker.protocol import WorkerProtocol
@@ -21,6 +21,7 @@ from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.faults import next_message, rot_snapshot
 from simulation.history import History
+from simulation.loop import Process
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 from simulation.snapshot_checks import launches_on
@@ -385,7 +386,7 @@ async def flush_a_snapshot_whose_arena_a_save_takes(cluster: Cluster, history: H
     job = start(cluster, history, [Action("snapshot"), *later, FOR_GOOD])
     await outcomes(job, 1)
     flushing = cluster.new_process("flush", "laptop").spawn(flushed_step(cluster))
-    assert await next_message(cluster, "GetUploadAssignment", 0.4)
+    assert await next_message(cluster, "PutFragment", 0.4)
     cluster.network.cuts.append((set(cluster.hosts), set(cluster.nodes.values())))
     assert await outcomes(job, 2) == ["held", "held"]
     cluster.network.cuts.append((set(cluster.hosts), set(cluster.hosts)))
@@ -507,7 +508,15 @@ def test_a_new_leader_tells_no_outcome_before_it_can_release_the_older_snapshots
         job = Job(cluster, history, MODEL, Program(actions, 3, mirror=False, uses_all_hosts=True))
         await outcomes(job, 1)
         await asyncio.sleep(0.5)
-        cluster.network.cuts.append(({"coordinator0"}, {"host0", "host2"}))  # so only host1 hears the second outcome
+
+        def cut_once_sealed(sender: Process, _: str, message: Message) -> None:
+            saves = message.saves if isinstance(message, HostStatus) and sender.machine in hearing else []
+            if any(each.sealed_for and each.attempt.step == 2 for each in saves):
+                hearing.remove(sender.machine)
+                cluster.network.cuts.append(({"coordinator0"}, {sender.machine}))
+
+        hearing = {"host0", "host2"}
+        cluster.taps.append(cut_once_sealed)  # so only host1 hears the second outcome
         assert await job.on_outcome.until(lambda: len(job.outcomes) == 4, 5)
         cluster.power_off("coordinator0")
         cluster.network.cuts[:] = [({"host2"}, {"coordinator0"})]

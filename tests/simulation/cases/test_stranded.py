@@ -56,12 +56,12 @@ def test_it_is_freed_once_a_restart_gives_it_up_and_not_for_lack_of_memory(monke
         with monkeypatch.context() as patch:
             patch.setattr(memory, "available_bytes", lambda: 0)
             await asyncio.sleep(650)
-        assert has_a_snapshot(cluster)
+        assert cluster.host_folders.files("spill/host0/*/bytes") and not has_a_snapshot(cluster)
         for host in ("host1", "host2"):
             cluster.power_off(host)
         assert await step_of(new := restart(cluster, history), history, 15) == 1 and warnings_of(cluster, new)
         await asyncio.sleep(5)
-        assert not launches_on(cluster, "host0")
+        assert not launches_on(cluster, "host0") and not cluster.host_folders.files("spill/host0/**/*")
 
     play(script, SHAPE)
 
@@ -76,7 +76,7 @@ def test_it_outlasts_a_job_that_needs_its_memory(monkeypatch: pytest.MonkeyPatch
         job = Job(cluster, history, Model("other", (512, 512)), Program([Action("snapshot", after_seconds=5)], 1))
         await asyncio.sleep(4)
         assert has_a_snapshot(cluster)
-        assert "MiB of memory on this host" in (await outcomes(job, 1))[0]
+        assert await outcomes(job, 1) == ["held"] and not has_a_snapshot(cluster)
         heal(cluster)
         assert await step_of(restart(cluster, history), history, 60) == 2
 

@@ -1,4 +1,4 @@
-"""How the arenas of a host's workers become one stream of segments. Pure."""
+"""How the arenas of a host's workers become one part. Pure."""
 
 import hashlib
 import math
@@ -8,7 +8,6 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.format.segments import slice_spans
 from shardline.format.tables import pack_host_layout, unpack_layout
 from shardline.limits import SECTION_BYTES
 from shardline.native.copy import Copies
@@ -25,7 +24,6 @@ from shardline.plan.layout import (
     part_numbers,
     sizes_of,
 )
-from shardline.plan.save import segment_starts
 from shardline.rpc.host_channel import Arena
 
 
@@ -118,11 +116,11 @@ class HostLayout:
         found[rows[is_whole]], cut = taken[is_whole], np.searchsorted(self._cut, rows[~is_whole])
         found[len(self) + cut] += weighted(taken[~is_whole], self._part_numbers[cut])
 
-    def segments(self, arenas: Sequence[Arena], uploads: Mask) -> list[Ints]:
-        """Return each segment as rows of (pointer, size)."""
-        spans = np.column_stack([self._pointers(arenas, uploads), self._size[uploads]])
-        starts = segment_starts(int(spans[:, 1].sum()))
-        return [slice_spans(spans, start, starts.step) for start in starts]
+    def places(self, uploads: Mask) -> Ints:
+        """Where the bytes of these rows are, in the part's order, as rows of (worker, offset, size)."""
+        worker, offset, size = self._worker[uploads], self._offset[uploads], self._size[uploads]
+        firsts = np.flatnonzero(run_starts(worker, offset - starts_of(size)))
+        return np.column_stack([worker[firsts], offset[firsts], np.add.reduceat(size, firsts)])
 
     @cached_property
     def _has_twin(self) -> Mask:

@@ -1,28 +1,22 @@
-"""Copies a host's part of a snapshot into the memory of a partner host, which can then upload it in that host's place.
+"""Copies a host's sealed part of a snapshot into the memory of a partner host, which can then supply it as well."""
 
-A block's stored checksum depends on an id that is drawn at the upload, so the mirror has checksums of its own. The
-source makes them, and the partner checks them when the bytes arrive and again after it has uploaded them.
-"""
+from collections import Counter, deque
 
-from collections import Counter
+import numpy as np
 
-import msgspec
-
-from shardline.agent.save import freeing
-from shardline.agent.save.host_layout import HostLayout
-from shardline.agent.save.memory import require_room, until_room
-from shardline.agent.save.state import HostSaveState, Piece, Staging, StateOnHost
+from shardline.agent.save import memory
+from shardline.agent.save.room import Room
+from shardline.agent.save.sealed import InMemory, SealedPart
+from shardline.agent.save.state import HostSaveState, StateOnHost
 from shardline.errors import DataLossError, NotFoundError, UnavailableError
-from shardline.limits import ARENAS, MIB, QUEUED_SECONDS
-from shardline.native.library import crc64
-from shardline.protocol.coordinator_api import LaunchId
+from shardline.limits import ARENAS, BLOCK_BYTES, MIB, QUEUED_SECONDS
+from shardline.protocol.coordinator_api import LaunchId, SnapshotStatus
 from shardline.protocol.messages import Done
 from shardline.protocol.peer_api import BeginMirror, PutMirror
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_channel import Arena
 from shardline.rpc.server import sending_keepalives
-from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, maybe_in_thread, run_all
 
 PIECE_BYTES = 128 * MIB
@@ -32,165 +26,159 @@ _SILENCE_SECONDS = 2.5 * QUEUED_SECONDS
 _ROOM_SECONDS = 3.0
 """How long a mirror waits for an older one to be dropped. The partner may hear of the drop after the sender does."""
 _SPARE_BYTES = MIB // 4
-"""Extra room in each arena, so that it can be reused when plain values grow a little."""
+"""Extra room for each rank, so that an arena can be reused when plain values grow a little."""
 
 
-async def send(client: Client, launch: LaunchId, part: HostSaveState, partner: str) -> None:
+async def send(client: Client, launch: LaunchId, status: SnapshotStatus, part: SealedPart, partner: str) -> None:
     """Send the part to the partner. The partner itself tells the leader once it has every piece."""
-    assert part.status and part.layout is not None
-    arenas, pieces = part.arenas, _pieces(part.layout)
+    seal, content, checksums = part.seal, part.content, part.checksums
+    if not isinstance(content, InMemory) or checksums is None:
+        raise NotFoundError("Its part is not in memory any more.")
 
-    async def put(piece: Piece) -> None:
-        data = _bytes_of(arenas[piece.rank], piece)
-        if piece not in part.checksums:
-            checksum = await maybe_in_thread(piece.size, crc64, data)
-            if part.is_overwritten:  # after this point, an overwrite would fail the partner's check
-                raise DataLossError("A save has taken its arena.")
-            part.checksums[piece] = checksum
-        request = PutMirror(launch, part.attempt, piece.rank, piece.offset, part.checksums[piece])
+    async def put(address: int) -> None:
+        sums = checksums[address // BLOCK_BYTES : (address + pieces.step) // BLOCK_BYTES].tobytes()
+        request, data = PutMirror(launch, seal.id, address, sums), content.views(address, pieces.step)
         await client.call(partner, request, Done, payload=data, silence_seconds=_SILENCE_SECONDS)
 
-    begin = BeginMirror(launch, part.status, {rank: each.staged for rank, each in part.stagings.items()})
-    await client.call(partner, begin, Done, silence_seconds=_SILENCE_SECONDS)
+    pieces = _pieces(seal.size)
+    await client.call(partner, BeginMirror(launch, status, seal), Done, silence_seconds=_SILENCE_SECONDS)
     await run_all(map(put, pieces), _PIECES_AT_ONCE)
 
 
-async def is_intact(part: HostSaveState) -> bool:
-    """Whether the part's memory still matches the checksums that were made for its mirror, as far as there are any."""
-    arenas = part.arenas
-
-    async def check(piece: Piece, checksum: int) -> bool:
-        return await maybe_in_thread(piece.size, crc64, _bytes_of(arenas[piece.rank], piece)) == checksum
-
-    return all(await run_all((check(*each) for each in list(part.checksums.items())), _PIECES_AT_ONCE))
-
-
 class Mirrors:
-    """The parts that this host holds for others. They take at most as many sets of arenas as a worker has."""
+    """The parts that this host holds for others. They take at most as many arenas as a worker has."""
 
-    def __init__(self) -> None:
+    def __init__(self, room: Room) -> None:
         self.parts: list[HostSaveState] = []
-        self._missing: dict[HostSaveState, dict[tuple[int, int], Piece]] = {}
-        """By rank and offset, the pieces that nobody has begun to send."""
-        self._landing = Counter[HostSaveState]()
-        """How many pieces are being received into each part, which may have been dropped meanwhile."""
-        self._spare: list[list[Arena]] = []
-        self._layout: HostLayout | None = None
+        self._room = room
+        self._unsent: dict[HostSaveState, set[int]] = {}
+        """The addresses of the pieces that nobody has begun to send."""
+        self._lacking = Counter[HostSaveState]()
+        """How many pieces have yet to arrive intact."""
+        self._landing = Counter[Arena]()
+        """How many pieces are being received into each arena, whose part may have been dropped meanwhile."""
+        self._needless = deque[int](maxlen=ARENAS)
+        """The seals of parts that were here already when a new leader had them sent again."""
+        self._spare: list[Arena] = []
         self._dropped = Notifier()
 
     @property
     def size(self) -> int:
-        held = [list(part.arenas.values()) for part in self.parts]
-        return sum(arena.capacity for arenas in (*held, *self._spare) for arena in arenas)
+        return sum(arena.capacity for arena in {*self._spare}.union(*(part.arenas for part in self.parts)))
 
     async def make_room(self, request: BeginMirror, connection: Connection) -> None:
-        """If the part needs new arenas, wait for the memory of those that this agent has dropped."""
-        ranks, part = sorted(request.ranks), HostSaveState(request.status.attempt, is_mirror=True)
-        part.stagings = {rank: Staging(None, request.ranks[rank], None) for rank in ranks}
-        self._layout = layout = part.pack(self._layout)
-        self._drop_spare_unless_it_fits(layout.arena_sizes)
-        if not self._spare and freeing.pending_bytes():
+        """If the part needs a new arena that does not fit, wait for the memory that this agent can free."""
+        self._drop_spare_unless_it_fits(size := request.seal.size)
+        if not self._spare and size > memory.room(self._room.folders.memory):
             async with sending_keepalives(connection):
-                await until_room(sum(layout.arena_sizes))
+                await self._room.make()
 
     async def begin(self, request: BeginMirror) -> bool:
         """Return whether the part is complete already, as one with no bytes is."""
-        attempt, ranks = request.status.attempt, sorted(request.ranks)
-        for old in [each for each in self.parts if each.attempt == attempt and each.stagings.keys() & set(ranks)]:
-            if list(old.stagings) == ranks and old.state is not StateOnHost.STAGING and not old.is_unusable:
-                return True
-            self.drop(old)
+        attempt, seal = request.status.attempt, request.seal
+        if self._keep_or_drop_rivals(request):
+            self._needless.append(seal.id)
+            return True
         if not await self._dropped.until(lambda: len(self.parts) < ARENAS, _ROOM_SECONDS):
             raise UnavailableError(f"The partner holds {ARENAS} mirrors already.")
-        part = HostSaveState(attempt, is_mirror=True)
-        part.stagings = {rank: Staging(None, request.ranks[rank], None) for rank in ranks}
-        self._layout = layout = part.pack(self._layout)
-        for rank, arena in zip(ranks, self._take_arenas(layout.arena_sizes), strict=True):
-            arena.begin_overwriting()
-            # The source's times mean nothing on this host's clock.
-            changes = {"generation": arena.generation, "copied": None, "deadline": clock.now()}
-            part.stagings[rank] = Staging(None, msgspec.structs.replace(request.ranks[rank], **changes), arena)
-        part.status = request.status
+        part, arena = HostSaveState(attempt, is_mirror=True), self._take_arena(seal.size, len(seal.summary.ranks))
+        arena.begin_overwriting()
+        checksums = np.zeros(-(-seal.size // BLOCK_BYTES), np.uint64)
+        part.sealed, part.status = SealedPart(seal, InMemory.end_to_end(arena, seal.size), checksums), request.status
         self.parts.append(part)
-        self._missing[part] = {(piece.rank, piece.offset): piece for piece in _pieces(layout)}
+        self._needless = deque((each for each in self._needless if each != seal.id), ARENAS)
+        self._unsent[part] = set(_pieces(seal.size))
+        self._lacking[part] = len(self._unsent[part])
         return self._finish_if_complete(part)
 
     async def put(self, request: PutMirror, connection: Connection) -> bool:
         """Return whether this piece was the last of its part."""
-        part = next(
-            (each for each in self.parts if each.attempt == request.attempt and request.rank in each.stagings), None
-        )
-        if part is None:
-            raise NotFoundError("The partner has dropped this snapshot.")
-        if part.state is not StateOnHost.STAGING:  # a new leader has had it sent again
+        if request.seal in self._needless:
             return False
-        if (piece := self._missing[part].pop((request.rank, request.offset), None)) is None:
+        part = next((each for each in self.parts if each.sealed and each.sealed.seal.id == request.seal), None)
+        if part is None or (sealed := part.sealed) is None or sealed.checksums is None:
+            raise NotFoundError("The partner has dropped this snapshot.")
+        if (address := request.address) not in self._unsent.get(part, ()):
             raise NotFoundError("The partner expects no such piece.")
-        data = _bytes_of(part.arenas[piece.rank], piece)
-        self._landing[part] += 1
+        self._unsent[part].remove(address)
+        (arena,), size = sealed.content.arenas, min(_pieces(sealed.seal.size).step, sealed.seal.size - address)
+        self._landing[arena] += 1
         try:
             async with sending_keepalives(connection):
-                await connection.fetch_payload(data)
-            checksum = await maybe_in_thread(piece.size, crc64, data)
+                if arena.is_file:
+                    await maybe_in_thread(size, arena.allocate, address, size)
+                await connection.fetch_payload(arena.view[address : address + size])
+            checksums = await sealed.checksum(address, size)
         finally:
-            self._landing -= Counter([part])
-            self._recycle_if_idle(part)
-        if checksum != request.checksum:
+            self._landing -= Counter([arena])
+            if part not in self.parts:
+                self._recycle_if_idle(arena)
+        if checksums.tobytes() != request.checksums:
             raise DataLossError("A piece of the snapshot was damaged on its way to the partner.")
-        part.checksums[piece] = request.checksum
+        sealed.checksums[address // BLOCK_BYTES :][: len(checksums)] = checksums
+        self._lacking -= Counter([part])
         return self._finish_if_complete(part)
 
+    def adopt(self, part: HostSaveState) -> bool:
+        """Take a complete part that an earlier agent has left, unless this one has a mirror of those ranks by now."""
+        if is_new := not any(each.attempt == part.attempt and each.ranks == part.ranks for each in self.parts):
+            self.parts.append(part)
+            del self._spare[max(ARENAS - len(self.parts), 0) :]
+        return is_new
+
     def drop(self, part: HostSaveState) -> None:
+        arenas = [] if part.is_unusable else part.arenas
         part.move(StateOnHost.DONE)
         self.parts.remove(part)
-        del self._missing[part]
-        self._recycle_if_idle(part)
+        self._unsent.pop(part, None)
+        del self._lacking[part]
+        for arena in arenas:
+            self._recycle_if_idle(arena)
         self._dropped.fire()
+
+    def drop_spare(self) -> None:
+        self._spare.clear()
 
     def close(self) -> None:
         for part in list(self.parts):
             self.drop(part)
-        self._spare.clear()
+        self.drop_spare()
 
-    def _recycle_if_idle(self, part: HostSaveState) -> None:
-        """Keep a dropped part's arenas once no piece is landing in them, even if the part was never complete.
+    def _keep_or_drop_rivals(self, request: BeginMirror) -> bool:
+        """Return whether this part is here already, if under another seal. A leader may have called it held by that."""
+        ranks = request.seal.summary.ranks
+        for old in [each for each in self.parts if each.attempt == request.status.attempt and {*each.ranks} & {*ranks}]:
+            if old.ranks == ranks and old.sealed_for == request.seal.plan_digest:
+                return True
+            self.drop(old)
+        return False
 
-        A first mirror can run out of time because of its page faults. In new arenas, each retry would do so too.
+    def _recycle_if_idle(self, arena: Arena) -> None:
+        """Keep a dropped part's arena once no piece is landing in it, even if the part was never complete.
+
+        A first mirror can run out of time because of its page faults. In a new arena, each retry would do so too.
         """
-        is_idle = part.state is StateOnHost.DONE and part not in self._landing
-        if is_idle and not part.is_unusable and len(self.parts) + len(self._spare) < ARENAS:
-            self._spare.append(list(part.arenas.values()))
+        if arena not in self._landing and len(self.parts) + len(self._spare) < ARENAS and self._room.may_reuse(arena):
+            self._spare.append(arena)
 
     def _finish_if_complete(self, part: HostSaveState) -> bool:
-        if part.state is not StateOnHost.STAGING or part.layout is None or self._missing[part]:
-            return False
-        if is_complete := len(part.checksums) == len(_pieces(part.layout)):
+        if is_complete := part.state is StateOnHost.STAGING and not self._lacking[part]:
             part.move(StateOnHost.PACKED)
         return is_complete
 
-    def _drop_spare_unless_it_fits(self, sizes: list[int]) -> None:
-        self._spare = [
-            spare
-            for spare in self._spare
-            if len(spare) == len(sizes) and all(each.capacity >= size for each, size in zip(spare, sizes, strict=True))
-        ]
+    def _drop_spare_unless_it_fits(self, size: int) -> None:
+        self._spare = [each for each in self._spare if each.capacity >= size]
 
-    def _take_arenas(self, sizes: list[int]) -> list[Arena]:
-        """Old arenas are used again, since the first write to a page costs several times what receiving it does."""
-        self._drop_spare_unless_it_fits(sizes)
+    def _take_arena(self, size: int, ranks: int) -> Arena:
+        """An old arena is used again, since the first write to a page costs several times what receiving it does."""
+        self._drop_spare_unless_it_fits(size)
         if self._spare:
             return self._spare.pop(0)
-        require_room(sum(sizes), "Holding another host's part of a snapshot")
-        return [freeing.AgentArena.create("mirror", size + _SPARE_BYTES) for size in sizes]
+        memory.require_room_for_mirror(size, self._room.folders.memory)
+        return self._room.new_arena(size + ranks * _SPARE_BYTES)
 
 
-def _pieces(layout: HostLayout) -> list[Piece]:
-    return [
-        Piece(rank, offset, min(PIECE_BYTES, size - offset))
-        for rank, size in zip(layout.ranks, layout.arena_sizes, strict=True)
-        for offset in range(0, size, PIECE_BYTES)
-    ]
-
-
-def _bytes_of(arena: Arena, piece: Piece) -> memoryview:
-    return arena.view[piece.offset : piece.offset + piece.size]
+def _pieces(size: int) -> range:
+    """The addresses at which a part is cut for its way. Even a small one is cut, since each piece has one thread."""
+    blocks = -(-size // (_PIECES_AT_ONCE * BLOCK_BYTES))
+    return range(0, size, min(max(blocks * BLOCK_BYTES, MIB), PIECE_BYTES))

@@ -1,5 +1,6 @@
 """The saves and snapshots of one launch on this host. The leader decides, and the host obeys its `LaunchView`."""
 
+import asyncio
 import logging
 from collections import deque
 from collections.abc import Callable
@@ -7,17 +8,20 @@ from collections.abc import Callable
 import msgspec
 
 from shardline.agent.context import AgentContext
-from shardline.agent.save import mirror
+from shardline.agent.save import files, mirror
+from shardline.agent.save.folder import HostFolder
 from shardline.agent.save.host_layout import HostLayout
+from shardline.agent.save.keeping import FoundPart, Keeper
 from shardline.agent.save.memory import require_room_for_snapshots
+from shardline.agent.save.sealed import TAKEN, CopyLostError, Lost, require_not_overwritten
 from shardline.agent.save.state import HostSaveState, Staging, StateOnHost
 from shardline.agent.save.upload import Uploader, fingerprints
-from shardline.errors import DataLossError, ShardlineError, StagingError
+from shardline.errors import ShardlineError, StagingError
 from shardline.format.records import Attempt, SaveId, SaveOutcome, Status
 from shardline.format.timeline import HostTrace
 from shardline.limits import ARENAS, JOB_REQUEST_BYTES_MAX, MIB
 from shardline.plan.ranks import name_ranks
-from shardline.protocol.agent_api import Decided, Uploading
+from shardline.protocol.agent_api import Decided, NoRoom, Uploading
 from shardline.protocol.coordinator_api import (
     HostSave,
     LaunchId,
@@ -35,7 +39,6 @@ from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
 
-_TAKEN = "A save found no free arena, and took that of this snapshot."
 _DESCRIBED_KEPT = 64
 _PARTS_BYTES_MAX = JOB_REQUEST_BYTES_MAX - MIB
 """What a status may spend on layouts and fingerprints."""
@@ -51,7 +54,8 @@ class HostSaves:
     ) -> None:
         """`members` lists the host's workers that have been admitted. `report_status` takes whether it is urgent."""
         self.own: dict[Attempt, HostSaveState] = {}
-        self.mirrors = mirror.Mirrors()
+        self.mirrors = mirror.Mirrors(context.room)
+        self.keeper = Keeper(launch, context.room.folders.memory, members)
         self.refusals: list[SaveOutcome] = []
         """The outcomes of the attempts that this host or its workers have aborted for good."""
         self.is_draining = False
@@ -64,10 +68,12 @@ class HostSaves:
         self._members = members
         self._report_status = report_status
         self._view: LaunchView | None = None
+        self._partner = ""
         self._uploader = Uploader(context, launch, lambda: self._view.nodes if self._view else NodeSet({}, 0))
         self._background = TaskScope()
         self._layout: HostLayout | None = None
         self._share_with_room = 0
+        self._making_room: asyncio.Future[str] | None = None
 
     def parts(self) -> list[HostSaveState]:
         return [*self.own.values(), *self.mirrors.parts]
@@ -82,10 +88,40 @@ class HostSaves:
         parts = (part for part in self.parts() if part.upload == upload)
         return sum(part.span_recorder.stats.total_bytes - part.bytes_before_upload for part in parts)
 
-    async def close(self) -> None:
-        """The memory goes now. Left to the collection of garbage, it could keep the next launch from starting."""
+    @property
+    def bytes_in_memory(self) -> int:
+        """Those of its snapshots."""
+        own = {arena for part in self.own.values() if part.attempt.is_snapshot for arena in part.arenas}
+        return sum(arena.capacity for arena in own) + self.mirrors.size
+
+    async def spill(self, folder: HostFolder) -> None:
+        """Free the memory of a launch with no workers left. No snapshot is held until all its parts are sealed."""
+        for part in [each for each in self.mirrors.parts if each.state is StateOnHost.STAGING]:
+            self.mirrors.drop(part)
+        self.mirrors.drop_spare()
+        for part in (each for each in self.parts() if each.attempt.is_snapshot):
+            if not (part.status or part.may_have_reported or part.is_unusable):
+                self._give_up(part, "Its host needed the memory before all ranks had staged it.")
+            if part.failure and part.is_unusable:
+                part.let_go_of_arenas(Lost(part.failure.outcome.reason))
+        while sealed := [each for each in self.parts() if each.is_sealed_snapshot and each.arenas]:
+            await self.keeper.spill(sealed[0], folder)
+            self.mirrors.drop_spare()
+            self._report_status(False)
+
+    async def close(self, keeps_files: bool = False) -> None:
+        """The memory goes now. Left to the collection of garbage, it could keep the next launch from starting.
+
+        With `keeps_files`, the parts that are in files stay there for the next agent.
+        """
+        for found in [] if keeps_files else self.keeper.found:
+            found.home.remove()
+        self.keeper.found.clear()
+        for part in self.parts() if keeps_files else []:
+            part.home = None
         self.mirrors.close()
-        self.own.clear()
+        while self.own:
+            self.own.popitem()[1].move(StateOnHost.DONE)
         await self._background.close()
 
     def stage(self, rank: int, staging: Staging, trouble: Exception | None = None) -> None:
@@ -100,7 +136,7 @@ class HostSaves:
             self._give_up(part, f"The agent of host {self._context.host!r} is about to stop.", "skipped")
         for other in list(self.own.values()):
             if other.attempt.is_snapshot and not other.is_unusable and other.is_overwritten:
-                self._give_up(other, _TAKEN, "skipped")
+                self._give_up(other, TAKEN, "skipped")
         self._report_status(self._has_everyone(part))
 
     def withdraw(self, attempt: Attempt, withdrawal: Withdrawal) -> None:
@@ -129,7 +165,8 @@ class HostSaves:
                 try:
                     self._layout = part.pack(self._layout)
                     _require_reportable(part, self._layout)
-                    self._require_room(part)
+                    if not self._has_room(part):
+                        continue
                 except _TooManyNamesError as error:
                     part.layout = None
                     self._give_up(part, str(error), is_invalid=True)
@@ -142,6 +179,7 @@ class HostSaves:
 
     def describe(self) -> list[HostSave]:
         """Most snapshots are never uploaded, so their timelines are left out until then."""
+        self.keeper.keep(self.parts())
         self._described += [part.attempt for part in self.parts() if part.attempt not in self._described]
         return [
             part.describe(
@@ -155,7 +193,9 @@ class HostSaves:
         self._conclude_decided(view, snapshots=False)
 
     def follow(self, view: LaunchView, partner: str) -> None:
-        self._view = view
+        self._view, self._partner = view, partner
+        for found in self.keeper.take_found(view.roster):
+            self._adopt(found)
         # Return old arenas before announcing outcomes, so that a rank which waits for an outcome then has a free arena.
         self._conclude_decided(view, snapshots=True)
         statuses = {status.attempt: status for status in view.snapshots}
@@ -167,8 +207,10 @@ class HostSaves:
             if status := statuses.get(part.attempt):
                 part.learn(status)
             if part.state is not StateOnHost.STAGING and not part.is_unusable:
+                self._follow_plan(part, status.plan_digest if status else b"")
                 self._follow_upload(part, view)
-                self._follow_mirror(part, view, partner)
+                self._follow_mirror(part, view)
+        self.keeper.keep(self.parts())
 
     def give_up_unreported(self, reason: Callable[[Attempt], str]) -> None:
         """End saves and snapshots when the leader cannot be asked.
@@ -191,11 +233,65 @@ class HostSaves:
             if part.attempt.is_snapshot == snapshots and (part.attempt in outcomes or view.fenced):
                 self._conclude(part, outcomes.get(part.attempt) or SaveOutcome(part.attempt, "failed", view.fenced))
 
+    def _adopt(self, found: FoundPart) -> None:
+        """Hold a part that an earlier agent has left. The leader hears of it at once, and of any damage afterwards.
+
+        A restart would not wait for gigabytes to be checked first, and an upload checks every block anyway.
+        """
+
+        async def check() -> None:
+            try:
+                require_not_overwritten(sealed)
+                sealed.require_intact(0, await sealed.take_checksums())
+            except CopyLostError as error:
+                log.warning("The part in %s is of no use. %s", found.home.path, error)
+                if part.sealed is sealed:
+                    self._give_up(part, f"The part of {name_ranks(part.ranks)} has not outlived its agent. {error}")
+
+        standing, sealed = found.description.standing, files.open_part(*found)
+        part = HostSaveState(attempt := standing.status.attempt, standing.is_mirror)
+        part.sealed, part.status, part.home, part.may_have_reported = sealed, standing.status, found.home, True
+        part.move(StateOnHost.PACKED)
+        if not (self.mirrors.adopt(part) if part.is_mirror else self._adopt_own(part)):
+            return found.home.remove()
+        log.info("Found step %d of %r, for %s", attempt.step, self._launch.run, name_ranks(part.ranks))
+        self._background.spawn(check())
+        return self._report_status(True)
+
+    def _adopt_own(self, part: HostSaveState) -> bool:
+        """Workers that live may have repeated their stagings already."""
+        if old := self.own.get(part.attempt):
+            if old.sealed or old.is_unusable or not {*old.ranks} <= {*part.ranks}:
+                return False
+            old.move(StateOnHost.DONE)
+            for rank, staging in old.stagings.items():
+                part.add(rank, staging)
+        self.own[part.attempt] = part
+        return True
+
+    def _follow_plan(self, part: HostSaveState, plan_digest: bytes) -> None:
+        """Seal a snapshot as soon as it is whole. If it is mirrored, the partner's word tells the leader of that."""
+
+        async def run() -> None:
+            try:
+                await self._uploader.seal(part, plan_digest)
+            except Exception as error:
+                self._give_up(part, f"The part of {name_ranks(part.ranks)} was not sealed. {_explain(error)}")
+            else:
+                assert self._view
+                self._follow_mirror(part, self._view)
+                if not part.partner:
+                    self._report_status(True)
+
+        if part.sealing and part.sealing[0] != plan_digest:
+            part.stop_sealing()
+        if plan_digest and part.layout is not None and not part.sealing:
+            part.sealing = plan_digest, self._background.spawn(run())
+
     def _follow_upload(self, part: HostSaveState, view: LaunchView) -> None:
         upload = view.upload
-        assert part.layout is not None
         if upload and upload.attempt == part.attempt:
-            if part.upload != upload and (not part.is_mirror or part.layout.digest in view.fallbacks):
+            if part.upload != upload and (not part.is_mirror or part.layout_digest in view.fallbacks):
                 self._begin_upload(part, upload)
         elif part.attempt.is_snapshot and part.state is StateOnHost.UPLOADING and (upload or view.commit_failure):
             part.move(StateOnHost.PACKED)  # its commit has failed, or another has replaced it
@@ -205,13 +301,10 @@ class HostSaves:
         async def run() -> None:
             try:
                 report = await self._uploader.upload(upload, part)
-                is_intact = await mirror.is_intact(part)
-                if part.is_overwritten or not is_intact:
-                    raise _CopyLostError(_TAKEN if part.is_overwritten else "Its copy in memory is damaged.")
             except Exception as error:
-                part.uploading, serial = None, None if isinstance(error, _CopyLostError) else upload.serial
+                part.uploading, serial = None, None if isinstance(error, CopyLostError) else upload.serial
                 part.move(StateOnHost.PACKED)
-                reason = f"The upload of {name_ranks(part.stagings)} failed. {_explain(error)}"
+                reason = f"The upload of {name_ranks(part.ranks)} failed. {_explain(error)}"
                 self._give_up(part, reason, serial=serial)
             else:
                 part.move(StateOnHost.REPORTED)
@@ -226,19 +319,22 @@ class HostSaves:
         if not part.attempt.is_snapshot:
             part.tell_workers(Uploading(part.attempt))
 
-    def _follow_mirror(self, part: HostSaveState, view: LaunchView, partner: str) -> None:
+    def _follow_mirror(self, part: HostSaveState, view: LaunchView) -> None:
         async def run() -> None:
+            assert part.status and part.sealed
             try:
-                await mirror.send(self._context.client, self._launch, part, partner)
+                await mirror.send(self._context.client, self._launch, part.status, part.sealed, partner)
             except Exception as error:
                 log.warning("Step %d was not mirrored to %s. %s", part.attempt.step, partner, _explain(error))
                 part.has_mirror_failed = True
                 self._report_status(True)
 
+        partner = self._partner
         if view.mirroring != part.attempt or part.is_mirror or not part.status:
             if part.status and part.status.outcome:  # otherwise a new leader may yet count it
                 part.stop_mirroring()
-        elif partner and partner != part.partner:
+        elif partner and partner != part.partner and part.sealed:
+            self.keeper.keep([part])
             part.stop_mirroring()
             part.partner, part.mirroring = partner, self._background.spawn(run())
 
@@ -253,12 +349,15 @@ class HostSaves:
             if part.stagings is stagings:  # otherwise one more worker has come, and it is packed again
                 part.fingerprints = found
 
-    def _require_room(self, part: HostSaveState) -> None:
-        """Check for memory at the first snapshot and when the state grows, before more arenas and mirrors take it."""
+    def _has_room(self, part: HostSaveState) -> bool:
+        """Check for memory at the first snapshot and when the state grows, before more arenas and mirrors take it.
+
+        Return False while room is being made, and raise if that has not been enough.
+        """
         assert part.layout is not None
         share = sum(part.layout.arena_sizes)
         if not part.attempt.is_snapshot or part.may_have_reported or share <= self._share_with_room:
-            return
+            return True
         members = self._members()
         is_mirrored = all(each.mirror and each.world_size > len(part.stagings) for each in members)
         taken = max(share * len(self.own), ARENAS * self._share_with_room)
@@ -267,11 +366,21 @@ class HostSaves:
             taken = max(taken, sum(each.staged.arenas * size for each, size in sizes))
         taken += self.mirrors.size
         try:
-            require_room_for_snapshots(share, taken, is_mirrored)
-        except StagingError:
-            self._context.free_spare_memory()
-            require_room_for_snapshots(share, taken, is_mirrored)
-        self._share_with_room = share
+            require_room_for_snapshots(share, taken, is_mirrored, self._context.room.folders.memory)
+        except StagingError as error:
+            if self._making_room is None:
+                self._making_room = self._context.room.make()
+                self._making_room.add_done_callback(lambda _: self._report_status(True))
+            if not self._making_room.done():
+                return False
+            made, self._making_room = self._making_room, None
+            reason = f"{made.result()} {error}".strip()
+            for staging in part.stagings.values() if made.result() else ():
+                if staging.channel:
+                    staging.channel.send(NoRoom(reason))
+            raise StagingError(reason) from None
+        self._share_with_room, self._making_room = share, None
+        return True
 
     def _give_up(
         self,
@@ -320,10 +429,6 @@ class HostSaves:
 
     def _has_everyone(self, part: HostSaveState) -> bool:
         return all(member.rank in part.stagings for member in self._members() if not member.left)
-
-
-class _CopyLostError(DataLossError):
-    """This host's copy of a snapshot is of no more use, also for a later upload."""
 
 
 class _TooManyNamesError(Exception):

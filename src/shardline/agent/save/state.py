@@ -1,10 +1,15 @@
 """One host's part of a save or a snapshot, from the first worker that stages it until its arenas are given back."""
 
 import asyncio
+import math
 from enum import Enum, auto
 from typing import NamedTuple
 
+import msgspec
+
+from shardline.agent.save.folder import PartFolder
 from shardline.agent.save.host_layout import HostLayout
+from shardline.agent.save.sealed import Lost, OnDisk, SealedPart
 from shardline.agent.tracing import SpanRecorder
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.format.records import Attempt
@@ -53,14 +58,6 @@ class Staging(NamedTuple):
     """None if this agent could not map it."""
 
 
-class Piece(NamedTuple):
-    """The unit in which a part is checksummed and mirrored."""
-
-    rank: int
-    offset: int
-    size: int
-
-
 class HostSaveState:
     def __init__(self, attempt: Attempt, is_mirror: bool = False) -> None:
         self.attempt = attempt
@@ -81,23 +78,57 @@ class HostSaveState:
         """Until an agent reports the upload, the save cannot commit, so this host may fail it without the leader."""
         self.status: SnapshotStatus | None = None
         self.fingerprints: Fingerprints | None = None
-        self.checksums: dict[Piece, int] = {}
-        """The checksums of the mirror's pieces. The host that staged the bytes makes them."""
+        self.sealed: SealedPart | None = None
+        """A mirror, and a part that was found or spilled, have this in place of a layout."""
+        self.sealing_lock = asyncio.Lock()
+        self.sealing: tuple[bytes, asyncio.Task[None]] | None = None
+        """The plan for which it is being sealed, and the task that does so."""
+        self.home: PartFolder | None = None
+        """Where its files are. They go when the part does."""
+        self.last_standing = b""
+        """What those files say besides the seal."""
+        self.spilling: asyncio.Task[None] | None = None
         self.partner = ""
         self.mirroring: asyncio.Task[None] | None = None
         self.has_mirror_failed = False
 
     @property
     def deadline(self) -> float:
-        return min(staging.staged.deadline for staging in self.stagings.values())
+        """Another agent's deadline means nothing on this one's clock."""
+        return min((staging.staged.deadline for staging in self.stagings.values()), default=math.inf)
 
     @property
-    def sequence(self) -> int:
-        return next(iter(self.stagings.values())).staged.sequence
+    def ranks(self) -> list[int]:
+        return self.sealed.seal.summary.ranks if self.sealed else list(self.stagings)
 
     @property
-    def arenas(self) -> dict[int, Arena]:
-        return {rank: each.arena for rank, each in self.stagings.items() if each.arena}
+    def layout_digest(self) -> bytes:
+        """Empty until the part is packed."""
+        if self.state is StateOnHost.STAGING:
+            return b""
+        if self.sealed:
+            return self.sealed.seal.summary.layout_digest or b""
+        return b"" if self.layout is None else self.layout.digest
+
+    @property
+    def packed_layout(self) -> bytes:
+        return self.sealed.seal.layout if self.sealed else b"" if self.layout is None else self.layout.layout
+
+    @property
+    def staged_arenas(self) -> list[Arena]:
+        return [each.arena for each in self.stagings.values() if each.arena]
+
+    @property
+    def arenas(self) -> list[Arena]:
+        return self.sealed.content.arenas if self.sealed else self.staged_arenas
+
+    @property
+    def is_sealed_snapshot(self) -> bool:
+        return bool(self.sealed and self.status) and self.state is not StateOnHost.STAGING and not self.is_unusable
+
+    @property
+    def sealed_for(self) -> bytes:
+        return self.sealed.seal.plan_digest if self.sealed and self.is_sealed_snapshot else b""
 
     @property
     def is_overwritten(self) -> bool:
@@ -128,7 +159,34 @@ class HostSaveState:
                 self.uploading.cancel()
         if state in (StateOnHost.STAGING, StateOnHost.DONE):
             self.layout, self.upload, self.fingerprints = None, None, None
-            self.stop_mirroring()
+            self.stop_sealing()
+            self.replace_seal(None)
+
+    def replace_seal(self, sealed: SealedPart | None) -> None:
+        self.stop_mirroring()
+        self._remove_files()
+        if self.spilling:
+            self.spilling.cancel()
+        self.sealed = sealed
+
+    def let_go_of_arenas(self, instead: OnDisk | Lost) -> None:
+        """Its workers have gone, and its bytes are elsewhere or of no more use."""
+        self.stagings = {rank: each._replace(arena=None) for rank, each in self.stagings.items()}
+        self.has_mirror_failed |= bool(self.mirroring and not self.mirroring.done())
+        self.stop_mirroring()
+        self._remove_files()
+        if self.sealed:
+            self.layout, self.sealed.content = None, instead
+
+    def _remove_files(self) -> None:
+        if self.home:
+            self.home.remove()
+        self.home, self.last_standing = None, b""
+
+    def stop_sealing(self) -> None:
+        if self.sealing:
+            self.sealing[1].cancel()
+        self.sealing = None
 
     def stop_mirroring(self) -> None:
         if self.mirroring:
@@ -136,7 +194,9 @@ class HostSaveState:
         self.partner, self.mirroring = "", None
 
     def add(self, rank: int, staging: Staging) -> None:
-        self.move(StateOnHost.STAGING)
+        """A worker that has connected again only repeats what a seal has already."""
+        if not (self.is_sealed_snapshot and rank in self.ranks):
+            self.move(StateOnHost.STAGING)
         self.stagings = dict(sorted((self.stagings | {rank: staging}).items()))
         self.may_have_reported |= staging.staged.repeated
         if self.status and staging.channel:
@@ -169,27 +229,37 @@ class HostSaveState:
         self.span_recorder.note_copies(copies, are_all=ranks <= self.stagings.keys())
         return self.span_recorder.host_trace(host, ranks | self.stagings.keys())
 
-    def describe(self, host_trace: HostTrace | None, is_urgent: bool) -> HostSave:
+    def summary(self) -> HostSave:
+        """What any holder of the part says of it."""
+        if self.sealed:
+            return self.sealed.seal.summary
         everyone = [staging.staged for staging in self.stagings.values()]
         return HostSave(
             self.attempt,
-            list(self.stagings),
-            self.deadline - clock.now(),
+            self.ranks,
+            seconds_left=0,
             latecomers=sum(each.late for each in everyone),
             resumed=list(dict.fromkeys(each.resumed for each in everyone)),
-            layout_digest=self.layout.digest
-            if self.layout is not None and self.state is not StateOnHost.STAGING
-            else None,
+            layout_digest=self.layout_digest,
+            sequence=everyone[0].sequence,
+            stall_seconds=max(each.stall_seconds for each in everyone),
+            withdrawal=self.withdrawal,
+            previous=list(dict.fromkeys(each.previous for each in everyone)),
+        )
+
+    def describe(self, host_trace: HostTrace | None, is_urgent: bool) -> HostSave:
+        return msgspec.structs.replace(
+            self.summary(),
+            attempt=self.attempt,
+            seconds_left=self.deadline - clock.now() if self.stagings else 0,
+            layout_digest=self.layout_digest or None,
             report=self.report,
             host_trace=host_trace,
-            sequence=self.sequence,
             failure=self.failure,
             status=self.status,
             is_mirror=self.is_mirror,
             has_mirror_failed=self.has_mirror_failed,
             is_urgent=is_urgent,
-            stall_seconds=max(each.stall_seconds for each in everyone),
-            withdrawal=self.withdrawal,
-            previous=[] if self.is_mirror else list(dict.fromkeys(each.previous for each in everyone)),
             fingerprints=None if self.status else self.fingerprints,
+            sealed_for=self.sealed_for,
         )

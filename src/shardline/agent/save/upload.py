@@ -1,4 +1,4 @@
-"""Writes a host's part of a save to the storage nodes, from its workers' arenas or from a mirror of them."""
+"""Seals a host's part of a save, and writes a sealed part to the storage nodes, whoever has sealed it."""
 
 import asyncio
 from collections.abc import Callable
@@ -6,12 +6,14 @@ from collections.abc import Callable
 import numpy as np
 
 from shardline.agent.context import AgentContext
+from shardline.agent.save.sealed import InMemory, SealedPart, require_not_overwritten
 from shardline.agent.save.state import HostSaveState
 from shardline.agent.save.warm_cache import StagedSegment
-from shardline.errors import CatalogLostError, UnavailableError
+from shardline.errors import CatalogLostError, DataLossError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS, SEGMENTS_AT_ONCE
 from shardline.plan.boxes import Ints, Mask
+from shardline.plan.save import segment_starts
 from shardline.protocol.coordinator_api import (
     Fingerprints,
     GetUploadAssignment,
@@ -21,8 +23,10 @@ from shardline.protocol.coordinator_api import (
     UploadGrant,
     UploadResult,
 )
+from shardline.protocol.peer_api import Seal
+from shardline.runtime import clock
 from shardline.runtime.tasks import maybe_in_thread, run_all
-from shardline.storage.writer import SegmentWriter
+from shardline.storage.writer import SegmentWriter, Written
 
 
 class Uploader:
@@ -32,24 +36,54 @@ class Uploader:
         self._nodes = nodes
         self._assignments: dict[tuple[bytes, bytes], UploadAssignmentReply] = {}
 
+    async def seal(self, part: HostSaveState, plan_digest: bytes) -> SealedPart:
+        """Seal the part, unless it is sealed for this plan already."""
+        async with part.sealing_lock:
+            if part.sealed and part.sealed.seal.plan_digest == plan_digest:
+                return part.sealed
+            if (layout := part.layout) is None:
+                raise DataLossError("It was sealed for another plan.")
+            assignment = await self._assignment(GetUploadAssignment(self._launch, plan_digest, layout.digest))
+            generations = [each.staged.generation for each in part.stagings.values()]
+            places = layout.places(_unpack_bits(assignment.uploads, len(layout)))
+            content = InMemory(part.staged_arenas, places, generations)
+            found = part.fingerprints or await fingerprints(part, _unpack_bits(assignment.hashes, len(layout)))
+            seal = Seal(clock.new_id(), content.size, plan_digest, layout.layout, found, part.summary())
+            sealed = SealedPart(seal, content)
+            if part.attempt.is_snapshot:
+                sealed.checksums = await sealed.take_checksums()
+            require_not_overwritten(sealed)  # after this point, an overwrite would fail the checksums
+            part.replace_seal(sealed)
+            return sealed
+
     async def upload(self, upload: UploadGrant, part: HostSaveState) -> UploadResult:
-        layout, arenas = part.layout, list(part.arenas.values())
-        assert layout is not None
-        assignment = await self._assignment(GetUploadAssignment(self._launch, upload.plan_digest, layout.digest))
+        assignment = await self._assignment(GetUploadAssignment(self._launch, upload.plan_digest, part.layout_digest))
         (span_recorder := part.span_recorder).begin("uploading")
-        uploads, save = _unpack_bits(assignment.uploads, len(layout)), SaveId(self._launch.run, upload.serial)
-        segments = layout.segments(arenas, uploads)
+        sealed, save = await self.seal(part, upload.plan_digest), SaveId(self._launch.run, upload.serial)
+        context, seal, starts = self._context, sealed.seal, segment_starts(sealed.seal.size)
         writer = SegmentWriter(
-            self._context.client, self._context.coding_buffers, save, self._nodes, span_recorder.stats
+            context.client, context.coding_buffers, save, self._nodes, span_recorder.stats, sealed.read, seal.id
         )
+        segments = (np.array([[start, min(starts.step, seal.size - start)]]) for start in starts)
         written = await writer.write_all(segments, assignment.first_segment, SEGMENTS_AT_ONCE)
-        stored = {each.segment: StagedSegment(each.spans, each.checksums) for each in written}
-        samples, deviations = await fingerprints(part, _unpack_bits(assignment.hashes, len(layout)))
-        span_recorder.size = sum(segment.size for segment in stored)
+        require_not_overwritten(sealed)
+        for each in written:
+            sealed.require_intact(each.segment.address, each.checksums)
+        span_recorder.size = seal.size
         span_recorder.finish()
-        if warm_address := self._context.warm_address:
-            self._context.warm_cache.keep(self._launch, save, arenas, stored)
-        return UploadResult(upload, list(stored), samples, warm_address, deviations)
+        samples, deviations = seal.fingerprints
+        warm_address = self._keep_warm(save, sealed, written)
+        return UploadResult(upload, [each.segment for each in written], samples, warm_address, deviations)
+
+    def _keep_warm(self, save: SaveId, sealed: SealedPart, written: list[Written]) -> str:
+        if not (self._context.warm_address and isinstance(content := sealed.content, InMemory)):
+            return ""
+        stored = {
+            segment: StagedSegment(content.spans(segment.address, segment.size), checksums)
+            for segment, _, checksums in written
+        }
+        self._context.warm_cache.keep(self._launch, save, content.arenas, stored)
+        return self._context.warm_address
 
     async def _assignment(self, request: GetUploadAssignment) -> UploadAssignmentReply:
         """Cache the last two assignments, since a host that also uploads a mirror has two parts."""
@@ -65,7 +99,7 @@ class Uploader:
 
 async def fingerprints(part: HostSaveState, has_copies: Mask) -> Fingerprints:
     """Return what the leader compares: the workers' fingerprints, completed with those of the staged bytes."""
-    layout, arenas = part.layout, list(part.arenas.values())
+    layout, arenas = part.layout, part.staged_arenas
     assert layout is not None
     found = layout.samples([staging.staged.samples for staging in part.stagings.values()])
 

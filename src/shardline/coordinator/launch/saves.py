@@ -338,7 +338,12 @@ class Saves:
     def statuses(self) -> list[SnapshotStatus]:
         """An outcome waits for the release of the older snapshots, since a rank that hears it needs a free arena."""
         return [
-            SnapshotStatus(each.attempt, each.sequence, None if self._keeps_all_snapshots else each.outcome)
+            SnapshotStatus(
+                each.attempt,
+                each.sequence,
+                None if self._keeps_all_snapshots else each.outcome,
+                each.plan.digest if each.plan else b"",
+            )
             for each in self.snapshots()
         ]
 
@@ -346,8 +351,8 @@ class Saves:
         return [*rules.outcomes(self.record), *self._news]
 
     def upload_assignment(self, request: GetUploadAssignment) -> UploadAssignmentReply:
-        plan = save.plan if (save := self.opened()) else None
-        if plan is None or plan.digest != request.plan_digest or request.layout_digest not in plan.assignments:
+        plan = {each.plan.digest: each.plan for each in self.live.values() if each.plan}.get(request.plan_digest)
+        if plan is None or request.layout_digest not in plan.assignments:
             raise UnavailableError("the plan for this save is not ready")
         assignment = plan.assignments[request.layout_digest]
         return UploadAssignmentReply(
@@ -436,6 +441,8 @@ class Saves:
             return self._why_upload_fails(save) or await self._open(save)
         elif save.state is StateOnLeader.UPLOADING:
             return await self._follow_upload(save)
+        elif save.state is StateOnLeader.STAGED and save.barrier.is_complete and not save.outcome:
+            await self._planner.plan(save, self.live.values())  # under a new leader, hosts may have yet to seal it
         return None
 
     async def _collect(self, save: LeaderSave) -> SaveOutcome | None:

@@ -40,7 +40,8 @@ class Mirroring:
         for snapshot in pending:
             snapshot.outcome = self._outcome(snapshot, now) or ("staged" if snapshot.sequence < decided else None)
             self._failures += snapshot.outcome == "staged" and snapshot.attempt == self.attempt
-        following = next((each for each in pending if not each.outcome and each.barrier.is_complete), None)
+        undecided = (each for each in pending if not each.outcome and each.barrier.is_complete)
+        following = next(filter(self._needs_mirrors, undecided), None)
         if following is None:
             self.attempt, self.partners = None, {}
         elif following.attempt != self.attempt:
@@ -49,19 +50,22 @@ class Mirroring:
 
     def _outcome(self, snapshot: LeaderSave, now: float) -> SnapshotOutcome | None:
         barrier, membership = snapshot.barrier, self._membership
-        if not membership.wants_mirror or barrier.why_withdrawn:
+        if barrier.why_withdrawn:
             return "staged"
         if not barrier.is_complete:  # the hosts have yet to tell a new leader of it
             return "staged" if barrier.seconds_awaited(now) > LOST_HOST_SECONDS else None
-        # An agent that has replaced a dead one holds the same arenas, so two holders need not be two copies.
-        kinds = ({each.is_mirror for each in barrier.able_holders(part)} for part in barrier.parts.values())
-        if all(len(each) >= min(2, len(barrier.parts)) for each in kinds):
-            return "held"
-        is_stuck = snapshot.attempt == self.attempt and (
-            not self.partners or any(membership.silence(agent, now) > SILENT_MIRROR_SECONDS for agent in self.partners)
-        )
+        if barrier.is_sealed(self._needs_mirrors(snapshot)):
+            return "held" if membership.wants_mirror else "staged"
+        if self._needs_mirrors(snapshot):
+            is_silent = any(membership.silence(agent, now) > SILENT_MIRROR_SECONDS for agent in self.partners)
+            is_stuck = snapshot.attempt == self.attempt and (is_silent or not self.partners)
+        else:
+            is_stuck = bool(barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
         is_late = now - barrier.began > _MIRROR_SECONDS
         return "staged" if snapshot.has_mirror_failed or barrier.failures or is_stuck or is_late else None
+
+    def _needs_mirrors(self, snapshot: LeaderSave) -> bool:
+        return self._membership.wants_mirror and len(snapshot.barrier.parts) > 1
 
     def _ring(self, snapshot: LeaderSave, now: float) -> dict[int, str]:
         """Partners are half the job apart, and so seldom in one rack. After a failure, every host gets another.

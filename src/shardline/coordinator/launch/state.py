@@ -366,5 +366,6 @@ class LaunchState:
             is_forgotten=bool(fenced) and self._launch is None,
             barred_sequence=self.saves.unawaited_sequence(clock.now()),
             summons=self.saves.summons,
+            roster=launch.roster,
             hindrance=no_majority or (self._rescue.hindrance if self._rescue else ""),
         )

@@ -1,0 +1,142 @@
+"""A sealed part as files: a description, and either links to its arenas or a copy of its bytes.
+
+The description is written last and replaced whole. So a part that has an intact one is complete, and any other is not.
+"""
+
+import contextlib
+import errno
+import fcntl
+import os
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from shardline.agent.save import freeing, memory
+from shardline.agent.save.folder import HostFolder, PartFolder
+from shardline.agent.save.sealed import CopyLostError, InMemory, Lost, OnDisk, SealedPart
+from shardline.errors import DataLossError, VersionError
+from shardline.format.checksums import with_crc, without_crc
+from shardline.format.parsing import parse
+from shardline.limits import SECTION_BYTES
+from shardline.protocol import PROTOCOL_VERSION
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
+from shardline.protocol.peer_api import Seal
+from shardline.rpc.host_channel import SharedMemory
+from shardline.runtime.tasks import in_thread
+
+_DESCRIPTION, _BYTES = "description", "bytes"
+
+
+class Standing(msgspec.Struct):
+    """What the holder knows of a part besides its seal. It must tell the leader the same as the agent before it did."""
+
+    launch: LaunchId
+    roster: int | None
+    """Tells the launch from any other of that name, in this store or in another."""
+    members: list[LaunchMember]
+    """The launch's workers on this host."""
+    status: SnapshotStatus
+    is_mirror: bool
+
+
+class Description(msgspec.Struct):
+    host_folder: str
+    standing: Standing
+    seal: Seal
+    checksums: bytes
+    generations: list[int] = []
+    places: bytes = b""
+    """These two are as in `InMemory`. A part that has been spilled has neither."""
+
+
+def link_arenas(folder: HostFolder, content: InMemory) -> PartFolder:
+    home = folder.new_part()
+    try:
+        for number, arena in enumerate(content.arenas):
+            if (path := folder.path_of(arena)) is None:
+                raise FileNotFoundError(errno.ENOENT, "An arena is not in the folder", str(folder.path))
+            os.link(path, home.path / f"arena-{number}")
+    except BaseException:
+        home.remove()
+        raise
+    return home
+
+
+async def copy_bytes(folder: HostFolder, content: InMemory) -> tuple[PartFolder, OnDisk]:
+    def write(address: int) -> None:
+        file.writelines(content.views(address, SECTION_BYTES))
+        file.flush()
+        os.fdatasync(file.fileno())  # pages that wait to be written would take the memory that is short
+
+    if content.size > folder.free_bytes():  # other programs need that disk too, so do not fill it in vain
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    home = folder.new_part()
+    try:
+        with open(home.path / _BYTES, "xb") as file:
+            if _is_in_memory(file.fileno()) and content.size > memory.room(None):
+                raise OSError(errno.ENOMEM, "That folder is in memory too")
+            for address in range(0, content.size, SECTION_BYTES):
+                await in_thread(write, address)
+        return home, OnDisk(_open(home.path / _BYTES))
+    except BaseException:
+        home.remove()
+        raise
+
+
+def write_description(home: PartFolder, part: SealedPart, standing: Standing) -> None:
+    assert part.checksums is not None
+    description = Description(home.path.parent.name, standing, part.seal, part.checksums.tobytes())
+    if isinstance(part.content, InMemory):
+        description.generations, description.places = part.content.generations, part.content.places.tobytes()
+    draft = home.path / f"{_DESCRIPTION}.new"
+    draft.write_bytes(with_crc(bytes([PROTOCOL_VERSION]) + msgspec.msgpack.encode(description)))
+    draft.replace(home.path / _DESCRIPTION)
+
+
+def read_description(home: PartFolder) -> Description:
+    """Raise a ShardlineError if the part is of no use, and an OSError if that cannot be known now."""
+    with open(_open(home.path / _DESCRIPTION).detach(), "rb") as file:
+        body = without_crc(file.read())
+    if body is None:
+        raise DataLossError("Its description is damaged.")
+    if body[0] != PROTOCOL_VERSION:
+        raise VersionError(f"An agent of protocol {body[0]} has left it, and this one speaks {PROTOCOL_VERSION}.")
+    description = parse(msgspec.msgpack.Decoder(Description), body[1:])
+    if description.host_folder != home.path.parent.name:
+        raise DataLossError("It is of another store, host or user.")
+    return description
+
+
+def open_part(home: PartFolder, description: Description) -> SealedPart:
+    """The bytes are not checked yet."""
+    content: InMemory | OnDisk | Lost
+    try:
+        if generations := description.generations:
+            arenas = [freeing.take_over(_open(home.path / f"arena-{number}")) for number in range(len(generations))]
+            content = InMemory(arenas, np.frombuffer(description.places, np.int64).reshape(-1, 3), generations)
+        else:
+            content = OnDisk(_open(home.path / _BYTES))
+    except CopyLostError as error:
+        content = Lost(str(error))
+    return SealedPart(description.seal, content, np.frombuffer(description.checksums, np.uint64))
+
+
+def _is_in_memory(fd: int) -> bool:
+    """Only the files of tmpfs and its like can have the kernel's seals."""
+    with contextlib.suppress(OSError):
+        fcntl.fcntl(fd, fcntl.F_GET_SEALS)
+        return True
+    return False
+
+
+def _open(path: Path) -> SharedMemory:
+    try:
+        file = SharedMemory(os.open(path, os.O_RDWR | os.O_NOFOLLOW))
+    except (FileNotFoundError, PermissionError) as error:
+        raise CopyLostError(f"Its file {path.name!r} cannot be opened: {error.strerror}.") from None
+    if (found := os.fstat(file.fd)).st_uid != os.geteuid():
+        raise CopyLostError(f"Its file {path.name!r} is another user's.")
+    if not found.st_size and path.name != _BYTES:
+        raise CopyLostError(f"Its file {path.name!r} is empty.")
+    return file

@@ -1,0 +1,124 @@
+"""The folders in which an agent keeps what must outlive it: one in memory, and one on the host's disk.
+
+    <owner>             Locked for as long as the worker with that nonce lives.
+    <owner>.<random>    One of its arenas. Locked for as long as some process has it open.
+    mirror-<random>     One of an agent's arenas, locked likewise.
+    part-<random>/      A sealed part, with links to its arenas. Locked by the agent that holds the part.
+
+The kernel drops a dead process's locks, so nobody has to guess who is alive. An arena's name goes once it or its owner
+is unlocked, and a part that is unlocked belongs to the first agent that finds it. So two agents can share a folder.
+"""
+
+import contextlib
+import errno
+import fcntl
+import os
+import shutil
+import stat
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from shardline.rpc.host_channel import SharedMemory
+from shardline.runtime import clock
+
+_TRIES = 8
+"""Another agent may sweep a new file away before it is locked."""
+
+
+class PartFolder(NamedTuple):
+    path: Path
+    lock: SharedMemory
+
+    def remove(self) -> None:
+        shutil.rmtree(self.path, ignore_errors=True)
+
+
+class HostFolder:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def make(self) -> None:
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not self._is_ours():
+            raise PermissionError(errno.EPERM, "It is not a folder of this user's alone", str(self.path))
+
+    def free_bytes(self) -> int:
+        self.make()
+        return shutil.disk_usage(self.path).free
+
+    def sign_of_life(self, owner: int) -> SharedMemory:
+        """The owner counts as alive for as long as some process has this file open."""
+        return self._create(lambda: self._lock(self.path / str(owner), os.O_RDWR | os.O_CREAT, fcntl.LOCK_SH))
+
+    def is_alive(self, owner: int) -> bool:
+        return self._is_locked(self.path / str(owner))
+
+    def new_file(self, prefix: str) -> tuple[Path, SharedMemory]:
+        path = self.path / (prefix + clock.new_name(8))
+        return path, self._create(lambda: self._lock(path, os.O_RDWR | os.O_CREAT, fcntl.LOCK_SH))
+
+    def path_of(self, memory: SharedMemory) -> Path | None:
+        device, inode = memory.inode
+        paths = [Path(each) for each in self._entries() if each.inode() == inode]
+        return paths[0] if paths and self.path.stat().st_dev == device else None
+
+    def new_part(self) -> PartFolder:
+        def create() -> SharedMemory | None:
+            path.mkdir(exist_ok=True)
+            return self._lock(path, os.O_DIRECTORY, fcntl.LOCK_EX)
+
+        path = self.path / f"part-{clock.new_name(8)}"
+        return PartFolder(path, self._create(create))
+
+    def claim_abandoned_parts(self) -> Iterator[PartFolder]:
+        for entry in self._entries():
+            if entry.is_dir(follow_symlinks=False) and (lock := self._lock(Path(entry), os.O_DIRECTORY, fcntl.LOCK_EX)):
+                yield PartFolder(Path(entry), lock)
+
+    def unused_files(self) -> list[Path]:
+        files = [Path(each) for each in self._entries() if each.is_file(follow_symlinks=False)]
+        locked = {each.name for each in files if self._is_locked(each)}
+        return [each for each in files if not {each.name, each.stem} <= locked]
+
+    def sweep(self) -> None:
+        """This may free gigabytes of memory, so it does not belong on the event loop."""
+        for path in self.unused_files():
+            # With this lock in hand, an agent that has only just made the file fails to lock it, and tries again.
+            lock = self._lock(path, os.O_RDONLY, fcntl.LOCK_EX)
+            if lock or not self._is_locked(path.with_suffix("")):
+                path.unlink(missing_ok=True)
+            del lock
+
+    def remove_if_empty(self) -> None:
+        with contextlib.suppress(OSError):
+            self.path.rmdir()
+
+    def _is_ours(self) -> bool:
+        found = self.path.lstat()
+        return stat.S_ISDIR(found.st_mode) and found.st_uid == os.geteuid() and not found.st_mode & 0o022
+
+    def _entries(self) -> list[os.DirEntry[str]]:
+        try:
+            return sorted(os.scandir(self.path), key=lambda each: each.name) if self._is_ours() else []
+        except (FileNotFoundError, NotADirectoryError, PermissionError):
+            return []
+
+    def _create(self, create: Callable[[], SharedMemory | None]) -> SharedMemory:
+        for _ in range(_TRIES):
+            self.make()
+            if created := create():
+                return created
+        raise BlockingIOError(errno.EAGAIN, "No file can be made and locked", str(self.path))
+
+    def _is_locked(self, path: Path) -> bool:
+        return self._lock(path, os.O_RDONLY, fcntl.LOCK_EX) is None and path.exists()
+
+    def _lock(self, path: Path, flags: int, kind: int) -> SharedMemory | None:
+        """Return None if another process has the lock, or the file is gone or is another user's."""
+        try:
+            file = SharedMemory(os.open(path, flags | os.O_NOFOLLOW, 0o600))
+            fcntl.flock(file.fd, kind | fcntl.LOCK_NB)
+        except (FileNotFoundError, BlockingIOError, PermissionError):
+            return None
+        return file if os.fstat(file.fd).st_nlink else None

@@ -1,0 +1,129 @@
+"""Keeps a launch's sealed snapshots in files, moves them to disk, and takes over those that a dead agent has left."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+import msgspec
+
+from shardline.agent.save import files
+from shardline.agent.save.files import Description, Standing
+from shardline.agent.save.folder import HostFolder, PartFolder
+from shardline.agent.save.sealed import InMemory, SealedPart
+from shardline.agent.save.state import HostSaveState
+from shardline.errors import ShardlineError
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember
+from shardline.runtime.tasks import cancel_all
+
+log = logging.getLogger(__name__)
+
+
+class FoundPart(NamedTuple):
+    home: PartFolder
+    description: Description
+
+
+def find_parts(folder: HostFolder) -> list[FoundPart]:
+    """Claim the parts that no agent holds, and remove those that do not describe themselves."""
+    found = []
+    for home in folder.claim_abandoned_parts():
+        try:
+            found.append(FoundPart(home, files.read_description(home)))
+        except ShardlineError as error:
+            log.warning("Removing %s. %s", home.path, error)
+            home.remove()
+        except OSError as error:
+            log.warning("%s cannot be read now, and is left for later: %s", home.path, error)
+    return found
+
+
+class Keeper:
+    def __init__(self, launch: LaunchId, folder: HostFolder | None, members: Callable[[], list[LaunchMember]]) -> None:
+        """`folder` is the one in memory. `members` lists the workers that have come to this agent and were admitted."""
+        self.found: list[FoundPart] = []
+        """They wait for the leader to say whether its launch of this name is theirs."""
+        self._launch = launch
+        self._folder = folder
+        self._members = members
+        self._roster: int | None = None
+        self._inherited: dict[int, LaunchMember] = {}
+        """By nonce, the workers that the earlier agent had."""
+        self._has_warned = False
+
+    def take_found(self, roster: int | None) -> list[FoundPart]:
+        """Return the found parts that are of the launch with this roster, oldest first, and remove the others."""
+        found, self.found, self._roster, ours = self.found, [], roster, []
+        for each in sorted(found, key=lambda each: each.description.standing.status.sequence):
+            if (standing := each.description.standing).roster == roster:
+                self._inherited |= {member.nonce: member for member in standing.members}
+                ours.append(each)
+            else:
+                log.warning("Removing %s. Run %r has no such launch any more.", each.home.path, self._launch.run)
+                each.home.remove()
+        self.notice_deaths()
+        return ours
+
+    def notice_deaths(self) -> bool:
+        """Return whether one of the earlier agent's workers has newly been found dead. The others may yet call."""
+        living = (each for each in self._absent() if not each.left)
+        dead = [each for each in living if not (self._folder and self._folder.is_alive(each.nonce))]
+        for member in dead:
+            member.left = True
+        return bool(dead)
+
+    def departed(self) -> list[LaunchMember]:
+        """The earlier agent's workers that have died without coming to this one."""
+        return [each for each in self._absent() if each.left]
+
+    def keep(self, parts: Iterable[HostSaveState]) -> None:
+        """Bring the parts' files up to date. Call this before the leader hears of them."""
+        for part in parts:
+            if not (part.is_sealed_snapshot and part.sealed and (part.home or self._folder)):
+                continue
+            standing = self._standing(part)
+            if (packed := msgspec.msgpack.encode(standing)) == part.last_standing:
+                continue
+            try:
+                if self._folder and not part.home and isinstance(part.sealed.content, InMemory):
+                    part.home = files.link_arenas(self._folder, part.sealed.content)
+                assert part.home
+                files.write_description(part.home, part.sealed, standing)
+                part.last_standing = packed
+            except OSError as error:
+                if not self._has_warned:
+                    log.warning("Snapshots of run %r may not outlive this agent: %s", self._launch.run, error)
+                self._has_warned = True
+
+    async def spill(self, part: HostSaveState, folder: HostFolder) -> None:
+        """Move a sealed part to disk. This ends early if the part is dropped meanwhile, as after its commit."""
+        part.spilling = task = asyncio.create_task(self._spill(part, folder))
+        try:
+            await asyncio.wait([task])
+            if not task.cancelled():
+                task.result()
+        finally:
+            part.spilling = None
+            await cancel_all([task])
+            del task  # It holds its error, whose traceback holds this frame. That cycle would keep the arenas.
+
+    async def _spill(self, part: HostSaveState, folder: HostFolder) -> None:
+        sealed = part.sealed
+        assert sealed and isinstance(sealed.content, InMemory)
+        home, content = await files.copy_bytes(folder, sealed.content)
+        try:
+            files.write_description(home, SealedPart(sealed.seal, content, sealed.checksums), self._standing(part))
+        except BaseException:
+            home.remove()
+            raise
+        part.let_go_of_arenas(content)
+        part.home = home
+        log.info("Moved a part of step %d of %r to %s", part.attempt.step, self._launch.run, home.path)
+
+    def _absent(self) -> list[LaunchMember]:
+        come = {each.nonce for each in self._members()} if self._inherited else ()
+        return [member for nonce, member in self._inherited.items() if nonce not in come]
+
+    def _standing(self, part: HostSaveState) -> Standing:
+        assert part.status
+        return Standing(self._launch, self._roster, self._members() + self._absent(), part.status, part.is_mirror)

@@ -1,0 +1,149 @@
+"""A sealed part: the bytes that the plan assigns to one host, their checksums, and all else that a commit needs.
+
+The owner's arenas, the partner's mirror, a spilled file and every upload have the same addresses and checksums. So any
+holder can supply the part, and whoever takes it can check it against what the owner staged.
+"""
+
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import groupby
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardline.errors import DataLossError
+from shardline.format.segments import Scattered, checksum_blocks
+from shardline.limits import BLOCK_BYTES, KIB, SECTION_BYTES
+from shardline.native.copy import Copies
+from shardline.plan.boxes import Ints, starts_of
+from shardline.protocol.peer_api import Seal
+from shardline.rpc.host_channel import Arena, SharedMemory
+from shardline.runtime.tasks import in_thread, maybe_in_thread, run_all
+
+TAKEN = "A save found no free arena, and took that of this snapshot."
+_SECTIONS_AT_ONCE = 8
+_GATHERED_BYTES = 32 * KIB
+"""Copying fewer bytes than this costs less than sending them from where they are."""
+
+
+class CopyLostError(DataLossError):
+    """This host's copy of a part is of no more use, also for a later upload."""
+
+
+class InMemory:
+    """A part's bytes in arenas. `places` has a row of (arena's number, offset, size) for each run, by address."""
+
+    def __init__(self, arenas: Sequence[Arena], places: Ints, generations: Sequence[int]) -> None:
+        self.arenas, self.places, self.generations = list(arenas), places, list(generations)
+        numbers, offsets, sizes = places.T
+        if (places < 0).any() or (offsets + sizes > np.array([each.capacity for each in arenas])[numbers]).any():
+            raise CopyLostError("An arena is smaller than its layout.")
+        self.size = int(sizes.sum())
+        self._addresses = starts_of(sizes)
+        self._pointers = np.array([each.pointer for each in arenas], np.int64)
+
+    @classmethod
+    def end_to_end(cls, arena: Arena, size: int) -> "InMemory":
+        return cls([arena], np.array([[0, 0, size]], np.int64), [arena.generation])
+
+    @property
+    def is_overwritten(self) -> bool:
+        return [each.generation for each in self.arenas] != self.generations
+
+    def spans(self, address: int, size: int) -> Ints:
+        numbers, offsets, sizes = self._places(address, size).T
+        return np.column_stack([self._pointers[numbers] + offsets, sizes])
+
+    async def read(self, address: int, size: int) -> Scattered:
+        return Scattered(self.spans(address, size), self)
+
+    def views(self, address: int, size: int) -> list[memoryview]:
+        """Return these bytes for a socket. Only tiny runs are copied."""
+        views = list[memoryview]()
+        for is_tiny, rows in groupby(self._places(address, size).tolist(), lambda row: row[2] < _GATHERED_BYTES):
+            if is_tiny:
+                views.append(self._gather(np.array(list(rows))))
+            else:
+                views += (self.arenas[number].view[offset : offset + length] for number, offset, length in rows)
+        return views
+
+    def _gather(self, places: Ints) -> memoryview:
+        numbers, offsets, sizes = places.T
+        gathered = np.empty(sizes.sum(), np.uint8)
+        sources, targets = self._pointers[numbers] + offsets, gathered.ctypes.data + starts_of(sizes)
+        Copies(np.column_stack([sources, targets, sizes])).run(np.inf)
+        return gathered.data
+
+    def _places(self, address: int, size: int) -> Ints:
+        rows = slice(self._addresses.searchsorted(address, "right") - 1, self._addresses.searchsorted(address + size))
+        starts, (numbers, offsets, sizes) = self._addresses[rows], self.places[rows].T
+        lo, hi = np.maximum(starts, address), np.minimum(starts + sizes, address + size)
+        return np.column_stack([numbers, offsets + lo - starts, hi - lo])
+
+
+class OnDisk:
+    """A part's bytes in one file. It is not mapped, since a bad sector would then kill the agent."""
+
+    is_overwritten = False
+
+    def __init__(self, file: SharedMemory) -> None:
+        self.arenas = list[Arena]()
+        self._file = file
+
+    async def read(self, address: int, size: int) -> Scattered:
+        try:
+            data = await in_thread(os.pread, self._file.fd, size, address)
+        except OSError as error:
+            raise CopyLostError(f"Its copy on the host's disk cannot be read: {error.strerror}.") from None
+        if len(data) < size:
+            raise CopyLostError("Its copy on the host's disk is cut short.")
+        return Scattered.of(data)
+
+
+class Lost:
+    """Stands for bytes that are gone, so that the leader can still be told what is missing."""
+
+    is_overwritten = False
+
+    def __init__(self, why: str) -> None:
+        self.arenas = list[Arena]()
+        self._why = why
+
+    async def read(self, address: int, size: int) -> Scattered:
+        raise CopyLostError(self._why)
+
+
+@dataclass(eq=False)
+class SealedPart:
+    seal: Seal
+    content: InMemory | OnDisk | Lost
+    checksums: NDArray[np.uint64] | None = None
+    """One for each block. A save has none, since it is uploaded at once, and the upload makes them in the same pass."""
+
+    async def read(self, address: int, size: int) -> Scattered:
+        """A part may be moved to disk between two calls."""
+        return await self.content.read(address, size)
+
+    async def take_checksums(self) -> NDArray[np.uint64]:
+        sections = map(self._checksum_section, range(0, self.seal.size, SECTION_BYTES))
+        return np.concatenate([np.zeros(0, np.uint64), *await run_all(sections, _SECTIONS_AT_ONCE)])
+
+    async def checksum(self, address: int, size: int) -> NDArray[np.uint64]:
+        data = await self.read(address, size)
+        return await maybe_in_thread(size, checksum_blocks, self.seal.id, address, data.spans)
+
+    def require_intact(self, address: int, found: NDArray[np.uint64]) -> None:
+        """Raise unless these checksums, of the blocks from `address` on, are those that the owner has made."""
+        first = address // BLOCK_BYTES
+        if self.checksums is not None and not np.array_equal(found, self.checksums[first : first + len(found)]):
+            where = "in memory" if isinstance(self.content, InMemory) else "on the host's disk"
+            raise CopyLostError(f"Its copy {where} is damaged.")
+
+    async def _checksum_section(self, address: int) -> NDArray[np.uint64]:
+        return await self.checksum(address, min(SECTION_BYTES, self.seal.size - address))
+
+
+def require_not_overwritten(part: SealedPart) -> None:
+    if part.content.is_overwritten:
+        raise CopyLostError(TAKEN)

@@ -1,0 +1,152 @@
+"""Snapshots in SHARDLINE_MEMORY_DIR and SHARDLINE_SPILL_DIR. Only the service agents know of those folders."""
+
+import contextlib
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+from commands import serving, shardline
+from harness import PATIENCE, Cluster, eventually, tensor_of
+
+from shardline import StagingError
+from shardline.limits import ARENAS, MIB
+from shardline.rpc.host_address import folder_name
+from shardline.rpc.host_channel import agent_pid
+
+SHAPE, SIZE = (2048, 1024), 8 * MIB
+JOB = f"""
+import sys, numpy, shardline
+from concurrent.futures import ThreadPoolExecutor
+def train(rank):
+    ckpt = shardline.Checkpointer(sys.argv[1], "dead", rank=rank, world_size=4, launch="a", host=f"gpu-{{rank // 2}}")
+    for step in range(1, 7):
+        whole = numpy.random.default_rng(step).integers(1, 1 << 31, {SHAPE}, numpy.int32)[:, : 1024 if step > 2 else 9]
+        state = dict(w=shardline.Shard(whole[512 * rank :][:512], whole.shape, (512 * rank, 0)))
+        assert ckpt.snapshot(step, state).wait().status == "held"
+    return ckpt
+ranks = list(ThreadPoolExecutor(4).map(train, range(4)))
+print(flush=True), input()
+"""
+
+
+@pytest.fixture
+def memory(monkeypatch: pytest.MonkeyPatch) -> Iterator[Path]:
+    monkeypatch.setenv("SHARDLINE_REQUIRE_SERVICE", "1")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield Path(folder)
+
+
+@contextlib.contextmanager
+def service(cluster: Cluster, host: str, memory: Path, spill: Path) -> Iterator[subprocess.Popen[bytes]]:
+    """It ends by SIGKILL."""
+    env = os.environ | {"SHARDLINE_MEMORY_DIR": str(memory), "SHARDLINE_SPILL_DIR": str(spill)}
+    with serving(cluster, "agent", "--stay", "--host", cluster.host(host), env=env) as process:
+        eventually(lambda: agent_pid(cluster.store, host) == process.pid)
+        yield process
+
+
+@contextlib.contextmanager
+def job_that_holds_step_6(cluster: Cluster) -> Iterator[None]:
+    """Its state outgrows its first arenas. It ends by SIGKILL."""
+    with subprocess.Popen(
+        [sys.executable, "-c", JOB, cluster.store], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as job:
+        try:
+            assert job.stdout.readline()
+            yield
+        finally:
+            job.kill()
+
+
+def bytes_in(folder: Path) -> int:
+    return int(subprocess.run(["du", "-sB1", folder], capture_output=True).stdout.split()[0])
+
+
+def files_in(*folders: Path) -> list[str]:
+    return [name for folder in folders for _, _, names in os.walk(folder) for name in names]
+
+
+def test_a_held_snapshot_survives_the_kill_of_all_workers_agents_and_the_leader_and_the_loss_of_a_host(
+    cluster: Cluster, memory: Path, tmp_path: Path
+) -> None:
+    spill = tmp_path / "spill"
+    with (
+        service(cluster, "gpu-0", memory / "0", spill),
+        service(cluster, "gpu-1", memory / "1", spill),
+        job_that_holds_step_6(cluster),
+    ):
+        eventually(lambda: SIZE <= bytes_in(memory / "0") <= ARENAS * (SIZE + 1.1 * MIB))
+        cluster.local.kill("coordinator-0")
+    (strangers := memory / "0" / folder_name("shardline://127.0.0.1:1", "gpu-0", cluster.token) / "part-1").mkdir(
+        parents=True
+    )
+    cluster.local.start("coordinator-0")
+    with service(cluster, "gpu-0", memory / "0", spill) as agent:
+        with cluster.launch("dead", 3, hosts=1, site="gpu") as restart:
+            step, restored = restart.restore_tensor(expected := tensor_of(6, SHAPE))
+        assert step == 6 and np.array_equal(restored, expected)
+        eventually(lambda: bytes_in(memory / "0") == 0)
+        agent.terminate()
+        agent.wait(PATIENCE)
+    assert list((memory / "0").iterdir()) == [strangers.parent] and strangers.exists()
+
+
+@contextlib.contextmanager
+def small_file_system(path: Path, size: int) -> Iterator[Path]:
+    path.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", path], capture_output=True).returncode:
+        pytest.skip("It needs the right to mount a tmpfs.")
+    try:
+        yield path
+    finally:
+        subprocess.run(["umount", "--lazy", path], check=True)
+
+
+def test_a_new_job_pushes_a_dead_one_s_snapshot_to_disk_or_is_told_whose_it_is(
+    cluster: Cluster, memory: Path, tmp_path: Path
+) -> None:
+    """The memory folder is so small that a write to a page that was not allocated would kill this test."""
+    state, nodes = {"w": np.ones(28 * MIB, np.uint8)}, [each.name for each in cluster.processes("node")]
+    with contextlib.ExitStack() as stack:
+        small = stack.enter_context(small_file_system(tmp_path / "memory", 32 * MIB))
+        spill = stack.enter_context(small_file_system(tmp_path / "spill", 16 * MIB))
+        (filler := spill / "filler").write_bytes(bytes(15 * MIB))
+        first = stack.enter_context(service(cluster, "gpu-0", small, spill))
+        (new,) = cluster.closing(cluster.launch("new", 1, site="gpu")).ranks
+        with contextlib.ExitStack() as outage:
+            with service(cluster, "gpu-1", memory, tmp_path), job_that_holds_step_6(cluster):
+                outage.enter_context(cluster.frozen(*nodes))
+            eventually(lambda: bytes_in(small) < 2 * SIZE + MIB)
+            with pytest.raises(StagingError, match=r"dead job of run 'dead'.*SHARDLINE_SPILL_DIR.*No space left"):
+                new.save(1, state)
+            assert files_in(spill) == ["filler"]
+            filler.unlink()
+            new.prepare(state)
+            assert sorted(files_in(spill)) == ["bytes", "bytes", "description", "description"]
+            first.kill(), first.wait()
+        stack.enter_context(service(cluster, "gpu-0", memory, spill))
+        cluster.until_nodes_are_up()
+        with cluster.launch("dead", 3, hosts=1, site="gpu") as restart:
+            step, restored = restart.restore_tensor(expected := tensor_of(6, SHAPE))
+        assert step == 6 and np.array_equal(restored, expected)
+        new.commit(2, state)
+        new.close()
+        eventually(lambda: not files_in(spill))
+
+
+def test_an_agent_refuses_a_folder_that_it_cannot_trust(healthy: Cluster, tmp_path: Path) -> None:
+    def complaint(**env: str) -> str:
+        return " ".join(shardline(healthy, "agent", "--host", "picky", exits=2, **env).split())
+
+    (ours := tmp_path / folder_name(healthy.store, "picky", healthy.token)).mkdir()
+    if os.geteuid() == 0:
+        os.chown(ours, 12345, 12345)
+    else:
+        ours.chmod(0o777)
+    assert "not a folder of this user's alone" in complaint(SHARDLINE_MEMORY_DIR=str(tmp_path))
+    assert "SHARDLINE_SPILL_DIR must be an absolute path" in complaint(SHARDLINE_SPILL_DIR="here")
