@@ -209,8 +209,6 @@ class HostLaunch:
             self.workers[nonce].refusal = failure
         if status_reply.unknown_layouts or self._must_repeat_refusals or is_leader_silent:
             self.report_status(urgently=True)
-        elif status_reply.must_repeat:
-            self.report_status(urgently=False)
 
     def _note_trouble(self, error: Exception) -> None:
         """Saves wait out an outage. An internal error would only repeat until their deadline, so it ends them now."""
@@ -312,7 +310,13 @@ class HostLaunch:
         is_joining = any(not worker.member.epoch and not worker.refusal for worker in self.present())
         is_new = view.session != self._told.session != 0
         has_missed_views = old is not None and view.version > old.version + _VIEWS_MISSED_MAX
-        return is_new or (view.joining_is_over and is_joining) or (has_missed_views and bool(self.saves.parts()))
+        is_asked_anew = view.summons > (old.summons if old else 0) and any(each.restore for each in self.present())
+        return (
+            is_new
+            or is_asked_anew
+            or (view.joining_is_over and is_joining)
+            or (has_missed_views and bool(self.saves.parts()))
+        )
 
     def _take_news(self, old: LaunchView | None, view: LaunchView) -> None:
         for outcome in (*view.outcomes, view.snapshot_commit):

@@ -282,7 +282,7 @@ class LaunchState:
             self._rescue = None
 
     def _why_restores_wait(self) -> str:
-        return self._records.fence.hindrance() if self._asked_restores else ""
+        return self._records.fence.hindrance() if self._asked_restores or not self._launch else ""
 
     async def _settle_pins(self) -> None:
         token = self._id.token
