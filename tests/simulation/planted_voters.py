@@ -21,7 +21,7 @@ BUGS = {
         "deaf leader", _FENCE, {"return self._is_majority(caught_up) or": "return self._is_majority(answering) or"}
     ),
     # A term begins on a majority, with all that it knows.
-    "half-is-a-majority": Bug("deaf leader", _MAJORITY, {"return count // 2 + 1": "return (count + 1) // 2"}),
+    "two-voters-are-enough": Bug("deaf leader", _MAJORITY, {"return count // 2 + 1": "return min(count // 2 + 1, 2)"}),
     "voter-takes-any-term": Bug(
         "broken promise", "node/records.py", {"lead.term != term and lead.term.number <= term.number": "False"}
     ),
@@ -38,7 +38,9 @@ BUGS = {
         _FENCE,
         {
             "await registry.changed.until(is_durable, None)": (
-                "await registry.changed.until(is_durable, 0 if b'asked_step' in record_copy.body else None)"
+                "is_pin = b'asked_step' in record_copy.body; "
+                "is_pin &= record_copy.live_serials == record_copy.committed_serials; "
+                "await registry.changed.until(is_durable, 0 if is_pin else None)"
             )
         },
     ),
