@@ -2,8 +2,6 @@
 
 from history.planted import Bug
 
-from simulation.rivals import RIVALS
-
 _FENCE, _MAJORITY = "coordinator/voters/fence.py", "coordinator/voters/majority.py"
 
 BUGS = {
@@ -55,12 +53,12 @@ BUGS = {
         },
     ),
     "latest-without-a-roll-call": Bug(
-        "lost change", "coordinator/handlers.py", {"await self._records.fence.confirm()": "pass"}
+        "unconfirmed answer", "coordinator/handlers.py", {"await self._records.fence.confirm()": "pass"}
     ),
     "no-room-for-records": Bug("full disks: restore", "node/reserve.py", {"or not self.size:": "or True:"}),
     # Recovery.
     "recover-fences-a-bare-majority": Bug(
-        "weak recovery", _MAJORITY, {"count - majority_of(count) + 2": "count - majority_of(count) + 1"}
+        "DID NOT RAISE", _MAJORITY, {"count - majority_of(count) + 2": "count - majority_of(count) + 1"}
     ),
     "force-keeps-the-identity": Bug(
         "unsafe voters", "coordinator/voters/recovering.py", {"store_id = lineage.new_store_id(store_id)": "pass"}
@@ -73,10 +71,11 @@ BUGS = {
         "status does not name", _FENCE, {"return None if self.has_majority() else": "return None if True else"}
     ),
 }
-AFTERMATHS = {"latest-without-a-roll-call": RIVALS, "no-room-for-records": "full disks"}
+AFTERMATHS = {"no-room-for-records": "full disks"}
 CASES = {
     "voter-takes-any-term": "test_majorities.py::test_a_term_that_arrives_late_does_not_replace_a_later_one",
     "set-aside-checkpoints-deleted": "test_old_catalogs.py::test_a_late_node_s_unknown_commit_is_set_aside",
+    "recover-fences-a-bare-majority": "test_recovery.py::test_it_hears_two_voters_of_every_majority",
     "force-reuses-save-ids": "test_forced_recovery.py::test_nodes_that_were_given_up_keep_their_later_commits",
     "status-hides-the-lack": "test_majorities.py::test_a_bare_majority_serves_and_one_voter_fewer_waits",
 }

@@ -55,10 +55,10 @@ def test_a_new_leader_neither_records_nor_logs_a_host_s_old_failures() -> None:
         job = Job(cluster, history, MODEL, Program([*actions, Action("save", after_seconds=100)], 1))
         await job.changed.until(lambda: job.action == 1, None)
         for drive in cluster.drives.values():  # the host fails each save itself, since no node takes its upload
-            drive.is_read_only = True
-        await job.changed.until(lambda: len(job.outcomes) >= 12, None)
+            drive.is_full = True
+        assert await job.changed.until(lambda: len(job.outcomes) >= 12, 300)
         for drive in cluster.drives.values():
-            drive.is_read_only = False
+            drive.is_full = False
         await asyncio.sleep(20)
         revision, lines = cluster.etcd.revision, len(cluster.trace)
         cluster.kill("coordinator0")
