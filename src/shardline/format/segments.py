@@ -77,7 +77,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False, eq=False):
         """Its blocks."""
         return self.blocks[number * SECTION_BLOCKS : (number + 1) * SECTION_BLOCKS]
 
-    def sealed_at(self, sections: int) -> "Segment":
+    def ended_at(self, sections: int) -> "Segment":
         """The same segment, ending after that many sections. No record of those sections changes."""
         return msgspec.structs.replace(self, size=min(self.size, sections * SECTION_BYTES))
 

@@ -192,7 +192,7 @@ class SegmentWriter:
             await close_all(streams)
         if len(streams) < stripe.needed:
             return None
-        segment = segment.sealed_at(len(checksums))
+        segment = segment.ended_at(len(checksums))
         section_seconds = (clock.now() - began) / segment.sections
         top_up = partial(self._top_up, segment, stripe, spans, checksums, number, streams, section_seconds)
         if len(streams) < before:

@@ -1,6 +1,7 @@
 """Copies a host's sealed part of a snapshot into the memory of a partner host, which can then supply it as well."""
 
 from collections import Counter, deque
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -59,6 +60,8 @@ class Mirrors:
         """How many pieces are being received into each arena, whose part may have been dropped meanwhile."""
         self._needless = deque[int](maxlen=ARENAS)
         """The seals of parts that were here already when a new leader had them sent again."""
+        self._allocated = WeakKeyDictionary[Arena, int]()
+        """How much of each arena a complete part has filled. Allocating that again would still visit every page."""
         self._spare: list[Arena] = []
         self._dropped = Notifier()
 
@@ -105,7 +108,7 @@ class Mirrors:
         self._landing[arena] += 1
         try:
             async with sending_keepalives(connection):
-                if arena.is_file:
+                if arena.is_file and address + size > self._allocated.get(arena, 0):
                     await maybe_in_thread(size, arena.allocate, address, size)
                 await connection.fetch_payload(arena.view[address : address + size])
             checksums = await sealed.checksum(address, size)
@@ -164,6 +167,8 @@ class Mirrors:
     def _finish_if_complete(self, part: HostSaveState) -> bool:
         if is_complete := part.state is StateOnHost.STAGING and not self._lacking[part]:
             part.move(StateOnHost.PACKED)
+            assert part.sealed
+            self._allocated[part.arenas[0]] = part.sealed.seal.size
         return is_complete
 
     def _drop_spare_unless_it_fits(self, size: int) -> None:
