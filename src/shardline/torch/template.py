@@ -40,6 +40,7 @@ from shardline.torch.optimizers import (
     refuse_reordered,
 )
 from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
+from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
 from shardline.torch.tensors import PLAIN_TYPES, Sharder, dtype_named, identity_of, name_of
 from shardline.torch.tree import holds_leaves, is_stateful, parts_to_store, require_dict, viewed
 from shardline.torch.values import from_plain, to_plain
@@ -65,13 +66,21 @@ class Held:
         self.ties: dict[str, list[str]] = {}
         """For each tensor in a module's state, all the names that it has there."""
         self._contents = contents
+        self.stand_ins: dict[tuple[str, int], Any] = {}
+        """What loads each state, which is the object itself unless that is a split optimizer."""
         self._visit_entries("", state, is_in_object=False)
+        for key, each in self.stand_ins.items():
+            if is_usual(each, self.states[key]) and (
+                flat := stand_in_for_fsdp(key[0], each, self.objects, self.tensors, contents)
+            ):
+                self.stand_ins[key], self.states[key] = flat, flat.state_dict()
 
     def ask(self, name: str, stateful: Any) -> None:
         if isinstance(stateful, torch.nn.Module):
             state = self.modules.setdefault(f"{name}.", ModuleTarget(name, stateful, self._contents)).state
         else:
-            state = state_of(stateful)
+            self.stand_ins[name, id(stateful)] = stand_in = stand_in_for_zero(name, stateful, is_restoring=True)
+            state = state_of(stand_in)
         self._visit(name, self.states.setdefault((name, id(stateful)), state), is_in_object=True)
 
     def _has_tensors_to_fill(self, name: str, stateful: Any) -> bool:
@@ -272,11 +281,12 @@ class TorchTemplate(Template):
     def _object(self, name: str, stateful: Any) -> Later:
         if (name, id(stateful)) not in self.held.states and not (self.can_make(name) and self._is_told_whole(name)):
             self.held.ask(name, stateful)
-        state = self.held.states.get((name, id(stateful)))
+        state, stand_in = self.held.states.get(key := (name, id(stateful))), self.held.stand_ins.get(key, stateful)
         self.note_taker(name, stateful)
-        self.watched.add(f"{name}.")
-        if is_usual(stateful, state):
-            restored = self._optimizer(name, stateful, state, Mode.NEW)
+        if stand_in is stateful:  # What a split optimizer passes over is the other ranks' part.
+            self.watched.add(f"{name}.")
+        if is_usual(stand_in, state):
+            restored = self._optimizer(name, stand_in, state, Mode.NEW)
         else:
             restored = self.entry(name, state, Mode.NEW)
 
@@ -284,7 +294,7 @@ class TorchTemplate(Template):
             require_safe_extra_state(name, state := restored(), self._never_unpickled)
             if isinstance(stateful, torch.nn.Module):
                 state = self.held.modules[f"{name}."].wrapped(state)
-            load_state_dict_uncast(stateful, state, self._former_dtype)
+            load_state_dict_uncast(stand_in, state, self._former_dtype)
             return stateful
 
         return finish

@@ -38,6 +38,7 @@ from shardline.torch.extra_state import has_engine, is_extra_state, require_rest
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.modules import state_of, unwrapped_state
 from shardline.torch.optimizers import is_optimizer_state, is_usual
+from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
 from shardline.torch.tensors import PLAIN_TYPES, data_of, parts_of
 from shardline.torch.values import from_plain, to_plain
 
@@ -86,6 +87,8 @@ class TreeToSave:
         self._visit_entries("", state)
         tensors = dict(self.tensors)
         for name, (optimizer, numbered) in list(self._numbered.items()):
+            if stand_in := stand_in_for_fsdp(name, optimizer, self.objects, tensors, None):
+                optimizer, numbered = stand_in, stand_in.state_dict()
             self._visit_whole(name, Naming.of(optimizer, tensors, self.objects).stored(numbered))
         if clashes := self.flat.keys() & self.ordinary.keys():
             raise same_name_error(min(clashes))
@@ -161,6 +164,7 @@ class TreeToSave:
     def _visit_object(self, name: str, stateful: Any) -> None:
         if name in self.objects:
             raise same_name_error(name)
+        stateful = stand_in_for_zero(name, stateful, is_restoring=False)
         while is_stateful(state := self._state_of(stateful)):
             if state is stateful:
                 raise InvalidInputError(f"The `state_dict()` of {name!r} is that object itself. Return its state.")

@@ -221,3 +221,17 @@ def test_a_signal_handler_may_commit_while_another_call_is_choosing_its_arena(he
     arguments = healthy.store, f"handler-in-a-{verb}", healthy.host("host-0"), str(PATIENCE / 4), verb
     subprocess.run([sys.executable, "-c", _COMMIT_IN_A_HANDLER, *arguments], check=True)
     assert healthy.steps(f"handler-in-a-{verb}") == [2]
+
+
+def test_a_fault_of_the_program_s_own_still_reaches_its_handler_and_ends_it() -> None:
+    program = """
+import ctypes, faulthandler, resource, numpy
+from shardline.native.copy import Copies
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+(nothing := Copies(numpy.zeros((0, 6)))).run(0)
+faulthandler.enable()
+nothing.run(0)
+ctypes.string_at(0)
+"""
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, timeout=PATIENCE)
+    assert (done.returncode, done.stderr.count("Segmentation fault")) == (-11, 1)
