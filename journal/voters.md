@@ -44,7 +44,7 @@ to another node of its domain in two steps, out and then in, since majorities of
 
 **An empty voter** is sent records only after a roll call that began after the leader had seen that life empty.
 
-**A young store,** whose catalog has no run, may also begin when *all* of its voters have taken the term, empty or not. A blank catalog takes its first voters from `--nodes` empty nodes. It counts as lost if a node names that very catalog, or if half of the nodes belong to one store.
+**A young store,** whose catalog has no run, may also begin when *all* of its voters have taken the term, empty or not. A blank catalog takes its first voters from `--nodes` empty nodes. It makes no store while a node with records answers, and counts as lost if half of the nodes belong to one store.
 Any other disk is a stranger's, and is left alone.
 
 **`recover`** fences n - majority + 2 of the n voters that the newest store record names. It takes the newest copies among the holders of the newest term, and goes on as that term's leader. It passes over a term that so many voters lack, as a clone's.
@@ -57,10 +57,30 @@ A change is *durable* once a majority holds it, together with the store's record
 1. **One leader at a time.** At step 3 a majority had term T at one instant. Any majority of an earlier leader includes one of them, which refuses. If that one loses its disk, an earlier leader can make it count again only after a roll call without it, which meets another of them.
    Without step 3 this fails: C takes T and is emptied, the old leader confirms with A and B and refills C, and only then B takes T.
 2. **A leader that serves has every durable change.** Its majority includes a voter that stored the change before it took T, or that has since caught up from a leader which had it. That voter listed it at step 2, and no voter of that majority had an unknown copy.
-3. **Changes of the list keep 1 and 2.** Majorities of lists that differ by one name meet. A leader changes the list only after its own term's record is durable, and one change at a time. A catalog that is further behind names a list of which every majority includes a holder of a later store record, which stops it.
+   With one old disk, the voters alone can confirm a deposed leader. On the same catalog the leader key stops it, which every write, answer and refill checks too. On another catalog only `recover` does (6).
+3. **Changes of the list keep 1 and 2.** Majorities of lists that differ by one name meet, and until a change is durable, every write and roll call needs a majority of both. A leader changes the list only after its own term's record is durable, and one change at a time. A catalog that is further behind names a list of which every majority includes a holder of a later store record, which stops it.
    A holder of a store record holds all records from before it, so a new list inherits every durable change.
 4. **No wrong deletion.** A node deletes only what a durable record declares dead, and by 2 every later leader has that record.
 5. **No old step as the latest.** The roll call begins after the request has arrived. By 1, no later leader had begun by then. A pin is a change, so its own majority shows the same.
 6. **`recover` survives one old disk.** Every majority includes two of the fenced voters, so one that tells the truth. So the newest term that they hold is at least the last that served, its holders have all durable changes of earlier terms by 2, and each of its own is on one of them.
    A term that all of so many voters lack made nothing durable. `recover` returns only when as many hold its own record, so every earlier catalog is found to be behind.
 7. **Save ids are never reused.** Hosts learn a serial only when the record that issues it is durable. A forced recovery may lack that record, and goes on from its own term's number times 2^32.
+
+One gap is left in 6. If a leader dies in a change of the list, its successor makes that change durable on a majority of the new list alone, which may share only one voter with a recovery on the old list.
+That matters only if this voter has the old disk and every other holder is out of reach, which is outside the fault model.
+
+## What else was weighed, and what failed
+
+- **Two catalog writes for each change that deletes,** as commits had. `DeleteDead` needs none, since a save that a durable record declares dead stays dead.
+- **Writing a new term to the catalog before the nodes take it.** That raises the store's record above a later one on the nodes, which is what the change mark was for. A term is now only a bid until it is confirmed.
+- **Moving a seat by adding first.** It tolerates the same losses, but gives one domain two votes for a moment.
+- **Serials with the term in their high bits, always.** No record could then be needed against reuse, but every folder would have a name of ten digits. Only a forced recovery jumps.
+- **Overwriting records in place.** That is safe from whoever fills a disk, but needs a second file format and does not help on copy-on-write file systems. The reserve is freed 32 KiB at a time instead.
+- **Letting any node with an older unknown term rejoin.** The simulator then made a clone's node a voter. It must be at an address that the store lists.
+- **Reading the records only at a node's start.** Rot piled up until a power cut cost a majority its votes; with emptied disks, that was 16 of 90 seeds. A node now rereads them. The first version of that rewrote a rotten term file from memory
+  after a restart, and so gave back a vote with a forgotten term.
+- **Dropping the restores that waited for a majority,** so that an abandoned rewind never happens. At first the hosts did not ask anew, and 4% of the seeds hung.
+
+## The cost
+
+A seat can move only with a majority. So two voters of three that die together stop a store, though each has a sound sibling and the parity would bear it. So do three domains of six. `recover --force` then loses nothing while the catalog is intact.

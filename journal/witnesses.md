@@ -1,5 +1,7 @@
 # Dead nodes and full disks must not stop a new leader
 
+[Fixed voters](voters.md) have replaced this design.
+
 ## The problem
 
 The nodes keep notes of the catalog's records, so that a catalog that is lost or rolled back shows as one ([why](repair-and-recovery.md)). Two rules made that safe,

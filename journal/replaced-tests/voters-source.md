@@ -15,7 +15,8 @@
 | `test_cloned_store.py`: a clone's node at a change of leader; a node of a lost term | A node that knows more at a start stops the store. | They run `recover`, and still require that the clone's files and the real steps are unchanged. The recovery has `node-4` up, since it needs four of five. |
 | `test_cloned_store.py`: a leader that most nodes have not heard of restores | It must not. | It does not serve. |
 | `test_node_folder.py`: a copy that is lost during its sync is written again | The node no longer tries twice. | It is refused, and is stored when the leader repeats it. |
-| `test_domains.py`, `test_stragglers.py`, `test_sick_disks.py`, `test_repair.py` and `test_status.py`: those that lose half of the voters | The store then waits. | They require that `status` says so, run `recover --force` (`Cluster.give_up_lost_voters`), and assert what they did before. Where a domain is down, the further dead node is one without a seat. |
+| `test_domains.py`, `test_stragglers.py`, `test_sick_disks.py`, `test_repair.py`, `test_removal.py` and `test_status.py`: those that lose half of the voters | The store then waits. | They require that `status` says so, run `recover --force` (`Cluster.give_up_lost_voters`), and assert what they did before. Where a domain is down, the further dead node is one without a seat. |
 | `test_domains.py`: plain `recover` without one of three domains | It needs three of three. | It refuses, and `--force` finds the commit. |
 | `test_sick_disks.py`: three or four sick disks of six | They leave no majority. | As many sick disks among seven and nine. |
 | `test_status.py`: a healthy store of two nodes has no problem | It is warned that it has no spare voter. | It has three nodes. |
+| `test_verbs.py`: a drain ends though no node gets its last record | It is not reported before a majority has it. | That record is held back for 3 s, and the command must bear with that. |

@@ -210,8 +210,6 @@ class HostStatusReply(Message):
     """The ranks that have yet to join."""
     unknown_layouts: list[bytes] = []
     run_has_checkpoints: bool = False
-    must_repeat: bool = False
-    """The record does not yet say that this host's ranks have closed, so the next leader would have to hear of it."""
 
 
 class Watch(Message):

@@ -90,6 +90,7 @@ def test_a_step_is_given_up_only_if_it_is_lost_and_not_if_it_is_out_of_reach(clu
     away = ["node-0", "node-1", "node-2"]
     for node in away:
         cluster.local.kill(node)
+    cluster.give_up_lost_voters()
     eventually(lambda: cluster.listing("run")[-1].tolerates == -1)
     assert "out of reach" in shardline(cluster, "rm", "run", 2, "--lost", "--yes", exits=6)
     for node in away:

@@ -4,6 +4,7 @@ import contextlib
 import os
 import secrets
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -218,8 +219,11 @@ def test_a_drain_that_waits_for_a_node_does_not_keep_repair_from_restoring_the_m
 
 
 def test_drain_bears_with_the_moment_in_which_its_node_is_leaving(cluster: Cluster) -> None:
-    with holding(before_nodes(cluster), b"drained\x91"):  # the note that has one name in that list
-        assert "is drained" in shardline(cluster, "drain", "node-0")
+    with holding(before_nodes(cluster), b"drained\x91") as copies:  # the record that has one name in that list
+        draining = in_background(lambda: shardline(cluster, "drain", "node-0"))
+        copies.wait()
+        time.sleep(3)  # the command looks once a second
+    assert "is drained" in draining.result(PATIENCE)
 
 
 def test_a_dead_node_is_drained_and_its_disk_is_left_alone_if_it_returns(cluster: Cluster, tmp_path: Path) -> None:

@@ -157,7 +157,7 @@ def test_a_leader_begins_and_recovers_without_a_whole_domain(tmp_path: Path, fat
             copy_catalog(cluster, tmp_path / "copy")
             job.commit(2)
         first, *rest = gone = nodes_in(cluster, 0)
-        kill(cluster, [*gone, "coordinator-0"])
+        kill(cluster, ["coordinator-0", *gone])  # or it might begin to move the seat between two kills
         if fate == "emptied":
             shutil.rmtree(cluster.folder(first))
             cluster.local.start(first)

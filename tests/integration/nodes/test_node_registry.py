@@ -61,7 +61,7 @@ def test_a_save_is_listed_from_its_confirmation_on_and_not_while_it_grows(tmp_pa
             assert all(SAVE in node.holdings for node in registry.nodes.values())  # a drain must wait for it
             assert not (await registry.placements(SAVE, [segment]))[0].holders
             assert await registry.confirm(SAVE, [segment])
-            registry.set_open_saves(SAVE.run, [SAVE.serial])
+            registry.note_saves(RecordCopy("store", f"run.{SAVE.run}", 2, b"", SAVE.serial + 1, (SAVE.serial,)))
             await poll_all(registry)
             assert len((await registry.placements(SAVE, [segment]))[0].holders) == 2
 
