@@ -13,7 +13,7 @@ from itertools import combinations
 
 import typer
 
-from shardline.storage.placement import choose_stripe, first_with_room, placement_order, stripe_width
+from shardline.tiers.nodes.placement import choose_stripe, first_with_room, placement_order, stripe_width
 
 LAYOUTS = {
     "64x1": [1] * 64,

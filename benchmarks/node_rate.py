@@ -29,7 +29,7 @@ from shardline.protocol.node_api import Fragment
 from shardline.rpc.client import Client
 from shardline.rpc.config import token_from_environment
 from shardline.runtime.buffers import carve
-from shardline.storage.stream import FragmentStream
+from shardline.tiers.nodes.stream import FragmentStream
 
 
 @cache

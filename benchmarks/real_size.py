@@ -43,7 +43,7 @@ from shardline.limits import MIB, SECTION_BYTES
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.operator_api import LocateAll, Status
 from shardline.rpc.client import LeaderClient
-from shardline.storage.reader import SegmentReader
+from shardline.tiers.nodes.reader import SegmentReader
 
 REAL_BYTES, WRITERS, READERS, MODEL_WAYS = 5 * 10**12, 2048, 3072, 192
 REPEATS = 3

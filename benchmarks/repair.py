@@ -32,7 +32,7 @@ from shardline.protocol.listing import pack_holding
 from shardline.protocol.node_api import Rebuild
 from shardline.rpc.config import split_named
 from shardline.runtime import clock
-from shardline.storage.placement import Stripe, placement_order
+from shardline.tiers.nodes.placement import Stripe, placement_order
 
 SERVERS, RUNS, SEGMENTS, SAVE_BYTES = 64, 20, 2560, 5 * 10**12
 STRIPE = Stripe(8, 2, 1)

@@ -25,7 +25,7 @@ from shardline.plan.restore import owners
 from shardline.protocol.messages import Message
 from shardline.protocol.node_api import GetRecords
 from shardline.protocol.peer_api import GetBlocks
-from shardline.storage.reader import EXTENTS_AT_ONCE
+from shardline.tiers.interface import EXTENTS_AT_ONCE
 from simulation.cluster import Cluster, Shape
 from simulation.faults import next_message
 from simulation.history import History, box_of

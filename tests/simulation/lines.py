@@ -15,7 +15,7 @@ from typing import Any
 import shardline
 from simulation.scenario import simulate
 
-PACKAGES = "agent", "node", "storage", "coordinator"
+PACKAGES = "agent", "node", "tiers", "coordinator"
 _SOURCE = Path(shardline.__file__).parent
 _FOLDERS = tuple(f"{_SOURCE / package}/" for package in PACKAGES)
 

@@ -15,7 +15,7 @@ from shardline.cli import main
 from shardline.protocol.messages import Queued
 from shardline.protocol.peer_api import GetBlocks, Served
 from shardline.rpc.connection import Connection
-from shardline.storage.reader import SegmentReader
+from shardline.tiers.nodes.reader import SegmentReader
 
 ailment = sys.argv.pop(1)
 serve = PeerServer.serve

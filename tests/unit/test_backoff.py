@@ -1,7 +1,7 @@
 import pytest
 
 from shardline.runtime import clock
-from shardline.storage.backoff import Backoff
+from shardline.runtime.backoff import Backoff
 
 
 def test_an_address_is_kept_away_from_until_its_last_failure_is_long_ago(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -15,7 +15,7 @@ from shardline.coordinator.upkeep.repair_plan import assign
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.protocol.listing import pack_holding
-from shardline.storage.placement import choose_stripe, first_with_room, placement_order, stripe_width
+from shardline.tiers.nodes.placement import choose_stripe, first_with_room, placement_order, stripe_width
 
 
 def disks(sizes: list[int]) -> dict[str, str]:

@@ -25,7 +25,7 @@ from shardline.format.segments import (
 )
 from shardline.format.values import pack_value, unpack_value
 from shardline.limits import BLOCK_BYTES
-from shardline.storage.placement import choose_code, nodes_to_code_for
+from shardline.tiers.nodes.placement import choose_code, nodes_to_code_for
 
 
 def coded(size: int, k: int, m: int) -> tuple[Segment, bytes, list[memoryview]]:

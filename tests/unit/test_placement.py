@@ -9,7 +9,7 @@ import pytest
 
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.registry import NodeRegistry
-from shardline.storage.placement import Stripe, placement_order
+from shardline.tiers.nodes.placement import Stripe, placement_order
 
 
 def servers(disks: int) -> dict[str, str]:

@@ -21,7 +21,7 @@ from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Fragment, PutFragment
 from shardline.rpc.client import Client
 from shardline.runtime import clock
-from shardline.storage.writer import SegmentWriter, coding_buffers
+from shardline.tiers.nodes.writer import SegmentWriter, coding_buffers
 
 SAVE, SEGMENT = SaveId("run", 1), Segment(7, 2 * BLOCK_BYTES + 77, 4, 2)
 DATA = np.random.default_rng(0).bytes(SEGMENT.size)

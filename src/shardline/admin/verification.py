@@ -19,7 +19,7 @@ from shardline.rpc.client import LeaderClient
 from shardline.rpc.config import named, split_named
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
-from shardline.storage.redundancy import tolerance_of
+from shardline.tiers.nodes.redundancy import tolerance_of
 
 _SEGMENTS_AT_ONCE = 32
 _LOOKS = 4

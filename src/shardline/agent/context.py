@@ -16,8 +16,7 @@ from shardline.rpc.config import family_of, parse_address, parse_store
 from shardline.rpc.server import listen
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
-from shardline.storage.reader import SegmentReader
-from shardline.storage.writer import coding_buffers
+from shardline.tiers.choice import open_tier
 
 
 class AgentContext:
@@ -33,10 +32,10 @@ class AgentContext:
         self.room = Room(folders or Folders(), self.warm_cache)
         self.client = Client(token)
         self.leader = LeaderClient(self.client, store)
-        self.reader = SegmentReader(self.client)
+        self.tier = open_tier(self.client)
+        self.reader = self.tier.reader
         self.traffic = AgentTraffic()
         self.peer_server = PeerServer(peer_address, self.leader, self.reader, self.warm_cache, self.traffic)
-        self.coding_buffers = coding_buffers()
         self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
         """Whether another launch has snapshots on this host, whose memory may soon be free."""
         self._background = TaskScope()

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Phase, Span
 from shardline.runtime import clock
-from shardline.storage.stats import NodeStats
+from shardline.tiers.stats import NodeStats
 
 
 class SpanRecorder:

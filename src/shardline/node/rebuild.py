@@ -19,7 +19,7 @@ from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers, carve
 from shardline.runtime.tasks import Notifier, in_thread, run_all
-from shardline.storage.reader import SegmentReader
+from shardline.tiers.nodes.reader import SegmentReader
 
 IDLE_SECONDS = 1.0
 """How long buffers and connections outlast a rebuild."""

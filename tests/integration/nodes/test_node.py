@@ -31,7 +31,7 @@ from shardline.rpc.connection import Connection
 from shardline.rpc.server import sending_keepalives, serve
 from shardline.runtime.buffers import Buffers
 from shardline.runtime.tasks import TaskScope
-from shardline.storage.reader import SegmentReader
+from shardline.tiers.nodes.reader import SegmentReader
 
 
 def fragment_of(serial: int) -> tuple[Fragment, memoryview]:

@@ -24,7 +24,7 @@ from shardline.protocol.listing import pack_holding
 from shardline.rpc.client import Client
 from shardline.rpc.server import listen
 from shardline.runtime.tasks import TaskScope
-from shardline.storage.writer import SegmentWriter, coding_buffers
+from shardline.tiers.nodes.writer import SegmentWriter, coding_buffers
 
 SAVE = SaveId("run", 1)
 

@@ -34,9 +34,9 @@ from shardline.protocol.peer_api import GetBlocks, Partition, Segments, Served
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.connection import Connection
 from shardline.runtime.buffers import Buffers
-from shardline.storage.reader import SegmentReader
-from shardline.storage.stats import NodeStats
-from shardline.storage.writer import SECTIONS_AT_ONCE, SegmentWriter, coding_buffers
+from shardline.tiers.nodes.reader import SegmentReader
+from shardline.tiers.nodes.writer import SECTIONS_AT_ONCE, SegmentWriter, coding_buffers
+from shardline.tiers.stats import NodeStats
 
 Run = Callable[[Coroutine[Any, Any, Any]], Any]
 Heard = Callable[[Message], None]
@@ -271,7 +271,7 @@ def test_a_node_that_has_taken_much_of_a_stream_is_forgiven_one_hiccup(
         whole.append(node)
         return Done()
 
-    monkeypatch.setattr("shardline.storage.writer.in_thread", AsyncMock())  # nothing is coded, so no byte is read
+    monkeypatch.setattr("shardline.tiers.nodes.writer.in_thread", AsyncMock())  # nothing is coded, so no byte is read
     client, nodes = cast(Client, SimpleNamespace(call=call)), node_set("012345", 6)
 
     async def write() -> None:

@@ -26,7 +26,7 @@ from shardline.rpc.config import named
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import Handler, listen, serve
 from shardline.runtime.tasks import TaskScope
-from shardline.storage.reader import SegmentReader
+from shardline.tiers.nodes.reader import SegmentReader
 
 SAVE, TOKEN = SaveId("victim", 1), job_token("the operator's")
 SEGMENT = Segment(7, 2 * SECTION_BYTES, 1, 1)

@@ -12,7 +12,7 @@ from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Fragment, PutFragment
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
-from shardline.storage.reader import SegmentReader
+from shardline.tiers.nodes.reader import SegmentReader
 from simulation.cases.test_cases import finish, start
 from simulation.cases.test_kept import record
 from simulation.cluster import TOKEN, Cluster, Shape

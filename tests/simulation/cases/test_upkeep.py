@@ -25,7 +25,7 @@ from shardline.protocol.node_api import (
 )
 from shardline.protocol.operator_api import GetStatus, Status
 from shardline.rpc.client import Client
-from shardline.storage.reader import SegmentReader
+from shardline.tiers.nodes.reader import SegmentReader
 from simulation import months
 from simulation.cases.test_cases import finish, start
 from simulation.cases.test_kept import call, keep, ls, record

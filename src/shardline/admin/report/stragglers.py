@@ -9,7 +9,7 @@ from rich.filesize import decimal
 
 from shardline.format.timeline import HostLane, Timeline, name_seconds
 from shardline.plan.ranks import name_ranks
-from shardline.storage.blame import blame_nodes
+from shardline.tiers.nodes.blame import blame_nodes
 
 _NOTABLE_SECONDS = 0.25
 _NOTABLE_FRACTION = 0.2

@@ -23,7 +23,8 @@ from shardline.protocol.coordinator_api import HostSave, LaunchView, ListSteps, 
 from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
 from shardline.runtime.tasks import in_thread, run_all
-from shardline.storage.writer import SegmentWriter, Written, coding_buffers
+from shardline.tiers.choice import open_tier
+from shardline.tiers.interface import Writer, Written
 from shardline.worker.staging import pack_plain
 from shardline.worker.state import Box, layout_of
 
@@ -128,7 +129,7 @@ class Importer:
                 upload = (await until(lambda view: view.upload)).upload
                 assert upload is not None
                 save_id = SaveId(run, upload.serial)
-                new_writer = partial(SegmentWriter, leader.client, coding_buffers(), save_id, agentless.nodes)
+                new_writer = partial(open_tier(leader.client).writer, save_id, agentless.nodes)
                 segments = await agentless.during(self._upload(new_writer, note_progress))
                 save.report = UploadResult(upload, segments, samples=bytes(8 * len(self._parts)), warm_address="")
                 await until(lambda view: view.outcomes)
@@ -136,9 +137,7 @@ class Importer:
                 agentless.news.refusals = [SaveOutcome(attempt, "failed", "The import was given up.")]
                 raise
 
-    async def _upload(
-        self, new_writer: Callable[..., SegmentWriter], advance: Callable[[int], object]
-    ) -> list[Segment]:
+    async def _upload(self, new_writer: Callable[..., Writer], advance: Callable[[int], object]) -> list[Segment]:
         """Cut the stream into segments as a host does. Each of a few readers takes some that follow one another."""
         starts = segment_starts(self.size)
 

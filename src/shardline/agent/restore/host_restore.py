@@ -28,7 +28,7 @@ from shardline.protocol.messages import Failure, as_shardline_error
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, run_all
-from shardline.storage.reader import EXTENTS_AT_ONCE
+from shardline.tiers.interface import EXTENTS_AT_ONCE
 
 T = TypeVar("T")
 

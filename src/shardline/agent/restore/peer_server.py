@@ -35,10 +35,10 @@ from shardline.rpc.client import LeaderClient
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import sending_keepalives
 from shardline.runtime import clock
+from shardline.runtime.backoff import Backoff
 from shardline.runtime.buffers import Buffers
 from shardline.runtime.tasks import TaskScope, maybe_in_thread, run_all
-from shardline.storage.backoff import Backoff
-from shardline.storage.reader import EXTENTS_AT_ONCE, SegmentReader
+from shardline.tiers.interface import EXTENTS_AT_ONCE, Reader
 
 _CUTS_AT_ONCE = 4
 """Hundreds of hosts ask for strips at once, and a thread for each would hold megabytes of tables."""
@@ -53,7 +53,7 @@ _Parts = list[tuple[int, memoryview]]
 
 class PeerServer:
     def __init__(
-        self, address: str, leader: LeaderClient, reader: SegmentReader, warm_cache: WarmCache, traffic: AgentTraffic
+        self, address: str, leader: LeaderClient, reader: Reader, warm_cache: WarmCache, traffic: AgentTraffic
     ):
         self.address = address
         self._leader, self._client = leader, leader.client

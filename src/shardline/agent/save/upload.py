@@ -1,4 +1,4 @@
-"""Seals a host's part of a save, and writes a sealed part to the storage nodes, whoever has sealed it."""
+"""Seals a host's part of a save, and writes a sealed part to the store's tier, whoever has sealed it."""
 
 import asyncio
 from collections.abc import Callable
@@ -26,7 +26,7 @@ from shardline.protocol.coordinator_api import (
 from shardline.protocol.peer_api import Seal
 from shardline.runtime import clock
 from shardline.runtime.tasks import maybe_in_thread, run_all
-from shardline.storage.writer import SegmentWriter, Written
+from shardline.tiers.interface import Written
 
 
 class Uploader:
@@ -61,9 +61,7 @@ class Uploader:
         (span_recorder := part.span_recorder).begin("uploading")
         sealed, save = await self.seal(part, upload.plan_digest), SaveId(self._launch.run, upload.serial)
         context, seal, starts = self._context, sealed.seal, segment_starts(sealed.seal.size)
-        writer = SegmentWriter(
-            context.client, context.coding_buffers, save, self._nodes, span_recorder.stats, sealed.read, seal.id
-        )
+        writer = context.tier.writer(save, self._nodes, span_recorder.stats, sealed.read, seal.id)
         segments = (np.array([[start, min(starts.step, seal.size - start)]]) for start in starts)
         written = await writer.write_all(segments, assignment.first_segment, SEGMENTS_AT_ONCE)
         require_not_overwritten(sealed)

@@ -15,7 +15,7 @@ from shardline.format.records import SaveId
 from shardline.format.segments import K_MAX, M_MAX, Segment
 from shardline.plan.boxes import Ints, Mask
 from shardline.protocol.listing import DAMAGED, Bits, unpack_holdings
-from shardline.storage.redundancy import fragments_per_domain, room_for, tolerated_losses, well_placed
+from shardline.tiers.nodes.redundancy import fragments_per_domain, room_for, tolerated_losses, well_placed
 
 _INTACT_BITS = np.uint32((1 << DAMAGED) - 1)
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from shardline.coordinator.nodes.health import NodeState, count_domains
 from shardline.format.timeline import Timeline
-from shardline.storage.blame import blame_nodes
+from shardline.tiers.nodes.blame import blame_nodes
 
 log = logging.getLogger(__name__)
 

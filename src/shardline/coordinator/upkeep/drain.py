@@ -22,7 +22,7 @@ from shardline.coordinator.upkeep.repair_plan import Barred, duplicates_to_move
 from shardline.errors import NotFoundError, RefusedError
 from shardline.format.records import SaveId
 from shardline.format.store import Store
-from shardline.storage.placement import choose_code
+from shardline.tiers.nodes.placement import choose_code
 
 log = logging.getLogger(__name__)
 

@@ -38,7 +38,7 @@ from shardline.protocol.messages import Done
 from shardline.protocol.node_api import DropDuplicates, DropOrphans, Fragment
 from shardline.rpc.client import Client
 from shardline.runtime import clock
-from shardline.storage.redundancy import tolerance_of, well_placed
+from shardline.tiers.nodes.redundancy import tolerance_of, well_placed
 
 log = logging.getLogger(__name__)
 

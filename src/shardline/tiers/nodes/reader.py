@@ -19,12 +19,12 @@ from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import Fragment, GetRecords, Inspect, Inspected
 from shardline.rpc.client import Client
 from shardline.runtime import clock
+from shardline.runtime.backoff import Backoff
 from shardline.runtime.buffers import IDLE_SECONDS, Buffers, carve
 from shardline.runtime.tasks import TaskScope, cancel_all, maybe_in_thread
-from shardline.storage.backoff import Backoff
-from shardline.storage.stats import NodeStats
+from shardline.tiers.interface import EXTENTS_AT_ONCE
+from shardline.tiers.stats import NodeStats
 
-EXTENTS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 0.5
 _LOOK_SECONDS = 0.25
 _TIMES_FELLOWS = 4

@@ -4,10 +4,9 @@ import asyncio
 import contextlib
 import math
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from functools import partial
 from itertools import chain
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,12 +29,13 @@ from shardline.protocol.messages import Message, Queued
 from shardline.protocol.node_api import Fragment, segment_id_for
 from shardline.rpc.client import Client
 from shardline.runtime import clock
+from shardline.runtime.backoff import Backoff
 from shardline.runtime.buffers import Buffers, carve
 from shardline.runtime.tasks import in_thread, run_all
-from shardline.storage.backoff import Backoff
-from shardline.storage.placement import Stripe, choose_stripe, first_with_room, placement_order
-from shardline.storage.stats import NodeStats
-from shardline.storage.stream import END, FragmentStream, close_all
+from shardline.tiers.interface import Source, Written
+from shardline.tiers.nodes.placement import Stripe, choose_stripe, first_with_room, placement_order
+from shardline.tiers.nodes.stream import END, FragmentStream, close_all
+from shardline.tiers.stats import NodeStats
 
 SECTIONS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 1.0
@@ -48,12 +48,6 @@ _SHUN_SECONDS = 10.0
 _OUTAGE_SECONDS = 5.0
 """How long a writer waits when too few nodes take writes. It is enough for them to restart."""
 _LOOK_SECONDS = 0.25
-
-
-class Written(NamedTuple):
-    segment: Segment
-    spans: Ints
-    checksums: NDArray[np.uint64]
 
 
 def coding_buffers() -> Buffers:
@@ -70,14 +64,10 @@ class SegmentWriter:
         save: SaveId,
         nodes: Callable[[], NodeSet],
         stats: NodeStats | None = None,
-        read: Callable[[int, int], Awaitable[Scattered]] | None = None,
+        read: Source | None = None,
         seal: int | None = None,
     ) -> None:
-        """With `read`, the bytes need not be in memory. Spans then hold offsets in place of pointers.
-
-        It is given an offset and a size of at most a section. It may be asked for the same bytes again if a node fails.
-        With `seal`, the offsets are the addresses of that sealed part.
-        """
+        """See `Tier.writer`."""
         self._read = read
         self._seal = seal
         self._stats = stats or NodeStats()
