@@ -22,7 +22,8 @@ import typer
 from simulation.loop import Loop
 
 from shardline.coordinator.nodes.health import NodeState
-from shardline.coordinator.nodes.manifests import ManifestStore, _Summary
+from shardline.coordinator.manifests import _Summary
+from shardline.coordinator.nodes.keeper import NodeKeeper
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.format.records import Checkpoint, Run, SaveId
@@ -51,7 +52,7 @@ class Store:
             name: NodeState(name, name, True, domain=domain) for name, domain in self.domains.items()
         }
         records: Any = self
-        self.manifest_store = ManifestStore(mock.Mock(), records, self.registry, len(self.domains))
+        self.manifest_store = NodeKeeper(mock.Mock(), records, self.registry, mock.Mock(), len(self.domains)).manifests
         self.repair = Repair(records, records, self.registry, self.manifest_store)
         self.bytes_read = Counter[str]()
         self.finished: list[tuple[float, SaveId]] = []

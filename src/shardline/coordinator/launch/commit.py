@@ -17,11 +17,6 @@ from shardline.protocol.coordinator_api import Fingerprints, UploadResult
 from shardline.runtime import clock
 from shardline.runtime.tasks import maybe_in_thread
 
-_CONFIRM_SECONDS = 10.0
-"""Long enough for a node to restart."""
-_CONFIRM_PAUSE_SECONDS = 0.5
-_NAMES_MAX = 16
-
 CommitRule = Callable[[Run, Checkpoint, tuple[str, ...]], None]
 """Adds the checkpoint to the run's record, with the warnings that its ranks should hear."""
 
@@ -41,9 +36,7 @@ async def commit(
     keepers = [(report.warm_address, len(report.segments)) for report in reports]
     timeline = _learn_from_timeline(context, save.barrier)
     manifest = await context.manifest_store.store(stored_as, Manifest(segments, plan.page_index, keepers, timeline))
-
-    # A node may have lost its disk since it acknowledged its fragments.
-    await _require_redundancy(context, stored_as, [*segments, *manifest])
+    await context.keeper.confirm(stored_as, [*segments, *manifest])
 
     checkpoint = Checkpoint(
         stored_as.serial,
@@ -56,7 +49,7 @@ async def commit(
         head_size(segments),
         clock_jump=context.clock_jump(run),
     )
-    # The commit point is the write to the catalog in `update`, which returns once a quorum of nodes has a copy too.
+    # The commit point is in `update`, which returns once the change is durable.
     save.move(StateOnLeader.RECORDING)
     await context.records.update(run, lambda record: rule(record, checkpoint, warnings))
     save.move(StateOnLeader.COMMITTED)
@@ -83,22 +76,7 @@ def _require_assigned(plan: CachedPlan, reports: list[UploadResult]) -> None:
 
 
 def _learn_from_timeline(context: LeaderContext, barrier: SaveBarrier) -> bytes:
-    """Record which nodes the next save should avoid, and return the timeline as the manifest stores it."""
-    timeline, suspects = barrier.trace_builder.timeline(context.records.store.nodes), context.registry.suspects
-    avoided = suspects.avoided()
-    for lane in timeline.nodes:
-        lane.why_avoided = avoided.get(lane.name, "")
-    suspects.learn(timeline, barrier.began)
+    """Return the timeline as the manifest stores it."""
+    timeline = barrier.trace_builder.timeline(context.records.store.nodes)
+    context.keeper.learn_from(timeline, barrier.began)
     return pack_timeline(timeline) if timeline.hosts else b""
-
-
-async def _require_redundancy(context: LeaderContext, save: SaveId, segments: list[Segment]) -> None:
-    registry, give_up = context.registry, math.inf
-    while not await registry.confirm(save, segments):
-        if clock.now() > (give_up := min(give_up, clock.now() + _CONFIRM_SECONDS)):
-            down = ", ".join(sorted(name for name, node in registry.nodes.items() if not node.up)[:_NAMES_MAX])
-            raise DataLossError(
-                "Storage nodes were lost during the save, and it could not survive the loss of another failure "
-                f"domain. {f'These are down: {down}.' if down else 'A node has lost fragments that it had taken.'}"
-            )
-        await asyncio.sleep(_CONFIRM_PAUSE_SECONDS)

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from typing import Protocol, TypeVar
 
 import msgspec
@@ -61,6 +61,8 @@ class Records:
         """Where the catalog is. The nodes learn it from the store's record, and repeat it to every coordinator."""
         self.stored = StoredRecords(leadership)
         self.fence = fence
+        self.delete_dead: Callable[[list[RecordCopy]], Awaitable[None]] = lambda _: asyncio.sleep(0)
+        """Is given the records of runs as they become durable."""
         self._leadership = leadership
         self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
         self._term, self._store_id = Term(), ""
@@ -90,6 +92,7 @@ class Records:
             first = self._store_copy(store)
             terms = lineage.extend(first.lineage, term)
             await self._record(msgspec.structs.replace(first, lineage=terms, is_term_known=False))
+        await self.delete_dead([each for key, each in self.copies.items() if key != STORE_KEY])
 
     async def update_store(self, change: Callable[[Store], None], caller_repeats: bool = False) -> None:
         async with self._turn(STORE_KEY, caller_repeats):
@@ -132,6 +135,7 @@ class Records:
                 log.warning("The catalog has refused the record %r: %s", record_copy.key, error)
             else:
                 await self.fence.make_durable(record_copy)
+                await self.delete_dead([] if record_copy.key == STORE_KEY else [record_copy])
                 return self._apply([record_copy])
         raise RefusedError(str(problems.record_full(record_copy.run)))
 

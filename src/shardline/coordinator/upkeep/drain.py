@@ -14,7 +14,7 @@ import numpy as np
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState, count_domains
-from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.manifests import MappedManifests
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records import rules
 from shardline.coordinator.records.store import Records
@@ -61,7 +61,7 @@ def _require_live_domains(in_service: Collection[NodeState], name: str) -> None:
 
 
 class Drainer:
-    def __init__(self, records: Records, registry: NodeRegistry, manifest_store: ManifestStore) -> None:
+    def __init__(self, records: Records, registry: NodeRegistry, manifest_store: MappedManifests) -> None:
         self._records = records
         self._registry = registry
         self._manifest_store = manifest_store

@@ -25,7 +25,7 @@ import numpy as np
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState
-from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.manifests import MappedManifests
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.upkeep.headroom import is_short_of_room
 from shardline.coordinator.upkeep.level import Batch
@@ -95,7 +95,7 @@ def find_duplicates(
 
 
 class GarbageCollector:
-    def __init__(self, client: Client, registry: NodeRegistry, manifest_store: ManifestStore) -> None:
+    def __init__(self, client: Client, registry: NodeRegistry, manifest_store: MappedManifests) -> None:
         self._client = client
         self._registry = registry
         self._manifest_store = manifest_store

@@ -10,7 +10,7 @@ import logging
 from collections.abc import Callable
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
-from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.manifests import MappedManifests
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records.store import Records
 from shardline.errors import InvalidInputError, NotFoundError, RefusedError, ShardlineError, UnavailableError
@@ -28,7 +28,7 @@ _Change = Callable[[Store], None]
 
 
 class MaintenanceTimer:
-    def __init__(self, records: Records, registry: NodeRegistry, manifest_store: ManifestStore) -> None:
+    def __init__(self, records: Records, registry: NodeRegistry, manifest_store: MappedManifests) -> None:
         self._records = records
         self._registry = registry
         self._manifest_store = manifest_store

@@ -21,7 +21,7 @@ from functools import partial
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState
-from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.manifests import MappedManifests
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records.store import Records
 from shardline.coordinator.upkeep.drain import Drainer
@@ -96,7 +96,7 @@ class _Queue:
 
 
 class Repair:
-    def __init__(self, client: Client, records: Records, registry: NodeRegistry, manifest_store: ManifestStore) -> None:
+    def __init__(self, client: Client, records: Records, registry: NodeRegistry, manifest_store: MappedManifests) -> None:
         self.health: dict[SaveId, Health] = {}
         self.rebuilt = 0
         self._client = client

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState, count_domains
-from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.manifests import MappedManifests
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records import retention
 from shardline.coordinator.records.store import Records
@@ -31,7 +31,7 @@ class _Count(NamedTuple):
 
 
 class Tolerances:
-    def __init__(self, records: Records, registry: NodeRegistry, manifest_store: ManifestStore) -> None:
+    def __init__(self, records: Records, registry: NodeRegistry, manifest_store: MappedManifests) -> None:
         self._records = records
         self._registry = registry
         self._manifest_store = manifest_store

@@ -21,8 +21,6 @@ from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
 
-_LAST_NODE_SECONDS = 0.5
-
 
 class Voters:
     def __init__(
@@ -41,23 +39,19 @@ class Voters:
         await self._registry.changed.until(self.has_majority, None)
 
     async def make_durable(self, record_copy: RecordCopy) -> None:
-        registry, replicas = self._registry, self.replicas
-        durable = [record_copy] if replicas.is_sending else [*replicas.copies.values(), record_copy]
-        if record_copy.key == STORE_KEY:
-            self._next_names = migration.store_in(record_copy).voters
-        replicas.send(record_copy)
-
         def is_durable() -> bool:
             return self._is_majority({each.node.name for each in self._caught_up() if each.holds(record_copy)})
 
-        def have_prompt_nodes_heard() -> bool:
-            prompt = (each for each in replicas.of(registry.nodes) if each.node.is_prompt)
-            return all(each.holds(record_copy) and record_copy.run not in each.untold for each in prompt)
-
-        await registry.changed.until(is_durable, None)
-        if self._note_durable({each.key: each for each in durable}.values()):
-            # Nothing rests on this. It gives the next save the room of the last, and the record more copies.
-            await registry.changed.until(have_prompt_nodes_heard, _LAST_NODE_SECONDS)
+        if store := migration.store_in(record_copy) if record_copy.key == STORE_KEY else None:
+            self._next_names = store.voters
+        self.replicas.send(record_copy)
+        await self._registry.changed.until(is_durable, None)
+        if store:
+            if self.names != store.voters:
+                log.info("The voters are now %s", ", ".join(store.voters))
+            self.names = store.voters
+            self._registry.follow(store)
+            await self.replicas.until_prompt_nodes_have(record_copy)
 
     async def confirm(self) -> None:
         """The catalog may be a copy, and a voter may have an old disk. So both are asked."""
@@ -145,21 +139,6 @@ class Voters:
         return (
             not set(self.names).isdisjoint(self._registry.admission.with_another_leader()) and not self.has_majority()
         )
-
-    def _note_durable(self, record_copies: Iterable[RecordCopy]) -> bool:
-        """Return whether the nodes must do more than store them."""
-        runs, is_store = [], False
-        for record_copy in record_copies:
-            if record_copy.key == STORE_KEY:
-                if self.names != self._next_names:
-                    log.info("The voters are now %s", ", ".join(self._next_names))
-                self.names, is_store = self._next_names, True
-                self._registry.follow(migration.store_in(record_copy))
-            elif self._registry.note_saves(record_copy):
-                runs.append(record_copy.run)
-        if runs:
-            self.replicas.tell_dead(runs)
-        return is_store or bool(runs)
 
     async def _require_roll(self) -> None:
         if not await self._roll_call((node for node in self._nodes() if node.up), self._are_enough):

@@ -27,6 +27,8 @@ from shardline.runtime.tasks import wait_for_event
 
 log = logging.getLogger(__name__)
 
+_LAST_NODE_SECONDS = 0.5
+
 
 @dataclass(eq=False)
 class Replica:
@@ -98,6 +100,15 @@ class Replicas:
         for replica in self._by_name.values():
             replica.untold.update(runs)
             replica.node.has_news.set()
+
+    async def until_prompt_nodes_have(self, record_copy: RecordCopy) -> None:
+        """Nothing rests on this short wait. It gives the record more copies, and the next save the room of the last."""
+
+        def have_all_heard() -> bool:
+            prompt = (each for each in self.of(self._registry.nodes) if each.node.is_prompt)
+            return all(each.holds(record_copy) and record_copy.run not in each.untold for each in prompt)
+
+        await self._registry.changed.until(have_all_heard, _LAST_NODE_SECONDS)
 
     async def fetch(self, node: NodeState) -> list[RecordCopy]:
         """Return all copies that the node held at one moment."""
