@@ -151,7 +151,7 @@ def send_late() -> None:
 
 
 def test_a_stock_checkpoint_is_imported_and_resumes(healthy: Cluster, start: Start, stock: Job) -> None:
-    shardline(healthy, "import", stock.checkpoint_folder / "step-3", "imported", "--step", 3, "--trust-pickle")
+    shardline(healthy, "import", stock.checkpoint_folder / "step-3", "imported", "--trust-pickle")
     chosen = *TEXT, *use(healthy, "imported"), *OTHER_WEIGHTS
     assert_resumes_closely(start(4, *chosen, *TP_2, LOAD_ONLY).finish(), stock, 3)
     assert_resumes_exactly(start(2, *chosen).finish(), stock, 3)
