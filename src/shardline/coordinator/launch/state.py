@@ -282,7 +282,7 @@ class LaunchState:
             self._rescue = None
 
     def _why_restores_wait(self) -> str:
-        return self._records.fence.hindrance() if self._asked_restores else ""
+        return self._records.fence.hindrance() if self._asked_restores or not self._launch else ""
 
     async def _settle_pins(self) -> None:
         token = self._id.token
@@ -366,5 +366,6 @@ class LaunchState:
             is_forgotten=bool(fenced) and self._launch is None,
             barred_sequence=self.saves.unawaited_sequence(clock.now()),
             summons=self.saves.summons,
+            roster=launch.roster,
             hindrance=no_majority or (self._rescue.hindrance if self._rescue else ""),
         )
