@@ -30,7 +30,7 @@ In the last way such a page is not present, so its array is copied at once.
 | Wrap torch's methods, as before | It misses C++, and changes `torch.Tensor` for the whole process. |
 | Read by `process_vm_readv` | Not built. Strided boxes and hashes would need a buffer in between. |
 | Torch's copy-on-write storages | Not built. The writer gets the new address, which leaves its NumPy views behind. |
-| **Catch the fault in the copy loop** | Chosen. It takes 35 lines of C and three system calls for each copy. The save then fails, where a wrapped method had waited. |
+| **Catch the fault in the copy loop** | Chosen. The handler is there only during an overlapped copy, and calls the earlier one for other faults. The first version put the earlier one back instead, which races in a process with a JVM. The save then fails, where a wrapped method had waited. |
 
 ## On a device
 

@@ -1,5 +1,6 @@
 /* Copies whole lists of strided boxes in one call, without the GIL. See copy.py for the table's columns. */
 
+#include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdint.h>
@@ -71,35 +72,54 @@ static inline void move(int64_t target, int64_t source, int64_t size) {
 enum { FAULT = -1 };
 
 /* This model needs no allocation, which a signal handler must not make. */
-static __thread sigjmp_buf *volatile way_out __attribute__((tls_model("initial-exec")));
+#define PER_THREAD __thread __attribute__((tls_model("initial-exec")))
+
+static PER_THREAD sigjmp_buf *volatile way_out;
+static PER_THREAD volatile int is_passing_on;
+static const int FAULTS[2] = {SIGSEGV, SIGBUS};
 static struct sigaction handlers_before[2];
 
+/* Any other fault goes to the handler that was there. A JVM takes many, on many threads, and carries on. */
 static void on_fault(int number, siginfo_t *info, void *context) {
     int is_sent = info->si_code <= 0;
     if (way_out && !is_sent) siglongjmp(*way_out, 1);
-    /* Any other fault recurs, and goes to the handler that was there. If that one passes it back, the process ends. */
-    struct sigaction *before = &handlers_before[number == SIGBUS];
-    sigaction(number, before, NULL);
-    *before = (struct sigaction){.sa_handler = SIG_DFL};
-    if (is_sent) raise(number);
+    const struct sigaction *before = &handlers_before[number == SIGBUS];
+    if (is_sent && before->sa_handler == SIG_IGN) return;
+    if (is_passing_on || before->sa_handler == SIG_DFL || before->sa_handler == SIG_IGN) {
+        signal(number, SIG_DFL);
+        if (is_sent) raise(number); /* A real fault recurs by itself. */
+        return;
+    }
+    if (before->sa_flags & SA_RESETHAND) signal(number, SIG_DFL);
+    is_passing_on = 1;
+    before->sa_flags & SA_SIGINFO ? before->sa_sigaction(number, info, context) : before->sa_handler(number);
+    is_passing_on = 0;
 }
 
-/* Each copy does this anew, since the program may have set a handler since the last one, as `faulthandler` does. */
-static void catch_faults(int number) {
-    struct sigaction ours = {.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO | SA_ONSTACK}, found;
-    if (sigaction(number, &ours, &found) == 0 && found.sa_sigaction != on_fault)
-        handlers_before[number == SIGBUS] = found;
+/* Call this with 1 before a copy whose faults are to be caught, and with -1 after it. */
+void catch_faults(int change) {
+    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+    static int copies;
+    const struct sigaction ours = {.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER};
+    pthread_mutex_lock(&lock);
+    copies += change;
+    for (int i = 0; i < 2; i++) {
+        struct sigaction found;
+        sigaction(FAULTS[i], NULL, &found);
+        if (copies && found.sa_sigaction != on_fault) handlers_before[i] = found, sigaction(FAULTS[i], &ours, NULL);
+        if (!copies && found.sa_sigaction == on_fault) sigaction(FAULTS[i], &handlers_before[i], NULL);
+    }
+    pthread_mutex_unlock(&lock);
 }
 
-#define RETURN_OR_FAULT(call)                        \
-    sigjmp_buf here;                                 \
-    volatile int result = FAULT;                     \
-    catch_faults(SIGSEGV), catch_faults(SIGBUS);     \
-    if (sigsetjmp(here, 1) == 0) {                   \
-        way_out = &here;                             \
-        result = call;                               \
-    }                                                \
-    way_out = NULL;                                  \
+#define RETURN_OR_FAULT(call)      \
+    sigjmp_buf here;               \
+    volatile int result = FAULT;   \
+    if (sigsetjmp(here, 0) == 0) { \
+        way_out = &here;           \
+        result = call;             \
+    }                              \
+    way_out = NULL;                \
     return result
 
 /* ---- Whole boxes, against a deadline ---- */

@@ -1,5 +1,7 @@
-"""Copies of many strided boxes at once. Addresses are raw, and one that is not mapped raises `BufferError`."""
+"""Copies of many strided boxes at once. Addresses are raw: the caller keeps their memory alive."""
 
+import contextlib
+from collections.abc import Iterator
 from ctypes import c_double, c_int, c_int64, c_uint64, c_void_p
 from typing import Self
 
@@ -18,6 +20,16 @@ kernels.copy_range.argtypes, kernels.copy_range.restype = [*_TABLE, *[c_int64] *
 kernels.fingerprint_boxes.argtypes = [*_TABLE, c_void_p, c_uint64, c_double, c_void_p]
 kernels.sample_size.argtypes, kernels.sample_size.restype = [c_int64, c_int64], c_int64
 kernels.sampled_positions.argtypes = [c_int64, c_int64, c_uint64, c_void_p]
+
+
+@contextlib.contextmanager
+def catching_faults() -> Iterator[None]:
+    """Within this, `Copies.run` and `Copies.fingerprints` raise BufferError for memory that is no longer mapped."""
+    kernels.catch_faults(1)
+    try:
+        yield
+    finally:
+        kernels.catch_faults(-1)
 
 
 def sampled_positions(volume: int, itemsize: int, seed: int) -> Ints:

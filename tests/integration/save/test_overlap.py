@@ -223,15 +223,23 @@ def test_a_signal_handler_may_commit_while_another_call_is_choosing_its_arena(he
     assert healthy.steps(f"handler-in-a-{verb}") == [2]
 
 
-def test_a_fault_of_the_program_s_own_still_reaches_its_handler_and_ends_it() -> None:
+def test_other_faults_reach_the_program_s_handlers_and_leave_the_copy_guarded() -> None:
     program = """
-import ctypes, faulthandler, resource, numpy
-from shardline.native.copy import Copies
+import ctypes, faulthandler, resource, signal, numpy
+from shardline.native.copy import Copies, catching_faults
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-(nothing := Copies(numpy.zeros((0, 6)))).run(0)
-faulthandler.enable()
-nothing.run(0)
-ctypes.string_at(0)
+signal.signal(signal.SIGSEGV, lambda *_: print("handled", flush=True))
+with catching_faults():
+    signal.raise_signal(signal.SIGSEGV)
+    signal.raise_signal(signal.SIGSEGV)
+    try:
+        Copies(numpy.array([[8, 16, 1, 8, 1, 1]])).run(1e18)
+    except BufferError:
+        print("caught", flush=True)
+    faulthandler.enable()  # It passes a fault back to the handler that it has found.
+with catching_faults():
+    ctypes.string_at(0)
 """
     done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, timeout=PATIENCE)
+    assert done.stdout.split() == ["handled", "handled", "caught"]
     assert (done.returncode, done.stderr.count("Segmentation fault")) == (-11, 1)
