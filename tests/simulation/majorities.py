@@ -3,6 +3,7 @@
 It uses none of the leader's own rules (coordinator/voters/), and takes its numbers from docs/promises.md.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Collection
 from functools import lru_cache
@@ -11,12 +12,12 @@ import msgspec
 
 from shardline.format.checksums import without_crc
 from shardline.format.records import STORE_KEY
-from shardline.format.store import RecordCopy, Store, Term
+from shardline.format.store import RecordCopy, Stamp, Store, Term
 from shardline.node.identity import TERM_FILE
 from shardline.node.records import Promise
 from shardline.protocol.coordinator_api import Relay
 from shardline.protocol.messages import Done, Failure, Message
-from shardline.protocol.node_api import OriginReply, RecordList
+from shardline.protocol.node_api import OriginReply, PutRecordCopies, RecordList
 from shardline.protocol.operator_api import Recover, Recovered
 from simulation.cluster import ROOT, Cluster
 from simulation.disk import File, Folder
@@ -49,8 +50,9 @@ class Majorities:
         self._cluster, self._on_stored = cluster, on_stored
         self._pending: list[tuple[RecordCopy, list[RecordCopy]]] = []
         """Each copy that no majority has yet, with the inherited ones that are stored if it is."""
-        self._lists: defaultdict[Term, list[tuple[float, list[str]]]] = defaultdict(list)
-        """The voters in each term, and since when."""
+        self._lists: defaultdict[Term, list[tuple[RecordCopy, list[str]]]] = defaultdict(list)
+        """The store's records in each term, with their voters."""
+        self._sent_at: dict[Stamp, float] = {}
         self.written_at: dict[RecordCopy, float] = {}
         self._held: defaultdict[tuple[str, Term], dict[str, int]] = defaultdict(dict)
         """For each key and term, the highest version that each node has ever had. A leader may rightly count that."""
@@ -60,19 +62,14 @@ class Majorities:
         self._roll_calls: dict[str, float] = {}
         self._is_force_asked_for = False
 
-    def has_vote(self, node: str) -> bool:
-        """Whether its disk has the store's record and a term, and has damaged no record."""
-        disk = self._cluster.drives[node].root
-        needed = [durable_note(disk, STORE_KEY), disk.durable_file(f"{ROOT}/{TERM_FILE}")]
-        files = filter(None, [*needed, *(durable_note(disk, key) for key in self.stored)])
-        return all(needed) and not any(file.is_rotten for file in files)
-
     def needs_force(self, is_catalog_lost: bool) -> bool:
         """Whether so many voters have lost their records that the store cannot go on, even if all nodes answer."""
         suffice = meets_every_majority_twice if is_catalog_lost else is_majority
-        able = list(filter(self.has_vote, self._cluster.nodes))
-        copies = (each[STORE_KEY] for each in (self.catalog, self.stored) if STORE_KEY in each)
-        return not all(suffice(_store_in(each).voters, able) for each in copies)
+        for note in (each[STORE_KEY] for each in (self.catalog, self.stored) if STORE_KEY in each):
+            able = [name for name in self._cluster.nodes if self._has_vote(name, note.store_id)]
+            if not all(suffice(voters, able) for voters in (_store_in(note).voters, *self._yet_to_store(note))):
+                return True
+        return False
 
     def note_loss(self, node: str) -> None:
         """Call this before a node loses files."""
@@ -83,6 +80,8 @@ class Majorities:
         match message:
             case Done() | Failure() | RecordList() if sender in self._cluster.nodes:
                 self._look_at(sender, has_listed=isinstance(message, RecordList))
+            case PutRecordCopies(record_copies=[*_, last]) if last.key == STORE_KEY:
+                self._sent_at.setdefault(last.stamp, self._cluster.loop.now)
             case OriginReply():
                 self._roll_calls[sender] = self._cluster.loop.now
             case Recover(force=True, is_dry_run=False):
@@ -102,7 +101,7 @@ class Majorities:
             else:
                 self._check_new_term(note)
                 inherited = [each for each in self.catalog.values() if each is not note]
-            self._lists[note.term].append((self._cluster.loop.now, _store_in(note).voters))
+            self._lists[note.term].append((note, _store_in(note).voters))
         self.written_at[note] = self._cluster.loop.now
         self._pending.append((note, inherited))
 
@@ -121,13 +120,26 @@ class Majorities:
         if reply.is_done and not any(meets_every_majority_twice(*each) for each in lists):
             self._violate("weak recovery", "one old disk would give an earlier leader a majority again")
 
+    def _has_vote(self, node: str, store_id: str) -> bool:
+        """Whether its disk has the store's record and a term, and has damaged no record."""
+        disk = self._cluster.drives[node].root
+        store, term = durable_note(disk, STORE_KEY), disk.durable_file(f"{ROOT}/{TERM_FILE}")
+        files = filter(None, [store, term, *(durable_note(disk, key) for key in self.stored)])
+        is_whole = store and term and not any(file.is_rotten for file in files)
+        return bool(is_whole) and note_in(store.data).store_id == store_id
+
+    def _yet_to_store(self, note: RecordCopy) -> list[list[str]]:
+        """Of the lists before and after its term's last change of the store, those whose majority lacks this copy."""
+        return [voters for _, voters in self._lists[note.term][-2:] if not is_majority(voters, self._holders(note))]
+
     def _terms_since(self, moment: float) -> list[Term]:
         """Those that may have had a leader at some time since."""
-        began = [(lists[0][0], term) for term, lists in self._lists.items() if lists]
+        began = [(self.written_at[lists[0][0]], term) for term, lists in self._lists.items() if lists]
         return [term for at, term in began if at < moment][-1:] + [term for at, term in began if at >= moment]
 
     def _voters(self, term: Term, since: float) -> list[list[str]]:
-        lists = self._lists[term]
+        """The lists in force since then. One stays so until the leader has sent the next to some node."""
+        lists = [(self._sent_at.get(note.stamp, math.inf), voters) for note, voters in self._lists[term]]
         return [each for at, each in lists if at <= since][-1:] + [each for at, each in lists if at > since]
 
     def _look_at(self, node: str, has_listed: bool = False) -> None:
@@ -184,9 +196,8 @@ class Majorities:
         old, new = _store_in(before), _store_in(note)
         if len(changed := set(old.voters) ^ set(new.voters)) > 1:
             self._violate("unsafe voters", f"{old.voters} become {new.voters} in one step")
-        holders, lists = self._holders(before), [voters for _, voters in self._lists[note.term][-2:]]
-        if changed and not all(is_majority(voters, holders) for voters in lists):
-            self._violate("unsafe voters", f"the list changes again, and of {lists} only {holders} have the last")
+        if changed and (lists := self._yet_to_store(before)):
+            self._violate("unsafe voters", f"the list changes again, and no majority of {lists} has the last change")
         for name in changed:
             neighbours = {each for each in new.nodes if each != name and new.domain_of(each) == new.domain_of(name)}
             if name in old.voters and not (neighbours or name in (*old.draining, *new.draining)):
