@@ -56,6 +56,13 @@ def test_a_lost_file_costs_the_vote_until_the_store_s_record_comes_again(tmp_pat
     caught_up(tmp_path)
 
 
+def test_a_node_without_the_store_s_record_still_shows_whose_records_it_has(tmp_path):
+    caught_up(tmp_path)
+    (tmp_path / "notes/store").write_bytes(b"rotten")
+    origin = Disk(tmp_path, Files()).records.origin()
+    assert (origin.caught_up_in, origin.written_in) == (None, TERM)
+
+
 def test_rot_is_mended_before_a_restart_meets_it(tmp_path):
     disk, _ = caught_up(tmp_path)
     for path in disk.records.files():

@@ -68,8 +68,9 @@ class RecordFolder:
     def origin(self) -> Origin:
         life, promise, store_copy = self._life, self._promise, self.copies.get(STORE_KEY)
         if store_copy is None or store_copy.store_id != promise.store_id:
-            return Origin(promise.store_id, promise.term, life=life)
-        return Origin(promise.store_id, promise.term, store_copy.term, store_copy.catalog, life)
+            written_in = max((each.term for each in list(self.copies.values())), default=None)
+            return Origin(promise.store_id, promise.term, life=life, written_in=written_in)
+        return Origin(promise.store_id, promise.term, store_copy.term, store_copy.catalog, life, store_copy.term)
 
     def listing(self) -> RecordList:
         return RecordList(self.origin(), {key: each.stamp for key, each in self.copies.copy().items()})

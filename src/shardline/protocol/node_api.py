@@ -248,6 +248,8 @@ class Origin(msgspec.Struct, frozen=True):
     """Where the store's catalog is, as far as the node knows."""
     life: int = 0
     """Random. It is new when the node starts, and when it finds that it has lost a file."""
+    written_in: Term | None = None
+    """The newest term among its copies. It shows a clone's disk even if that has lost a file."""
 
 
 class RecordList(Message):

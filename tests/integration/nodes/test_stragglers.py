@@ -1,6 +1,7 @@
 """Nodes, writers and agents that are dead, paused or crawling hold up nobody for long."""
 
 import contextlib
+import shutil
 import threading
 import time
 from collections.abc import Iterator
@@ -51,8 +52,9 @@ def test_a_save_goes_around_ailing_nodes_and_survives_one_more(cluster: Cluster,
             assert outcome_of(saves) == COMMITTED
     for number in (*range(count), 5):
         cluster.local.kill(f"node-{number}")
-    if count == 2:
-        cluster.give_up_lost_voters()
+    if count == 2:  # the store needs a fourth vote, but none of that node's fragments
+        shutil.rmtree(cluster.folder("node-0") / "saves", ignore_errors=True)
+        cluster.local.start("node-0")
     cluster.assert_restores("run", 1, whole)
 
 

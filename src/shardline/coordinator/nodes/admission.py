@@ -83,7 +83,7 @@ class Admission:
         is_former = origin.store_id in self.former_ids
         if origin.store_id != self.store_id and not is_former:
             return _OTHER_LEADER
-        if (theirs := origin.caught_up_in) is None or theirs == self.term or lineage.includes(self.lineage, theirs):
+        if (theirs := origin.written_in) is None or theirs == self.term or lineage.includes(self.lineage, theirs):
             return ""
         # This leader began without an older term, so one of its own nodes may set that term's records aside.
         is_older = is_former or theirs.number < self.term.number
