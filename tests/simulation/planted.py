@@ -129,10 +129,10 @@ _SNAPSHOT_BUGS = {
     ),
     "new-leader-awaits-no-hosts": Bug(
         "fifth promise",
-        "coordinator/launch/saves.py",
+        "coordinator/launch/missing.py",
         {
-            "self._hosts_due = math.inf if self.record.takes_snapshots else now + LOST_HOST_SECONDS": "pass",
-            "return not (self._are_hosts_given_up or self.membership.has_some_host_told(before))": "return False",
+            "self._hosts_due = math.inf if record.takes_snapshots else now + LOST_HOST_SECONDS": "pass",
+            "return not (self._are_hosts_given_up or self._membership.has_some_host_told(before))": "return False",
         },
     ),
     "rescue-retires": Bug(
@@ -146,7 +146,7 @@ _SNAPSHOT_BUGS = {
         {"if attempt.restores < launch.rewound:": "if attempt.restores < launch.rewound and not attempt.is_snapshot:"},
     ),
     "timer-ignores-restores": Bug(
-        "timer", "coordinator/launch/saves.py", {"restores = self.record.restores": "restores = 0"}
+        "timer", "coordinator/launch/saves.py", {"restores = self.ledger.record.restores": "restores = 0"}
     ),
     "restore-discards-snapshots": Bug(
         "fifth promise", "coordinator/records/rules.py", {"if pin.is_rewind and not pin.is_fruitless:": "if True:"}

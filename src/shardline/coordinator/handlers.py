@@ -121,7 +121,7 @@ class Handlers:
             case api.Watch():
                 return await self._launch_state(request.launch).watch(request)
             case api.GetUploadAssignment():
-                return self._launch_state(request.launch).saves.upload_assignment(request)
+                return self._launch_state(request.launch).saves.uploads.upload_assignment(request)
             case api.Demand(restore):
                 return await self._launch_state(restore.launch).demand(request)
             case api.Progress(restore):
@@ -247,7 +247,7 @@ class Handlers:
     def _save_in_flight(self, operation: api.OperationId) -> TraceBuilder | None:
         launch_state = self._launch_states.get(operation.launch)
         attempt = Attempt(operation.step, operation.number, operation.restores)
-        save = launch_state.saves.live.get(attempt) if launch_state else None
+        save = launch_state.saves.ledger.live.get(attempt) if launch_state else None
         return save.barrier.trace_builder if save else None
 
     def _launches(self, name: str) -> dict[str, Saves]:

@@ -80,7 +80,7 @@ def test_in_an_agent_it_fails_the_save(healthy: Cluster, tmp_path: Path, functio
 @pytest.mark.parametrize(
     "function",
     [
-        "coordinator.launch.saves:Saves.hear",
+        "coordinator.launch.intake:Intake.hear",
         "coordinator.launch.saves:Saves.advance",
         "coordinator.nodes.manifests:ManifestStore.store",
     ],

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import pytest
 
 from shardline.admin.client import until_committed
-from shardline.coordinator.launch.saves import Saves
+from shardline.coordinator.launch.intake import Intake
 from shardline.coordinator.records.store import Records
 from shardline.errors import NotSavedError
 from shardline.format.records import Run
@@ -467,18 +467,18 @@ def test_a_flush_does_not_wait_for_the_layout_of_a_lost_host(monkeypatch: pytest
     """Every rank has staged the first snapshot, which can never be planned. The flush waited until its deadline."""
 
     async def script(cluster: Cluster, history: History) -> None:
-        hear, lost = Saves.hear, asyncio.Event()
+        hear, lost = Intake.hear, asyncio.Event()
 
-        def hear_and_lose_the_host(saves: Saves, status: HostStatus) -> list[bytes]:
-            wanted = hear(saves, status)
+        def hear_and_lose_the_host(intake: Intake, status: HostStatus) -> list[bytes]:
+            wanted = hear(intake, status)
             if wanted and not lost.is_set():
                 lost.set()
-                host = saves.membership.hosts[status.saves[0].ranks[0]]
+                host = intake._membership.hosts[status.saves[0].ranks[0]]
                 others = set(cluster.machines()) - {host}
                 cluster.network.cuts += [({host}, others), (others, {host})]
             return wanted
 
-        monkeypatch.setattr(Saves, "hear", hear_and_lose_the_host)
+        monkeypatch.setattr(Intake, "hear", hear_and_lose_the_host)
         start(cluster, history, [Action("snapshot"), FOR_GOOD])
         await asyncio.wait_for(lost.wait(), 30)
         assert await asyncio.wait_for(cluster.new_process("flush", "laptop").spawn(flushed_step(cluster)), 15) is None

@@ -43,7 +43,9 @@ class Rescue:
         self.warnings: list[str] = []
         """One for each launch whose snapshot the restore goes on without."""
         self._launches = launches
-        others = {token: saves for token, saves in launches().items() if token != own and not saves.record.read_only}
+        others = {
+            token: saves for token, saves in launches().items() if token != own and not saves.ledger.record.read_only
+        }
         self._waits = {token: _Wait(saves, step, is_read_only, now) for token, saves in others.items()}
 
     @property
@@ -61,7 +63,7 @@ class Rescue:
                 del self._waits[token]
                 if warning := wait.warning():
                     log.warning("%s", warning)
-                    wait.saves.note_warning(warning)
+                    wait.saves.missing.note_warning(warning)
                     self.warnings.append(warning)
         return not self._waits
 
@@ -81,24 +83,26 @@ class _Wait:
         """
         self._has_requested = False
         self._given_up: Unsaved | None = None
-        saves.summon_hosts(now)
+        saves.missing.summon_hosts(now)
 
     def goes_on(self, is_heard: bool, now: float) -> bool:
         saves = self.saves
-        is_readable = saves.is_readable(self.step)
+        is_readable = saves.timekeeper.is_readable(self.step)
         self._streak.look(is_heard and is_readable, now)
-        saves.pass_time(now, is_awaited=is_heard)
+        saves.timekeeper.pass_time(now, is_awaited=is_heard)
         if self._deadlines is None and not self._awaits_hosts(now):
-            wanted = saves.in_flight()
+            wanted = saves.ledger.in_flight()
             if now - self._began > _LAST_WORD_SECONDS:  # what the hosts said at first is old by now
                 self._began = now
-                saves.summon_hosts(now)
+                saves.missing.summon_hosts(now)
             self._deadlines = {each: each.deadline for each in wanted if self.step in (None, each.attempt.step)}
         awaits_snapshot = self._awaits_snapshot(is_heard, now)  # its upload need not wait for hosts that may never call
         if self._deadlines:
             self._deadlines = {each: end for each, end in self._deadlines.items() if self._awaits_save(each, end, now)}
         if awaits_more := awaits_snapshot or self._deadlines is None:
-            trouble = saves.trouble or (_FITFUL if self._streak.is_fitful and not saves.is_uploading else "")
+            trouble = saves.timekeeper.trouble or (
+                _FITFUL if self._streak.is_fitful and not saves.timekeeper.is_uploading else ""
+            )
             self.hindrance = self._describe(_UNREADABLE if not is_readable else trouble if is_heard else _UNHEARD)
         else:
             self.hindrance = ""
@@ -106,7 +110,7 @@ class _Wait:
 
     def warning(self) -> str:
         saves = self.saves
-        lost, record = self._given_up or saves.lost_snapshot(), saves.record
+        lost, record = self._given_up or saves.missing.lost_snapshot(), saves.ledger.record
         if lost is None or (lost.step is not None and self.step not in (None, lost.step)):
             return ""
         what = "any snapshot" if lost.step is None else f"the snapshot of step {lost.step}"
@@ -115,30 +119,30 @@ class _Wait:
     def _describe(self, why: str) -> str:
         steps = [each.attempt.step for each in self._wanted()]
         what = f"the commit of the snapshot of step {steps[-1]}" if steps else "word from the hosts"
-        return why and f"The restore waits for {what} of launch {self.saves.record.token!r}. {why}"
+        return why and f"The restore waits for {what} of launch {self.saves.ledger.record.token!r}. {why}"
 
     def _wanted(self) -> list[LeaderSave]:
-        return [each for each in self.saves.uncommitted_snapshots() if self.step in (None, each.attempt.step)]
+        return [each for each in self.saves.ledger.uncommitted_snapshots() if self.step in (None, each.attempt.step)]
 
     def _awaits_hosts(self, now: float) -> bool:
         """Whether to wait on for hosts that have yet to tell this leader what they hold."""
         saves = self.saves
-        if not (saves.may_hide_work(now) or saves.may_hide_a_save(self._began)):
+        if not (saves.missing.may_hide_work(now) or saves.missing.may_hide_a_save(self._began)):
             return False
         if self._streak.is_long(now) and not self.is_read_only:
-            saves.give_up_hidden_work()
-        if self._streak.is_long(now) and saves.are_holders_unheard and not saves.uncommitted_snapshots():
-            self._given_up = saves.give_up_hosts("Its hosts do not answer.", for_good=not self.is_read_only)
+            saves.missing.give_up_hidden_work()
+        if self._streak.is_long(now) and saves.missing.are_holders_unheard and not saves.ledger.uncommitted_snapshots():
+            self._given_up = saves.missing.give_up_hosts("Its hosts do not answer.", for_good=not self.is_read_only)
         return not self._streak.is_long(now)
 
     def _awaits_save(self, save: LeaderSave, deadline: float, now: float) -> bool:
         saves = self.saves
         # That a later snapshot would replace a kept step says nothing against this one.
-        is_given_up = save.is_snapshot and self._given_up and saves.barred_sequence() <= save.sequence
-        if save not in saves.in_flight() or is_given_up:
+        is_given_up = save.is_snapshot and self._given_up and saves.ledger.barred_sequence() <= save.sequence
+        if save not in saves.ledger.in_flight() or is_given_up:
             return False
         # A read-only launch is usually an evaluator beside a live job, so it waits only for one that fails or hangs.
-        if self.is_read_only and len(saves.membership.heard_ranks(self._began)) == saves.record.world_size:
+        if self.is_read_only and len(saves.membership.heard_ranks(self._began)) == saves.ledger.record.world_size:
             return False
         if save.state in (StateOnLeader.COMMITTING, StateOnLeader.RECORDING) or now - self._began < _LAST_WORD_SECONDS:
             return True
@@ -162,7 +166,7 @@ class _Wait:
 
         A live job commits on its own schedule, so stop once all its workers are heard.
         """
-        saves, membership, world_size = self.saves, self.saves.membership, self.saves.record.world_size
+        saves, membership, world_size = self.saves, self.saves.membership, self.saves.ledger.record.world_size
         wanted = self._wanted()
         if self._given_up or not wanted or len(membership.heard_ranks(self._began)) == world_size:
             return False
@@ -172,14 +176,14 @@ class _Wait:
                 return True
             self._has_requested = True
             saves.schedule.request(newest.sequence, True, now)
-            saves.pass_time(now)
+            saves.timekeeper.pass_time(now)
         if is_gone := self._streak.is_long(now) and all(is_lost(each, now) for each in wanted):
             why = _SILENT
-        elif not is_heard or not (why := saves.why_hopeless("reader" if self.is_read_only else "writer")):
+        elif not is_heard or not (why := saves.timekeeper.why_hopeless("reader" if self.is_read_only else "writer")):
             return True
         self._given_up = Unsaved(newest.attempt.step, newest.sequence, why)
         if is_gone and not self.is_read_only:  # the restart needs that memory
-            saves.give_up(wanted, why)
+            saves.missing.give_up(wanted, why)
         return False
 
 
@@ -211,15 +215,15 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     """
     if not run.launches:
         raise NotFoundError(f"There is no run {run.name!r}. `shardline ls` lists those that have checkpoints.")
-    waits = {token: saves.flushing(request, now) for token, saves in launches.items()}
+    waits = {token: saves.timekeeper.flushing(request, now) for token, saves in launches.items()}
     for token, saves in launches.items():
-        waits[token].look(saves.is_readable() and hears_a_host, now)
-        saves.pass_time(now, is_awaited=hears_a_host)
+        waits[token].look(saves.timekeeper.is_readable() and hears_a_host, now)
+        saves.timekeeper.pass_time(now, is_awaited=hears_a_host)
     for token, saves in launches.items() if request.target is None else ():
         if why := _why_too_early(run, saves, waits[token], now):
             return Flushed(False, reason=why)
     target = request.target or _choose_target(launches, now)
-    for lost in filter(None, (each.lost_snapshot() for each in launches.values())) if target is None else ():
+    for lost in filter(None, (each.missing.lost_snapshot() for each in launches.values())) if target is None else ():
         raise _not_saved(run, lost.reason)
     record = rules.find_launch(run, target[0]) if target else None
     if target is None or (record and record.committed_sequence >= target[1]):
@@ -227,54 +231,62 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     if (owner := launches.get(target[0])) is None:
         raise _not_saved(run, rules.why_fenced(run, record))
     # A later save will do too, and it may have taken the snapshot's arena. It has no sequence until it is staged.
-    later = [each for each in owner.live.values() if not each.is_snapshot]
-    candidates = [*owner.uncommitted_snapshots(), *later]
+    later = [each for each in owner.ledger.live.values() if not each.is_snapshot]
+    candidates = [*owner.ledger.uncommitted_snapshots(), *later]
     wanted = [each for each in candidates if each.sequence >= target[1] or each.state is StateOnLeader.COLLECTING]
     # If a host has only just lost its part, that save may still be copying, and so be unknown to us.
-    may_be_copying = now - owner.part_lost_at < LOST_HOST_SECONDS
+    may_be_copying = now - owner.missing.part_lost_at < LOST_HOST_SECONDS
     is_out_of_reach = all(is_lost(each, now) for each in wanted)
-    may_return = (wanted or owner.may_hide_work(now)) and not waits[target[0]].is_long(now)
+    may_return = (wanted or owner.missing.may_hide_work(now)) and not waits[target[0]].is_long(now)
     if is_out_of_reach and not (may_be_copying or may_return):
-        cause = f"{_SILENT} {_IF_GONE}" if wanted else owner.why_last_failed()
+        cause = f"{_SILENT} {_IF_GONE}" if wanted else owner.missing.why_last_failed()
         raise _not_saved(run, rules.why_fenced(run, record) or cause)
-    if not later and (why := owner.why_hopeless("flush")):
+    if not later and (why := owner.timekeeper.why_hopeless("flush")):
         raise _not_saved(run, why)
     if not later and not owner.schedule.is_requested:  # the leader has changed, or the save has failed
         owner.schedule.request(target[1], False, now)
-    hindrance = f"{_SILENT} {_IF_GONE}" if is_out_of_reach else "" if later or owner.is_uploading else owner.trouble
-    if not hindrance and (opened := owner.opened()) and opened.stands_still(now):
+    hindrance = (
+        f"{_SILENT} {_IF_GONE}"
+        if is_out_of_reach
+        else ""
+        if later or owner.timekeeper.is_uploading
+        else owner.timekeeper.trouble
+    )
+    if not hindrance and (opened := owner.ledger.opened()) and opened.stands_still(now):
         hindrance = "Its upload stands still."
-    return Flushed(False, target, reason=hindrance if owner.is_readable() else _UNREADABLE)
+    return Flushed(False, target, reason=hindrance if owner.timekeeper.is_readable() else _UNREADABLE)
 
 
 def _why_too_early(run: Run, saves: Saves, wait: Flushing, now: float) -> str:
     """Say why a flush cannot tell yet what this launch has staged, if so."""
-    has_waited, token = wait.is_long(now), saves.record.token
-    if saves.may_hide_work(now):
+    has_waited, token = wait.is_long(now), saves.ledger.record.token
+    if saves.missing.may_hide_work(now):
         if not has_waited:
             return f"The hosts of launch {token!r} have not told this leader what they hold. {_IF_GONE}"
-        if saves.are_holders_unheard:
+        if saves.missing.are_holders_unheard:
             raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer. {_IF_GONE}")
-    partial = (each.barrier for each in saves.in_flight() if not each.is_whole)
+    partial = (each.barrier for each in saves.ledger.in_flight() if not each.is_whole)
     is_untold = any(saves.membership.may_have_untold_news(each.unstaged_ranks, wait.began) for each in partial)
-    if is_untold or saves.may_hide_a_save(wait.began):
+    if is_untold or saves.missing.may_hide_a_save(wait.began):
         if not has_waited:
             return f"Some hosts of launch {token!r} have not told the leader what they have staged. {_IF_GONE}"
-        if not (saves.uncommitted_snapshots() or any(each.is_whole for each in saves.in_flight())):
+        if not (saves.ledger.uncommitted_snapshots() or any(each.is_whole for each in saves.ledger.in_flight())):
             raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer. {_IF_GONE}")
     # A host that was lost will never send its layout, and would keep a flush waiting until the deadline.
-    unplanned = (each for each in saves.live.values() if each.state is StateOnLeader.COLLECTING and each.is_whole)
-    if not saves.uncommitted_snapshots() and any(not (has_waited and is_lost(each, now)) for each in unplanned):
+    unplanned = (
+        each for each in saves.ledger.live.values() if each.state is StateOnLeader.COLLECTING and each.is_whole
+    )
+    if not saves.ledger.uncommitted_snapshots() and any(not (has_waited and is_lost(each, now)) for each in unplanned):
         return f"All ranks of launch {token!r} have staged a step, which waits for the catalog or for a host's layout."
     return ""
 
 
 def _choose_target(launches: Mapping[str, Saves], now: float) -> tuple[str, int] | None:
     target = None
-    for token, saves in sorted(launches.items(), key=lambda each: each[1].record.epoch):
-        if snapshots := saves.uncommitted_snapshots():
+    for token, saves in sorted(launches.items(), key=lambda each: each[1].ledger.record.epoch):
+        if snapshots := saves.ledger.uncommitted_snapshots():
             saves.schedule.request(snapshots[-1].sequence, False, now)
-        staged = (each for each in saves.live.values() if not each.is_snapshot and each.is_whole)
+        staged = (each for each in saves.ledger.live.values() if not each.is_snapshot and each.is_whole)
         if sequences := [each.sequence or each.barrier.sequences.get(0, 0) for each in (*snapshots, *staged)]:
             target = token, max(sequences)
     return target

@@ -16,6 +16,8 @@ from shardline.coordinator.launch import patience
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.pace import Pace
+from shardline.coordinator.records import rules
+from shardline.errors import InvalidInputError
 from shardline.format.manifest import Index
 from shardline.format.records import Attempt, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
@@ -23,6 +25,7 @@ from shardline.plan.copies import CopyCheck
 from shardline.plan.ranks import name_ranks
 from shardline.plan.save import UploadAssignment
 from shardline.protocol.coordinator_api import SlowHost, SnapshotOutcome, UploadGrant
+from shardline.protocol.messages import as_shardline_error
 from shardline.states import transition
 
 _IN_TOUCH_SECONDS = 2.0
@@ -187,3 +190,10 @@ class LeaderSave:
 
     def slowest_hosts(self, now: float) -> list[SlowHost]:
         return self.barrier.slowest_hosts(self.upload, now - (self.upload_began if self.upload else self.barrier.began))
+
+
+def failure_of(attempt: Attempt, error: Exception) -> SaveOutcome:
+    is_refused = isinstance(error, rules.NotContinuingError)
+    is_invalid = isinstance(error, InvalidInputError) and not is_refused
+    reason = str(as_shardline_error(error, "coordinator"))
+    return SaveOutcome(attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused)

@@ -69,7 +69,7 @@ class LaunchState:
         self._has_news = asyncio.Event()
         self._membership = Membership()
         self.saves = Saves(launch, self._membership, context, self._has_news.set)
-        self.saves.meanwhile = self._keep_holding_snapshots
+        self.saves.ledger.meanwhile = self._keep_holding_snapshots
         self._owner_assignments: dict[int, OwnerAssignment] = {}
         self._background = TaskScope()
         self._asked_restores: dict[int, _AskedRestore] = {}
@@ -97,7 +97,7 @@ class LaunchState:
     def is_deserted(self) -> bool:
         """Whether it has vanished, or its job has died and the hosts that answer only keep a stranded snapshot."""
         has_died = bool(self._membership.departed) and clock.now() - self._workers_heard > IDLE_SECONDS
-        return self.has_vanished or (has_died and self.saves.is_stranded)
+        return self.has_vanished or (has_died and self.saves.timekeeper.is_stranded)
 
     async def report_status(self, host_status: HostStatus) -> HostStatusReply:
         self._agents_heard = clock.now()
@@ -139,8 +139,8 @@ class LaunchState:
                 status_reply.absent = self._absent(launch)
         if launch and not fenced:
             if is_first and any(member.epoch for member in members):
-                self.saves.note_newly_heard(host_status, now)
-            status_reply.unknown_layouts = self.saves.hear(host_status)
+                self.saves.intake.note_newly_heard(host_status, now)
+            status_reply.unknown_layouts = self.saves.intake.hear(host_status)
         if host_status.restores:
             for number, step in host_status.restores.items():
                 asked = _AskedRestore(step, number in host_status.rewinds)
@@ -157,7 +157,8 @@ class LaunchState:
         if watch.session == self._view.session:  # otherwise its time is from another leader's clock
             self._membership.hear_workers(watch, hold)
             self._is_watched = True
-        self.saves.hear_watch(watch, self._agents_heard)
+        self.saves.intake.hear_watch(watch, self._agents_heard)
+        self.saves.timekeeper.pass_time(self._agents_heard)
 
         def differs() -> bool:
             return (self._view.session, self._view.version) != (watch.session, watch.version)
@@ -166,7 +167,7 @@ class LaunchState:
         self._membership.hear_agent(watch.agent, clock.now())
         partner = self._partners.get(watch.agent, "")
         view = self._view if has_changed else None
-        return Watched(view, partner, clock.now(), self.saves.time_counts)
+        return Watched(view, partner, clock.now(), self.saves.timekeeper.time_counts)
 
     async def demand(self, demand: Demand) -> Owners:
         owner_assignment = self._owner_assignment(demand.restore.number)
@@ -231,7 +232,7 @@ class LaunchState:
     def _has_workers(self) -> bool:
         """A status alone does not show that, unless it has new work. It may be older than the launch's end."""
         has_members = len(self._membership.members) > len(self._membership.departed)
-        return has_members and (self._is_watched or self.saves.has_new_work())
+        return has_members and (self._is_watched or self.saves.ledger.has_new_work())
 
     async def _set_ended(self, has_ended: bool) -> None:
         """Without this in the catalog, a new leader would make each restart wait for the hosts of a job long gone.
@@ -240,7 +241,7 @@ class LaunchState:
         A reader has ended only once all its workers have left, and the record may then forget it.
         """
         launch, token = self._launch, self._id.token
-        unsaved = self.saves.unsaved() if has_ended else None
+        unsaved = self.saves.missing.unsaved() if has_ended else None
         is_writer = launch is not None and not launch.read_only and not self._why_fenced()
         is_certain = launch and (not has_ended or self._membership.have_all_left_for_good(launch.world_size))
         if (
@@ -249,7 +250,7 @@ class LaunchState:
             and (launch.has_ended, launch.unsaved) != (has_ended, unsaved)
             and launch.roster is not None
         ):
-            await self.saves.update(lambda run: rules.set_ended(run, token, has_ended, unsaved))
+            await self.saves.ledger.update(lambda run: rules.set_ended(run, token, has_ended, unsaved))
 
     async def _finish_joining(self) -> None:
         launch, roster = self._launch, self._membership.digest
@@ -257,14 +258,14 @@ class LaunchState:
             return
         token, marks = launch.token, self._membership.marks()
         with contextlib.suppress(LaunchError):  # fenced meanwhile, which the view will say
-            await self.saves.update(lambda run: rules.complete_launch(run, token, roster, marks))
+            await self.saves.ledger.update(lambda run: rules.complete_launch(run, token, roster, marks))
 
     async def _pin_restores(self) -> None:
         """Without a majority, no pin begins. Afterwards the hosts ask anew, so a rewind that gave up never happens."""
         did_await, self._awaits_voters = self._awaits_voters, bool(self._why_restores_wait())
         if did_await and not self._awaits_voters:
             self._asked_restores, self._rescue, self._awaits_rescue = {}, None, False
-            self.saves.summons += 1
+            self.saves.missing.summons += 1
         while self._asked_restores and not self._awaits_voters:
             number = min(self._asked_restores)
             self._awaits_rescue = self._must_wait(number)
@@ -273,9 +274,9 @@ class LaunchState:
             warning = " ".join(self._rescue.warnings[-2:]) if self._rescue else ""
             try:
                 try:
-                    await self.saves.update(partial(self._pin, number, warning, ""), caller_repeats=True)
+                    await self.saves.ledger.update(partial(self._pin, number, warning, ""), caller_repeats=True)
                 except RefusedError as error:  # The refusal is the answer for every rank, however late it asks.
-                    await self.saves.update(partial(self._pin, number, "", str(error)))
+                    await self.saves.ledger.update(partial(self._pin, number, "", str(error)))
             except UnavailableError:
                 break
             del self._asked_restores[number]
@@ -295,7 +296,7 @@ class LaunchState:
             }
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
                 have_ended = not are_gone and self._membership.restores_done > max(spent)
-                await self.saves.update(lambda run: rules.release_pins(run, token, spent, have_ended))
+                await self.saves.ledger.update(lambda run: rules.release_pins(run, token, spent, have_ended))
 
     def _pin(self, number: int, warning: str, refusal: str, run: Run) -> None:
         token, asked = self._id.token, self._asked_restores[number]
@@ -327,12 +328,14 @@ class LaunchState:
 
     def _is_idle(self) -> bool:
         launch = self._launch
-        is_saving = any(not each.is_snapshot or each.committing for each in self.saves.live.values())
+        is_saving = any(not each.is_snapshot or each.committing for each in self.saves.ledger.live.values())
         if is_saving or (launch and (launch.pins or launch.open)):
             return False
         have_all_left = launch is not None and len(self._membership.departed) == launch.world_size
-        is_given_up = self.has_vanished and not self.saves.may_yet_hear_of_a_save(self._agents_heard, clock.now())
-        return (have_all_left and not self.saves.live) or is_given_up
+        is_given_up = self.has_vanished and not self.saves.missing.may_yet_hear_of_a_save(
+            self._agents_heard, clock.now()
+        )
+        return (have_all_left and not self.saves.ledger.live) or is_given_up
 
     def _successor(self, launch: Launch) -> Successor | None:
         newer = [] if launch.read_only else rules.successors(self._records.run(self._id.run), launch)
@@ -341,7 +344,7 @@ class LaunchState:
 
     def _look(self, session: int, version: int) -> LaunchView:
         launch, fenced = self._launch or Launch(self._id.token, 0, 0, False), self._why_fenced()
-        upload = opened.upload if (opened := self.saves.opened()) else None
+        upload = opened.upload if (opened := self.saves.ledger.opened()) else None
         no_majority = self._why_restores_wait()
         return LaunchView(
             session,
@@ -350,7 +353,7 @@ class LaunchState:
             fenced=fenced,
             upload=upload,
             nodes=self._manifest_store.nodes(),
-            outcomes=self.saves.outcomes(),
+            outcomes=self.saves.ledger.outcomes(),
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,
@@ -361,11 +364,11 @@ class LaunchState:
             if opened and upload and opened.is_snapshot
             else [],
             snapshot_commit=launch.last_snapshot_commit,
-            commit_failure=self.saves.commit_failure,
+            commit_failure=self.saves.ledger.commit_failure,
             successor=self._successor(launch),
             is_forgotten=bool(fenced) and self._launch is None,
-            barred_sequence=self.saves.unawaited_sequence(clock.now()),
-            summons=self.saves.summons,
+            barred_sequence=self.saves.ledger.unawaited_sequence(clock.now()),
+            summons=self.saves.missing.summons,
             roster=launch.roster,
             hindrance=no_majority or (self._rescue.hindrance if self._rescue else ""),
         )

@@ -52,7 +52,7 @@ class Overview:
         saves = [
             SaveInfo(launch.run, each.attempt.step, now - each.barrier.began, each.slowest_hosts(now))
             for launch, session in self._launch_states.items()
-            for each in session.saves.in_flight()
+            for each in session.saves.ledger.in_flight()
         ]
         writes, drained = self._context.leadership.writes, self._records.store.drained
         refused = self._registry.admission.refused()
@@ -95,7 +95,7 @@ class Overview:
             for kind in get_args(DiskFaultKind)
         }
         writable = [node for node in self._registry.staying() if node.is_writable]
-        in_flight = sum(len(session.saves.in_flight()) for session in self._launch_states.values())
+        in_flight = sum(len(session.saves.ledger.in_flight()) for session in self._launch_states.values())
         committed_at = {run: each.committed_at for run, each in latest.items()}
 
         yield Metric("node_up", "Whether the node answers the leader.", up, "node")
@@ -125,7 +125,7 @@ class Overview:
     def _runs(self) -> list[RunInfo]:
         now, infos, held = clock.now(), [], dict[str, LeaderSave]()
         for launch, session in self._launch_states.items():  # a newer launch's first snapshot ends those of the older
-            if snapshots := [each for each in session.saves.uncommitted_snapshots() if each.outcome == "held"]:
+            if snapshots := [each for each in session.saves.ledger.uncommitted_snapshots() if each.outcome == "held"]:
                 held[launch.run] = snapshots[-1]
                 if has_lost_a_mirror(snapshots[-1], session.saves.membership):
                     del held[launch.run]

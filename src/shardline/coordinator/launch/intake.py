@@ -1,0 +1,109 @@
+"""Enters what the hosts of a launch report in its ledger."""
+
+import math
+
+import msgspec
+
+from shardline.coordinator.launch.ledger import Ledger
+from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.missing import Missing
+from shardline.coordinator.launch.planner import Planner
+from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
+from shardline.coordinator.launch.snapshots import Schedule
+from shardline.coordinator.records import rules
+from shardline.format.records import SaveOutcome
+from shardline.protocol.coordinator_api import (
+    HostSave,
+    HostStatus,
+    Watch,
+)
+from shardline.runtime import clock
+
+_REFUSALS_SECONDS = 1.0
+"""A host repeats its old refusals in the status that follows its first."""
+
+
+class Intake:
+    def __init__(
+        self, ledger: Ledger, missing: Missing, membership: Membership, schedule: Schedule, planner: Planner
+    ) -> None:
+        self._ledger = ledger
+        self._missing = missing
+        self._membership = membership
+        self._schedule = schedule
+        self._planner = planner
+        self._forgotten_until, self._refusals_due = (-1, 0), -math.inf
+
+    def note_newly_heard(self, host_status: HostStatus, now: float) -> None:
+        """The host's ranks have been at work under another leader or agent, so a save that lacks them proves nothing.
+
+        The host has yet to repeat which saves they have refused, and it has forgotten those that a leader has ended.
+        """
+        self._refusals_due = now + _REFUSALS_SECONDS
+        staged = [(each.attempt.restores, each.attempt.step) for each in host_status.saves]
+        self._forgotten_until = max([self._forgotten_until, *staged])
+
+    def hear(self, host_status: HostStatus) -> list[bytes]:
+        """Return the digests of the layouts that the host must send."""
+        now, decided = clock.now(), {outcome.attempt for outcome in rules.outcomes(self._ledger.record)}
+        self._planner.layouts.update(host_status.layouts)
+        self._forgotten_until = max(self._forgotten_until, host_status.forgotten_until)
+        self._missing.note_status(host_status, now)
+        if not self._ledger.is_accepted:  # a new leader continues the old leader's schedule of commits
+            self._schedule.last_commit = min(self._schedule.last_commit, now - host_status.seconds_since_commit)
+        for number, refusal in enumerate(map(SaveOutcome.abridged, host_status.refusals)):
+            if refusal.attempt in decided or refusal.attempt in self._ledger.endings:
+                continue
+            if refusal.attempt in self._ledger.live or (
+                refusal.status == "failed" and number >= host_status.old_refusals
+            ):
+                self._ledger.enter(refusal.attempt, now, 0).refusal = refusal
+            else:  # the rank that refused will never stage it, so this is final without the catalog
+                self._ledger.remember(refusal, is_new=number >= host_status.old_refusals)
+        unknown = []
+        for host_save in host_status.saves:
+            if ending := self._ledger.endings.get(host_save.attempt):
+                self._ledger.announce(ending)
+            elif host_save.attempt not in decided:
+                self._add(host_save, host_status.agent, now)
+                if host_save.layout_digest and host_save.layout_digest not in self._planner.layouts:
+                    unknown.append(host_save.layout_digest)
+        for attempt in host_status.released:
+            if attempt in self._ledger.live:
+                self._ledger.live[attempt].barrier.note_release(host_status.agent)
+        return unknown
+
+    def hear_watch(self, watch: Watch, now: float) -> None:
+        self._missing.note_watch()
+        self._membership.hear_of_nodes(watch)
+        if (save := self._ledger.opened()) and save.upload and save.upload.serial == watch.uploaded[0]:
+            if watch.uploaded[1] > save.bytes_uploaded.get(watch.agent, 0):
+                save.upload_moved_at = now
+            save.bytes_uploaded[watch.agent] = watch.uploaded[1]
+
+    def why_never_whole(self, save: LeaderSave, now: float) -> SaveOutcome | None:
+        """Judge a save that lacks ranks, allowing for what the hosts have yet to repeat or have forgotten."""
+        others = [each.barrier for each in self._ledger.live.values()] if now > self._refusals_due else []
+        outcome = save.barrier.why_never_whole(now, self._ledger.record.restores, others, self._ledger.outcomes())
+        if outcome and (save.attempt.restores, save.attempt.step) <= self._forgotten_until:
+            # The ranks that are missing may have skipped it in an outage, which is no fault of the program's.
+            return msgspec.structs.replace(outcome, is_invalid=False)
+        return outcome
+
+    def _add(self, host_save: HostSave, agent: int, now: float) -> None:
+        save = self._ledger.enter(host_save.attempt, now, host_save.seconds_left)
+        save.barrier.add(host_save, agent, now)
+        save.has_mirror_failed |= host_save.has_mirror_failed
+        if save.is_snapshot and host_save.failure and host_save.failure.serial is None:
+            self._missing.part_lost_at = now
+        if host_save.is_urgent:
+            save.stopping_agents.add(agent)
+        if host_save.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
+            if save.state is StateOnLeader.COLLECTING:
+                save.sequence = host_save.status.sequence
+                save.move(StateOnLeader.STAGED)
+                self._schedule.note_snapshot(now)
+            save.outcome = "held" if host_save.status.outcome == "held" else save.outcome or host_save.status.outcome
+        # A snapshot that is held had all its ranks before the withdrawal, and the hosts have dropped the last one.
+        if save.outcome != "held" and (reason := save.barrier.why_withdrawn):
+            save.refusal = save.refusal or save.barrier.without_absent_ranks(reason, now)

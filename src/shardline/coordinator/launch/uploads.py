@@ -1,0 +1,164 @@
+"""Takes a save or a snapshot that every rank has staged through its upload and its commit."""
+
+import logging
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+
+from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.commit import commit
+from shardline.coordinator.launch.ledger import Ledger
+from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.planner import Planner
+from shardline.coordinator.launch.save import LeaderSave, StateOnLeader, failure_of
+from shardline.coordinator.launch.snapshots import Schedule
+from shardline.coordinator.launch.timekeeper import Timekeeper
+from shardline.coordinator.records import rules
+from shardline.errors import UnavailableError
+from shardline.format.records import Checkpoint, Run, SaveId, SaveOutcome
+from shardline.limits import (
+    LOST_HOST_SECONDS,
+    RESCUE_PATIENCE_SECONDS,
+)
+from shardline.plan.ranks import name_ranks
+from shardline.protocol.coordinator_api import (
+    GetUploadAssignment,
+    UploadAssignmentReply,
+    UploadGrant,
+    UploadResult,
+)
+from shardline.runtime import clock
+
+log = logging.getLogger(__name__)
+
+_STALLED_SECONDS = 60.0
+
+
+class Uploads:
+    """A method that returns an outcome does so when the save has failed, and leaves it to the caller to end it."""
+
+    def __init__(
+        self,
+        ledger: Ledger,
+        timekeeper: Timekeeper,
+        membership: Membership,
+        schedule: Schedule,
+        planner: Planner,
+        context: LeaderContext,
+        wake: Callable[[], None],
+    ) -> None:
+        self._ledger = ledger
+        self._timekeeper = timekeeper
+        self._membership = membership
+        self._schedule = schedule
+        self._planner = planner
+        self._context = context
+        self._wake = wake
+        self._stalled: set[SaveId] = set()
+
+    def upload_assignment(self, request: GetUploadAssignment) -> UploadAssignmentReply:
+        plan = {each.plan.digest: each.plan for each in self._ledger.live.values() if each.plan}.get(
+            request.plan_digest
+        )
+        if plan is None or request.layout_digest not in plan.assignments:
+            raise UnavailableError("the plan for this save is not ready")
+        assignment = plan.assignments[request.layout_digest]
+        return UploadAssignmentReply(
+            np.packbits(assignment.uploads).tobytes(),
+            np.packbits(assignment.hashes).tobytes(),
+            assignment.first_segment,
+        )
+
+    async def open(self, save: LeaderSave) -> SaveOutcome | None:
+        """Open the save in the catalog, which closes any other of this launch, and let the hosts upload."""
+        if reason := self._context.registry.why_saves_are_refused():
+            return SaveOutcome(save.attempt, "failed", reason)
+        if not (plan := await self._planner.plan(save, self._ledger.live.values())):
+            return None
+        is_rescue = save.is_snapshot and self._schedule.is_rescue
+        if save.is_snapshot and not self._ledger.is_open(save):
+            extra = RESCUE_PATIENCE_SECONDS if is_rescue else 0  # no later save can replace a rescue
+            save.upload_deadline = clock.now() + self._membership.save_deadline + extra
+        token, intent = self._ledger.launch.token, self._membership.intent(save.barrier.resumed)
+        attempt, seconds = save.attempt, save.deadline - clock.now()
+        if serial := await self._ledger.update(
+            lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
+        ):
+            self._ledger.is_accepted, save.upload = True, UploadGrant(save.attempt, serial, plan.digest)
+            save.upload_began = save.upload_moved_at = clock.now()
+            save.move(StateOnLeader.UPLOADING)
+            self._wake()
+        return None
+
+    async def follow(self, save: LeaderSave) -> SaveOutcome | None:
+        assert save.upload
+        if save.upload.plan_digest != save.barrier.plan_digest():  # a new agent has found more of its host's ranks
+            save.move(StateOnLeader.STAGED)
+            return await self.open(save)
+        if not save.refusal and (reports := save.barrier.reports(save.upload)):
+            self._begin_commit(save, reports)
+            return None
+        save.note_pace(clock.now())
+        return self.why_it_fails(save)
+
+    def why_it_fails(self, save: LeaderSave) -> SaveOutcome | None:
+        barrier, now = save.barrier, clock.now()
+        if outcome := save.refusal or (barrier.why_part_failed(save.upload) if save.is_snapshot else barrier.failure):
+            return outcome
+        # A save waits for a silent host until its deadline, unless it stands in the way of a restart or a rescue.
+        is_in_the_way = self._schedule.is_requested and self._timekeeper.hearing.is_long(now)
+        is_impatient = save.is_snapshot or save.is_given_up or is_in_the_way
+        if is_impatient and (silent := barrier.silent_ranks(now, LOST_HOST_SECONDS, save.upload)):
+            who = "A restore" if save.is_given_up else "The leader"
+            reason = f"{who} did not wait for step {save.attempt.step}: the host of {name_ranks(silent)} is silent."
+            return SaveOutcome(save.attempt, "failed", reason)
+        return barrier.why_overdue(now, save.deadline, save.upload)
+
+    def note_commit(self, save: LeaderSave) -> None:
+        self._schedule.note_commit(save.sequence, save.upload_began)
+        self._ledger.figures.saves["committed"] += 1
+        self._ledger.figures.commit_seconds = clock.now() - (
+            save.upload_began if save.is_snapshot else save.barrier.began
+        )
+        log.info("Run %r committed step %d", self._ledger.launch.run, save.attempt.step)
+        if not save.is_snapshot:  # its hosts read the outcome in the run's record
+            save.move(StateOnLeader.ENDED)
+            del self._ledger.live[save.attempt]
+
+    def supersede(self, save: LeaderSave) -> None:
+        """Another save was opened in its place. Unless this is a snapshot, the catalog already lists it as failed."""
+        save.move(StateOnLeader.STAGED if save.is_snapshot else StateOnLeader.ENDED)
+        if not save.is_snapshot:
+            del self._ledger.live[save.attempt]
+
+    def note_stalled(self) -> None:
+        stalled, opened, save = set[SaveId](), self._ledger.record.open, self._ledger.opened()
+        is_waiting = save is not None and save.state in (StateOnLeader.STAGED, StateOnLeader.UPLOADING)
+        if opened and save and is_waiting and save.lost_ranks(clock.now(), _STALLED_SECONDS):
+            stalled.add(SaveId(self._ledger.launch.run, opened.serial))
+        self._context.registry.stalled_saves -= self._stalled
+        self._context.registry.stalled_saves |= stalled
+        self._stalled = stalled
+
+    def _begin_commit(self, save: LeaderSave, reports: list[UploadResult]) -> None:
+        token, intent = self._ledger.launch.token, self._membership.intent(save.barrier.resumed)
+        # A snapshot that the job may have gone back from must not retire the checkpoint that it went back to.
+        is_rescue = save.is_snapshot and (
+            self._schedule.is_rescue or save.attempt.restores < self._ledger.record.restores
+        )
+
+        def rule(run: Run, checkpoint: Checkpoint, warnings: tuple[str, ...]) -> None:
+            rules.commit_save(run, token, msgspec.structs.replace(checkpoint, is_rescue=is_rescue), warnings, intent)
+
+        async def run() -> SaveOutcome | None:
+            try:
+                await commit(self._context, self._ledger.launch.run, self._ledger.record, save, reports, rule)
+            except Exception as error:
+                return failure_of(save.attempt, error)
+            return None
+
+        save.move(StateOnLeader.COMMITTING)
+        self.note_stalled()  # from now on, no drain may take a node that the commit counts on
+        save.committing = self._context.background.spawn(run())
+        save.committing.add_done_callback(lambda _: self._wake())
