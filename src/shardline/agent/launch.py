@@ -343,7 +343,7 @@ class HostLaunch:
                 worker.channel.send(Fenced(view.fenced))
         self.saves.conclude_saves(view)
         successor = view.successor if self._context.warm_address else None
-        news = LaunchNews(view.snapshot_commit, view.commit_failure, successor)
+        news = LaunchNews(view.snapshot_commit, view.commit_failure, successor, str(self.trouble or view.hindrance))
         for worker in self.present():
             if worker.news != news:
                 worker.news = news

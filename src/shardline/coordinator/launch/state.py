@@ -345,7 +345,6 @@ class LaunchState:
     def _look(self, session: int, version: int) -> LaunchView:
         launch, fenced = self._launch or Launch(self._id.token, 0, 0, False), self._why_fenced()
         upload = opened.upload if (opened := self.saves.ledger.opened()) else None
-        no_majority = self._why_restores_wait()
         return LaunchView(
             session,
             version,
@@ -357,7 +356,7 @@ class LaunchState:
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,
-            awaits_upload=self._awaits_rescue or bool(no_majority),
+            awaits_upload=self._awaits_rescue or bool(self._why_restores_wait()),
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
             fallbacks=parts_for_partners(opened, self._membership, clock.now())
@@ -370,5 +369,5 @@ class LaunchState:
             barred_sequence=self.saves.ledger.unawaited_sequence(clock.now()),
             summons=self.saves.missing.summons,
             roster=launch.roster,
-            hindrance=no_majority or (self._rescue.hindrance if self._rescue else ""),
+            hindrance=self._records.fence.hindrance() or (self._rescue.hindrance if self._rescue else ""),
         )
