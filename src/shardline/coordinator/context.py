@@ -35,6 +35,8 @@ class LeaderContext:
         self.leadership = leadership
         self.inherited_launches: dict[str, frozenset[str]] = {}
         """By run, the tokens of the launches that had not ended as the term began, while their hosts may find it."""
+        self.steps_being_kept: dict[object, tuple[str, int]] = {}
+        """The run and step of each `keep` that is decided, but is not stored yet."""
         self.background = background
         self.registry = NodeRegistry(client, background)
         self.confirm_with_catalog = SharedCheck(leadership.confirm, background)

@@ -11,6 +11,7 @@ from typing import TypeVar
 import numpy as np
 
 from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.keeping import Keeping
 from shardline.coordinator.launch.rescue import Readers, flush
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.state import IDLE_SECONDS, LaunchState
@@ -176,9 +177,12 @@ class Handlers:
                 return api.Placements(await self._registry.placements(save, await self._manifest_store.segments(save)))
             case operator_api.Remove():
                 await self._remove(request)
-            case operator_api.Keep(run, step, is_kept):
-                keep = self._guarded(request, run, partial(rules.set_kept, step=step, is_kept=is_kept))
-                await self._records.update(run, keep, caller_repeats=True)
+            case operator_api.Keep(run, is_kept=True):
+                keeping = Keeping(request, partial(self._launches, run), self._context)
+                await keeping.carry_out(partial(self._guarded, request, run))
+            case operator_api.Keep(run, step):
+                release = self._guarded(request, run, partial(rules.set_kept, step=step, is_kept=False))
+                await self._records.update(run, release, caller_repeats=True)
             case operator_api.Rewind(run, step, overwrite):
                 rewind = self._guarded(request, run, partial(rules.rewind, step=step, overwrite=overwrite))
                 await self._records.update(run, rewind, caller_repeats=True)

@@ -18,6 +18,7 @@ from shardline.worker.protocol import WorkerProtocol
 from simulation.auditor import Auditor
 from simulation.cases.test_kept import call
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
+from simulation.cases.test_snapshots_of_kept_steps import keep_despite_a_snapshot
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.faults import next_message, rot_snapshot
 from simulation.history import History
@@ -584,7 +585,7 @@ def test_agents_that_must_stop_do_not_wait_for_a_snapshot_that_would_replace_a_k
         actions = [*[Action("save")] * 2, Action("restore older", 2, step=1), Action("snapshot"), FOR_GOOD]
         await outcomes(job := Job(cluster, history, MODEL, Program(actions, 3, uses_all_hosts=True)), 2)
         assert (await outcomes(job, 3))[-1] == "held"
-        await call(cluster, Keep(MODEL.run, 2, True), Done)
+        await keep_despite_a_snapshot(cluster, 2)
         job.kill()
         await asyncio.sleep(17)
         if is_released:

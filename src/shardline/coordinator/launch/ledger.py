@@ -77,6 +77,10 @@ class Ledger:
         later = (each for each in self.snapshots() if each.sequence > record.committed_sequence)
         return [each for each in later if not (each.is_given_up or rules.why_undone(record, each.attempt))]
 
+    def may_commit_a_snapshot_of(self, step: int) -> bool:
+        partial = (each for each in self.live.values() if each.is_snapshot and each.state is StateOnLeader.COLLECTING)
+        return any(each.attempt.step == step for each in (*partial, *self.uncommitted_snapshots()))
+
     def has_new_work(self) -> bool:
         sequences = (max([each.sequence, *each.barrier.sequences.values()]) for each in self.live.values())
         return max(sequences, default=0) > self.record.committed_sequence

@@ -149,6 +149,8 @@ class Saves:
         self.ledger.is_accepted |= save.is_snapshot
         if save.state is StateOnLeader.COLLECTING:  # a host's status may have moved it to STAGED during an await
             if save.is_snapshot:  # or it would take the place of one that can commit
+                if (self.ledger.launch.run, save.attempt.step) in self._context.steps_being_kept.values():
+                    return None
                 run, intent = self.ledger.run, self.membership.intent(barrier.resumed)
                 rules.require_replaceable(run, save.attempt.step, intent)
             save.sequence = barrier.sequences.get(0, 0)

@@ -1,0 +1,60 @@
+"""Orders an operator's `keep` and a job's snapshot of the same step. Whichever comes first wins.
+
+A job that has gone back makes steps again that the run still has. Its snapshot of a kept step fails, and the one before
+stays. But once a snapshot is held, the one before is gone. So `keep` must not bar it then, and waits until the job has
+moved on.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.rescue import Launches
+from shardline.coordinator.records import rules
+from shardline.errors import RefusedError
+from shardline.format.records import Run
+from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS, TRANSFER_SECONDS
+from shardline.protocol.operator_api import Keep
+from shardline.runtime import clock
+
+Rule = Callable[[Run], None]
+
+
+class Keeping:
+    """One request to keep a step."""
+
+    def __init__(self, request: Keep, launches: Launches, context: LeaderContext) -> None:
+        self._request, self._step, self._launches, self._context = request, request.step, launches, context
+        self._checkpoint = rules.find_step(context.records.run(request.run), self._step)
+
+    async def carry_out(self, guarded: Callable[[Rule], Rule]) -> None:
+        """Wait for nearly as long as the operator does. The change itself needs the rest of that time."""
+        until = clock.now() + min(self._request.wait_seconds, TRANSFER_SECONDS) - CONTROL_SECONDS / 2
+        while self._hindrance() and clock.now() < until:
+            await asyncio.sleep(RETRY_SECONDS)
+        try:
+            await self._context.records.update(self._request.run, guarded(self._apply), caller_repeats=True)
+        finally:
+            self._context.steps_being_kept.pop(self, None)
+
+    def _apply(self, run: Run) -> None:
+        what = f"Step {self._step} of run {run.name!r} is not kept"
+        if self._checkpoint and rules.require_step(run, self._step).serial != self._checkpoint.serial:
+            raise RefusedError(f"{what}: a job has just replaced it. To keep the new one, ask again.")
+        if hindrance := self._hindrance():
+            raise RefusedError(
+                f"{what}: {hindrance} Keeping it now could cost that job all since its last commit. Ask again once the "
+                "job has gone on, or discard its snapshots with `shardline rewind`."
+            )
+        rules.set_kept(run, self._step, True)
+        self._context.steps_being_kept[self] = run.name, self._step
+
+    def _hindrance(self) -> str:
+        for token, saves in self._launches().items() if self._checkpoint else ():
+            if saves.membership.may_overwrite():
+                continue
+            if saves.ledger.may_commit_a_snapshot_of(self._step):
+                return f"launch {token!r} has made that step again, and holds a snapshot of it."
+            if saves.ledger.record.takes_snapshots and saves.missing.may_hide_work(clock.now()):
+                return f"launch {token!r} may have made that step again, and its hosts have not said what they hold."
+        return ""
