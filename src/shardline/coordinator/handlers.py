@@ -11,6 +11,7 @@ from typing import TypeVar
 import numpy as np
 
 from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.keeping import Keeping
 from shardline.coordinator.launch.rescue import Readers, flush
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.state import IDLE_SECONDS, LaunchState
@@ -121,7 +122,7 @@ class Handlers:
             case api.Watch():
                 return await self._launch_state(request.launch).watch(request)
             case api.GetUploadAssignment():
-                return self._launch_state(request.launch).saves.upload_assignment(request)
+                return self._launch_state(request.launch).saves.uploads.upload_assignment(request)
             case api.Demand(restore):
                 return await self._launch_state(restore.launch).demand(request)
             case api.Progress(restore):
@@ -176,9 +177,12 @@ class Handlers:
                 return api.Placements(await self._registry.placements(save, await self._manifest_store.segments(save)))
             case operator_api.Remove():
                 await self._remove(request)
-            case operator_api.Keep(run, step, is_kept):
-                keep = self._guarded(request, run, partial(rules.set_kept, step=step, is_kept=is_kept))
-                await self._records.update(run, keep, caller_repeats=True)
+            case operator_api.Keep(run, is_kept=True):
+                keeping = Keeping(request, partial(self._launches, run), self._context)
+                await keeping.carry_out(partial(self._guarded, request, run))
+            case operator_api.Keep(run, step):
+                release = self._guarded(request, run, partial(rules.set_kept, step=step, is_kept=False))
+                await self._records.update(run, release, caller_repeats=True)
             case operator_api.Rewind(run, step, overwrite):
                 rewind = self._guarded(request, run, partial(rules.rewind, step=step, overwrite=overwrite))
                 await self._records.update(run, rewind, caller_repeats=True)
@@ -247,7 +251,7 @@ class Handlers:
     def _save_in_flight(self, operation: api.OperationId) -> TraceBuilder | None:
         launch_state = self._launch_states.get(operation.launch)
         attempt = Attempt(operation.step, operation.number, operation.restores)
-        save = launch_state.saves.live.get(attempt) if launch_state else None
+        save = launch_state.saves.ledger.live.get(attempt) if launch_state else None
         return save.barrier.trace_builder if save else None
 
     def _launches(self, name: str) -> dict[str, Saves]:

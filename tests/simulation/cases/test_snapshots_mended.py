@@ -6,7 +6,7 @@ from collections.abc import Callable
 import pytest
 
 from shardline.admin.client import until_committed
-from shardline.coordinator.launch.saves import Saves
+from shardline.coordinator.launch.intake import Intake
 from shardline.coordinator.records.store import Records
 from shardline.errors import NotSavedError
 from shardline.format.records import Run
@@ -18,6 +18,7 @@ from shardline.worker.protocol import WorkerProtocol
 from simulation.auditor import Auditor
 from simulation.cases.test_kept import call
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
+from simulation.cases.test_snapshots_of_kept_steps import keep_despite_a_snapshot
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.faults import next_message, rot_snapshot
 from simulation.history import History
@@ -467,18 +468,18 @@ def test_a_flush_does_not_wait_for_the_layout_of_a_lost_host(monkeypatch: pytest
     """Every rank has staged the first snapshot, which can never be planned. The flush waited until its deadline."""
 
     async def script(cluster: Cluster, history: History) -> None:
-        hear, lost = Saves.hear, asyncio.Event()
+        hear, lost = Intake.hear, asyncio.Event()
 
-        def hear_and_lose_the_host(saves: Saves, status: HostStatus) -> list[bytes]:
-            wanted = hear(saves, status)
+        def hear_and_lose_the_host(intake: Intake, status: HostStatus) -> list[bytes]:
+            wanted = hear(intake, status)
             if wanted and not lost.is_set():
                 lost.set()
-                host = saves.membership.hosts[status.saves[0].ranks[0]]
+                host = intake._membership.hosts[status.saves[0].ranks[0]]
                 others = set(cluster.machines()) - {host}
                 cluster.network.cuts += [({host}, others), (others, {host})]
             return wanted
 
-        monkeypatch.setattr(Saves, "hear", hear_and_lose_the_host)
+        monkeypatch.setattr(Intake, "hear", hear_and_lose_the_host)
         start(cluster, history, [Action("snapshot"), FOR_GOOD])
         await asyncio.wait_for(lost.wait(), 30)
         assert await asyncio.wait_for(cluster.new_process("flush", "laptop").spawn(flushed_step(cluster)), 15) is None
@@ -584,7 +585,7 @@ def test_agents_that_must_stop_do_not_wait_for_a_snapshot_that_would_replace_a_k
         actions = [*[Action("save")] * 2, Action("restore older", 2, step=1), Action("snapshot"), FOR_GOOD]
         await outcomes(job := Job(cluster, history, MODEL, Program(actions, 3, uses_all_hosts=True)), 2)
         assert (await outcomes(job, 3))[-1] == "held"
-        await call(cluster, Keep(MODEL.run, 2, True), Done)
+        await keep_despite_a_snapshot(cluster, 2)
         job.kill()
         await asyncio.sleep(17)
         if is_released:
