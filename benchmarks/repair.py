@@ -21,8 +21,8 @@ from unittest import mock
 import typer
 from simulation.loop import Loop
 
-from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.manifests import _Summary
+from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.keeper import NodeKeeper
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.upkeep.repair import Repair

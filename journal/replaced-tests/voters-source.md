@@ -21,3 +21,4 @@
 | `test_status.py`: a healthy store of two nodes has no problem | It is warned that it has no spare voter. | It has three nodes. |
 | `test_verbs.py`: a drain ends though no node gets its last record | It is not reported before a majority has it. | That record is held back for 3 s, and the command must bear with that. |
 | `test_stragglers.py`: two ailing nodes and one more are dead at the restore | Three of six are no majority. | One comes back without its fragments. A forced recovery will not do: the small manifest also goes to crawling nodes, so three losses exceed its parity, and the test has always read it from the leader's memory. |
+| `simulation/cases/test_snapshots_mended.py`: a failed upload is not taken for a lost host | Every sync failed, so the abort could not be recorded. | Only the syncs of fragments fail. |

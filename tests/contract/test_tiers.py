@@ -105,7 +105,7 @@ def test_what_is_put_is_confirmed_and_comes_back_whole_or_by_blocks(run):
         (placement,) = await place.keeper.locate(SAVE, segments, [2])
         with place.tier.reader.counting(SAVE, stats := NodeStats()):
             data, _ = await place.get(SAVE, placement, (0, 3))
-        assert data == PARTS[2][:BLOCK_BYTES] + PARTS[2][-5:] and BLOCK_BYTES < stats.total_bytes
+        assert data == PARTS[2][:BLOCK_BYTES] + PARTS[2][-5:] and stats.total_bytes > BLOCK_BYTES
 
     run(script)
 

@@ -18,7 +18,7 @@ BUGS = {
     "no-redundancy-check": Bug(
         "unsafe commit",
         "coordinator/launch/commit.py",
-        {"await _require_redundancy(context, stored_as, [*segments, *manifest])": "pass"},
+        {"await context.keeper.confirm(stored_as, [*segments, *manifest])": "pass"},
     ),
     "sealed-early-without-fsync": Bug(
         "unsafe commit",

@@ -6,16 +6,16 @@ from dataclasses import dataclass, field
 from shardline.coordinator.election.confirmation import SharedCheck
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.launch.warm import WarmLookup
-from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.keeper import NodeKeeper
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.records.store import Records
 from shardline.coordinator.status.traces import RecentTraces
 from shardline.coordinator.upkeep.maintenance import MaintenanceTimer
-from shardline.coordinator.upkeep.tolerance import Tolerances
 from shardline.coordinator.voters.fence import Voters
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
+from shardline.tiers.interface import Keeper
 
 
 @dataclass
@@ -42,8 +42,10 @@ class LeaderContext:
         self.confirm_with_catalog = SharedCheck(leadership.confirm, background)
         self.voters = Voters(client, self.registry, background, self.confirm_with_catalog)
         self.records = Records(leadership, self.voters)
-        self.manifest_store = ManifestStore(client, self.records, self.registry, nodes_planned)
-        self.tolerances = Tolerances(self.records, self.registry, self.manifest_store)
+        keeper = NodeKeeper(client, self.records, self.registry, self.voters.replicas, nodes_planned)
+        self.keeper: Keeper = keeper
+        self.records.delete_dead = keeper.delete_dead
+        self.manifest_store, self.tolerances = keeper.manifests, keeper.tolerances
         self.maintenance = MaintenanceTimer(self.records, self.registry, self.manifest_store)
         self.warm_lookup = WarmLookup(client.as_job(), background)
         self.recent_traces = RecentTraces()

@@ -174,7 +174,9 @@ class Handlers:
             case operator_api.GetStatus():
                 return self.overview.status()
             case operator_api.LocateAll(save):
-                return api.Placements(await self._registry.placements(save, await self._manifest_store.segments(save)))
+                return api.Placements(
+                    await self._context.keeper.locate(save, await self._manifest_store.segments(save))
+                )
             case operator_api.Remove():
                 await self._remove(request)
             case operator_api.Keep(run, is_kept=True):
@@ -239,7 +241,7 @@ class Handlers:
                 await require_lost(self._registry, self._manifest_store, name, checkpoint)
             # Only the dry run, which `Admin.remove` makes first, can tell a retired step from a repeated request.
             listed = {each.serial for each in self._records.run(name).checkpoints}
-            is_gone = any(each not in listed or self._registry.is_dead(SaveId(name, each)) for each in serials)
+            is_gone = any(each not in listed or self._context.keeper.is_dead(SaveId(name, each)) for each in serials)
             if request.is_dry_run and is_gone:
                 raise NotFoundError(f"Nothing was removed: run {name!r} has just ceased to have one of those steps.")
         if request.is_dry_run:

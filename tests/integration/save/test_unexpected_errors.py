@@ -69,7 +69,7 @@ def fails_and_then_commits(cluster: Cluster, run: str, switch: Path) -> None:
         "agent.save.host_layout:HostLayout.places",
         "agent.save.state:HostSaveState.describe",
         "agent.save.saves:HostSaves._begin_upload",
-        "storage.writer:SegmentWriter.write",
+        "tiers.nodes.writer:SegmentWriter.write",
     ],
 )
 def test_in_an_agent_it_fails_the_save(healthy: Cluster, tmp_path: Path, function: str) -> None:
@@ -82,7 +82,7 @@ def test_in_an_agent_it_fails_the_save(healthy: Cluster, tmp_path: Path, functio
     [
         "coordinator.launch.intake:Intake.hear",
         "coordinator.launch.saves:Saves.advance",
-        "coordinator.nodes.manifests:ManifestStore.store",
+        "coordinator.manifests:ManifestStore.store",
     ],
 )
 def test_in_the_leader_it_fails_the_save(cluster: Cluster, tmp_path: Path, function: str) -> None:

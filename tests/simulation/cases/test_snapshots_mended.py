@@ -1,6 +1,7 @@
 """Bugs in snapshots that the simulator or a review has found. Each is cut down to the faults that matter."""
 
 import asyncio
+import errno
 from collections.abc import Callable
 
 import pytest
@@ -44,18 +45,24 @@ def test_an_agent_and_its_replacement_do_not_count_as_two_hosts() -> None:
 def test_a_restart_does_not_take_a_failed_upload_for_a_lost_host() -> None:
     """The leader hears of the failure just before it looks at the restart's wait, which a second try would end."""
 
+    def fail_fragments(verb: str, path: str) -> None:
+        if verb == "sync" and "/saves" in path:
+            raise OSError(errno.EIO, "Input/output error")
+
     async def script(cluster: Cluster, history: History) -> None:
         job = start(cluster, history, [Action("snapshot"), FOR_GOOD])
         await outcomes(job, 1)
         cluster.etcd.write_seconds = 0.3
         for drive in cluster.drives.values():
-            drive.sync_seconds, drive.fails_syncs = 1.5, True
+            drive.sync_seconds = 1.5
+            drive.watchers.append(fail_fragments)
         job.kill()
         restart = asyncio.create_task(restored_step(cluster, history))
         while not any("aborted step 1" in text for _, _, text in cluster.trace):
             await asyncio.sleep(0.1)
         for drive in cluster.drives.values():
-            drive.sync_seconds, drive.fails_syncs = 0, False
+            drive.sync_seconds = 0
+            drive.watchers.remove(fail_fragments)
         assert await restart == 1
 
     play(script, Shape(domains=3))

@@ -1,7 +1,5 @@
 """Commits a save once its hosts have uploaded it."""
 
-import asyncio
-import math
 from collections.abc import Callable
 
 from shardline.coordinator.context import LeaderContext
@@ -10,7 +8,6 @@ from shardline.coordinator.launch.save import CachedPlan, LeaderSave, StateOnLea
 from shardline.errors import DataLossError, NotSavedError
 from shardline.format.manifest import Manifest, head_size
 from shardline.format.records import Checkpoint, Launch, Run, SaveId
-from shardline.format.segments import Segment
 from shardline.format.timeline import pack_timeline
 from shardline.limits import SECTION_BYTES
 from shardline.protocol.coordinator_api import Fingerprints, UploadResult

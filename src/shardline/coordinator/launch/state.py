@@ -64,7 +64,7 @@ class LaunchState:
         self._launches = launches
         self._inherited_launches = context.inherited_launches
         self._records = context.records
-        self._manifest_store = context.manifest_store
+        self._keeper = context.keeper
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
         self._membership = Membership()
@@ -351,7 +351,7 @@ class LaunchState:
             joining_is_over=launch.roster is not None or bool(self._membership.broken or fenced),
             fenced=fenced,
             upload=upload,
-            nodes=self._manifest_store.nodes(),
+            nodes=self._keeper.targets(),
             outcomes=self.saves.ledger.outcomes(),
             restores=launch.restores,
             unasked=launch.unasked,

@@ -81,13 +81,11 @@ class Timekeeper:
 
     def is_readable(self, step: int | None = None) -> bool:
         """Whether a restore that gave up waiting would get an answer from the nodes, be it that its step is lost."""
-        run, registry = self._ledger.run, self._context.registry
+        run = self._ledger.run
         if self._records.fence.hindrance():
             return False
         checkpoint = rules.find_step(run, step) or rules.find_step(run, None)
-        if checkpoint and not all(node.up for node in registry.nodes.values()):
-            return self._context.tolerances.is_readable(SaveId(run.name, checkpoint.serial))
-        return True
+        return checkpoint is None or self._context.keeper.is_readable(SaveId(run.name, checkpoint.serial))
 
     @property
     def is_uploading(self) -> bool:

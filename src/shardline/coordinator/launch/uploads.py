@@ -72,7 +72,7 @@ class Uploads:
 
     async def open(self, save: LeaderSave) -> SaveOutcome | None:
         """Open the save in the catalog, which closes any other of this launch, and let the hosts upload."""
-        if reason := self._context.registry.why_saves_are_refused():
+        if reason := self._context.keeper.why_saves_are_refused():
             return SaveOutcome(save.attempt, "failed", reason)
         if not (plan := await self._planner.plan(save, self._ledger.live.values())):
             return None
@@ -137,8 +137,7 @@ class Uploads:
         is_waiting = save is not None and save.state in (StateOnLeader.STAGED, StateOnLeader.UPLOADING)
         if opened and save and is_waiting and save.lost_ranks(clock.now(), _STALLED_SECONDS):
             stalled.add(SaveId(self._ledger.launch.run, opened.serial))
-        self._context.registry.stalled_saves -= self._stalled
-        self._context.registry.stalled_saves |= stalled
+        self._context.keeper.note_stalled(stalled, self._stalled)
         self._stalled = stalled
 
     def _begin_commit(self, save: LeaderSave, reports: list[UploadResult]) -> None:

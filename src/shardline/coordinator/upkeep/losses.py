@@ -10,7 +10,9 @@ from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
 
 
-async def require_lost(registry: NodeRegistry, manifest_store: MappedManifests, run: str, checkpoint: Checkpoint) -> None:
+async def require_lost(
+    registry: NodeRegistry, manifest_store: MappedManifests, run: str, checkpoint: Checkpoint
+) -> None:
     """Raise unless some segment has too few fragments on all the nodes, each of which has said what it holds.
 
     A node that is down may have the missing ones. By draining it, the operator says that it will not come back.

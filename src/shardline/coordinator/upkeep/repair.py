@@ -96,7 +96,9 @@ class _Queue:
 
 
 class Repair:
-    def __init__(self, client: Client, records: Records, registry: NodeRegistry, manifest_store: MappedManifests) -> None:
+    def __init__(
+        self, client: Client, records: Records, registry: NodeRegistry, manifest_store: MappedManifests
+    ) -> None:
         self.health: dict[SaveId, Health] = {}
         self.rebuilt = 0
         self._client = client

@@ -1,7 +1,7 @@
 """The `Fence` of a store with nodes: a change is durable, and a term confirmed, by a majority of the voters."""
 
 import logging
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 
 from shardline.coordinator.election.confirmation import SharedCheck
 from shardline.coordinator.nodes.health import NodeState
