@@ -6,8 +6,8 @@ are only a dozen different objects. Taken one by one like other values, they wou
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from itertools import chain, compress
-from operator import not_
+from itertools import chain, compress, repeat
+from operator import is_, not_
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -89,7 +89,12 @@ class Scalars:
         return others
 
     def _take_from_large(self, prefix: str, keys: list[str], values: list[Any]) -> dict[str, Any]:
-        is_scalar = [type(value) in SCALAR_TYPES or (type(value) is tuple and _is_scalar(value)) for value in values]
+        types = list(map(type, values))
+        within_tuples = chain.from_iterable(compress(values, map(is_, types, repeat(tuple))))
+        if SCALAR_TYPES.issuperset(map(type, within_tuples)):  # This is usual, and takes no loop in Python.
+            is_scalar = list(map((SCALAR_TYPES | {tuple}).__contains__, types))
+        else:
+            is_scalar = list(map(_is_scalar, values))
         split = self._last_splits.get(prefix)
         if split is None or (split.keys, split.is_scalar) != (keys, is_scalar):
             names = [prefix + key for key in keys]
