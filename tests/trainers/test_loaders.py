@@ -4,6 +4,7 @@ import secrets
 from functools import partial
 
 import datasets
+import pytest
 import torch
 import torch.distributed as dist
 import torchmetrics
@@ -65,3 +66,12 @@ def resume_each(store, run):
 
 def test_loaders_and_metrics_resume_as_in_torch(healthy):
     on_ranks(healthy, 2, resume_each, secrets.token_hex(8))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only its own state tells the form, and asking starts it."
+)
+def test_a_loader_that_must_not_be_asked_resumes_with_no_tree(healthy):
+    with Checkpointer(healthy.store, secrets.token_hex(8)) as ckpt:
+        ckpt.stores_tree = False
+        resumes_as_in_torch(ckpt, 1, partial(reading, lambda: nodes.Loader(nodes.IterableWrapper(range(99)))))

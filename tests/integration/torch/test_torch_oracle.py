@@ -24,7 +24,7 @@ from torch_ranks import on_ranks
 
 from integration.torch.oracle import portrait, resumes_as_in_torch, through_torch
 from shardline import InvalidInputError, NotFoundError
-from shardline.torch import Checkpointer, StorageReader
+from shardline.torch import Checkpointer, PerRank, StorageReader
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::DeprecationWarning")
 
@@ -443,3 +443,22 @@ def test_each_change_of_form_between_two_saves_is_in_the_second(ckpt):
         ckpt.commit(number, {"app": Holder(state)})
         ckpt.restore({"app": (app := Holder(None))})
         assert portrait(app.state) == portrait(state)
+
+
+@pytest.mark.parametrize("wrap", [lambda optimizer: optimizer, PerRank], ids=["by position", "PerRank"])
+def test_a_cast_spares_an_optimizer_s_float32_state_and_the_bound_of_its_deque(ckpt, wrap):
+    old, new = (optim.SGD([torch.ones(2, dtype=dtype)]) for dtype in (torch.bfloat16, torch.float16))
+    (before,), (after,) = (each.param_groups[0]["params"] for each in (old, new))
+    old.state[before] = {"moment": before * 2, "master": torch.full((2,), 1.0001), "seen": deque([1], 3)}
+    ckpt.commit(1, {"w": before, "optimizer": wrap(old.state_dict())})
+    ckpt.restore({"w": after, "optimizer": wrap(new)}, cast=True)
+    assert portrait(new.state[after]) == portrait(old.state[before] | {"moment": after * 2})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The object is given its own tensor, filled in place.")
+def test_an_object_may_clear_its_tensors_before_it_loads(ckpt):
+    ckpt.commit(1, {"app": Holder({"total": torch.ones(2)})})
+    app = Holder({"total": (total := torch.zeros(2))})
+    app.load_state_dict = lambda state: total.zero_().add_(state["total"])
+    ckpt.restore({"app": app})
+    assert total.tolist() == [1, 1]

@@ -113,6 +113,9 @@ def test_it_checks_and_fits_an_array_that_dcp_saved_like_any_other(healthy: Clus
             {"n": np.zeros(())},
             dict.fromkeys(["counts", "other"], np.zeros(4)),
         ]
+        with pytest.raises(InvalidInputError, match="'counts'"):
+            c.restore(unfit[0] | {"w": (untouched := np.zeros(2, np.float32))})
+        assert not untouched.any()
         for each in unfit:
             with pytest.raises(InvalidInputError, match=f"'{max(each)}'"):
                 c.restore(each)
