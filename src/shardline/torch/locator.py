@@ -93,7 +93,7 @@ class Locator:
 
     def stored_tree(self, tree: TreeToSave, located: LocatedState, has_other_ranks: bool) -> dict[str, Any]:
         """Call this after `locate`. Return the entries that hold the state's tree."""
-        entries = tree.stored_tree(located.scalars, (self._known.names, self._known.signatures), has_other_ranks)
+        entries = tree.stored_tree(located.scalars, self._known.signatures, has_other_ranks)
         tree.recorder.release()
         self._recorder = tree.recorder
         return entries

@@ -96,17 +96,20 @@ class TreeToSave:
             extra = {name: tensor for name, tensor in self.tensors.items() if "_extra_state" in name}
             require_restorable_extra_state("", extra, self.objects)
 
-    def stored_tree(self, scalars: PackedScalars, of_ordinary: object, has_other_ranks: bool) -> dict[str, Any]:
-        """Return the entries that hold the tree. `of_ordinary` changes if the layout of an ordinary tensor does."""
+    def stored_tree(self, scalars: PackedScalars, signatures: list[Any], has_other_ranks: bool) -> dict[str, Any]:
+        """Return the entries that hold the tree. Ordinary tensors with equal `signatures` are laid out alike."""
         others = {name: note_of(each) for name, each in self._mutable.items() if isinstance(each, torch.Tensor)}
         others |= notes_on((self._mutable | self.shards).items()) | {
             f"{name}.{ITSELF}": (OBJECT,) for name in self.objects
         }
         tensors = self.ordinary.values()
-        evidence = others, of_ordinary, list(map(attrgetter("requires_grad"), tensors)), list(map(type, tensors))
+        traits = signatures, list(map(attrgetter("requires_grad"), tensors)), list(map(type, tensors))
+        evidence = others, list(self.ordinary), traits
 
         def notes() -> dict[str, Note]:
-            return others | {name: note_of(tensor) for name, tensor in self.ordinary.items()}
+            known: dict[object, Note] = {}
+            rows = zip(self.ordinary, tensors, zip(*traits, strict=True), strict=True)
+            return others | {name: known.get(key) or known.setdefault(key, note_of(each)) for name, each, key in rows}
 
         own = [*scalars.names, list(self._own_values)] if has_other_ranks and self._has_wholes else []
         trees = self.recorder.entries(notes, evidence, self.ordinary | self._mutable, own)
