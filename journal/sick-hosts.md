@@ -22,6 +22,15 @@ Half is the most that can be awaited, since a job of two hosts has only one well
 A sick host also fails to mirror, so the newest snapshot is often only staged, and has that part nowhere else. The leader chose that one for as long as its host answered, and so lost the held one beside it.
 Now a late part makes it commit the held one first, and snapshots whose uploads fail take turns. The restart still waits for the staged one, which is promised to survive the death of the workers.
 
+**Measured** on real processes in network namespaces, as seconds from the death of the workers until all ranks have their state. Each figure is one run. Those under "Before" in the first three rows are from an earlier day.
+
+| Case | Before | After | If that host is dead |
+|---|---|---|---|
+| 4 hosts, and one drops its large packets | lost after 301 | 3.1 | 3.2 |
+| 2 hosts, and one link at 0.2 Mbit/s | lost after 305 | 2.6 | |
+| 16 hosts on links of 20 Mbit/s, and one at 5% of that | 229 | 50.0 | 40.0 |
+| The same 16, all well | 39.5 and 39.7 | 39.7 and 39.4 | |
+
 ## SIGTERM during a commit
 
 **Problem.** A requested snapshot replaced a running upload, "since there may be time for only one". With 20 s of grace, a commit of 29 s that was 20 s old was dropped, and nothing was committed.

@@ -111,7 +111,9 @@ BUGS = {
     "restart-does-not-wait": Bug(
         "rescue", "coordinator/launch/rescue.py", {"or not wanted or len(": "or True or len("}
     ),
-    "held-without-a-mirror": Bug("rescue", "coordinator/launch/snapshots.py", {"min(2, len(barrier.parts))": "1"}),
+    "held-without-a-mirror": Bug(
+        "rescue", "coordinator/launch/snapshots.py", {"is_sealed(self._needs_mirrors(snapshot))": "is_sealed(False)"}
+    ),
     "restore-discards-snapshots": Bug(
         "rescue", "coordinator/records/rules.py", {"pin.is_rewind and not pin.is_f": "not pin.is_f"}
     ),

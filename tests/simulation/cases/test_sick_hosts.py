@@ -58,7 +58,7 @@ def test_the_owner_counts_if_it_ends_first(seconds: float, uploads: int, monkeyp
     play(script, SHAPE)
 
 
-@pytest.mark.parametrize(("seconds", "step"), [(200, 3), (math.inf, 2), (FAILS, 2)])
+@pytest.mark.parametrize(("seconds", "step"), [(50, 3), (math.inf, 2), (FAILS, 2)])
 def test_a_newer_snapshot_that_needs_it_does_not_cost_the_held_one(
     seconds: float, step: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -69,12 +69,14 @@ def test_a_newer_snapshot_that_needs_it_does_not_cost_the_held_one(
         assert await outcomes(job, 3) == ["committed", "held", "staged"]
         time_uploads(monkeypatch, [10, seconds, 10, 10])
         job.kill()
-        new = restart(cluster, history)
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster, "hosts", ["host0", "host2"])
+            new = restart(cluster, history)
         await asyncio.sleep(40)
         assert history.commits[-1].attempt.step == 2
-        if step == 2:  # the checker cannot see that this host's only copy is out of reach
-            cluster.memory_losses.append((cluster.loop.now, "host1"))
-        assert await step_of(new, history, 400) == step
+        if step == 2:
+            cluster.power_off("host1")
+        assert await step_of(new, history, 40) == step
         assert bool(warnings_of(cluster, new)) == (step == 2)
 
     play(script, SHAPE)
