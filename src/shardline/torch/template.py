@@ -283,12 +283,13 @@ class TorchTemplate(Template):
             self.held.ask(name, stateful)
         state, stand_in = self.held.states.get(key := (name, id(stateful))), self.held.stand_ins.get(key, stateful)
         self.note_taker(name, stateful)
-        if stand_in is stateful:  # What a split optimizer passes over is the other ranks' part.
-            self.watched.add(f"{name}.")
+        self.watched.add(f"{name}.")
         if is_usual(stand_in, state):
             restored = self._optimizer(name, stand_in, state, Mode.NEW)
         else:
             restored = self.entry(name, state, Mode.NEW)
+        if stand_in is not stateful:  # What a split optimizer passes over is the other ranks' part.
+            self.watched -= {each for each in self.watched if each.startswith(f"{name}.")}
 
         def finish() -> Any:
             require_safe_extra_state(name, state := restored(), self._never_unpickled)
