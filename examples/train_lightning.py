@@ -15,7 +15,7 @@ from typing import Any
 import lightning
 import torch
 import torch.distributed as dist
-from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
 from lightning.pytorch.strategies import ModelParallelStrategy
 from torch.distributed.fsdp import fully_shard
 
@@ -42,8 +42,8 @@ class ShardlineStrategy(ModelParallelStrategy):
         self.step_of_path: dict[str, int | None] = {}
         """Its keys are real paths. None stands for a path that has a file of its own."""
         self.saved_paths: set[str] = set()
-        self.resume: dict[str, Any] = {}
-        """The step from which `fit` resumes, how far training had come then, and whether `fit` saved it."""
+        self.resume: int | None = None
+        """The step from which `fit` resumes."""
         self.earlier_resume = self.resume
 
     def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object = None) -> None:
@@ -51,10 +51,9 @@ class ShardlineStrategy(ModelParallelStrategy):
         if "optimizer_states" not in checkpoint:  # No job can resume from `save_weights_only`.
             self.save_file(checkpoint, filepath, storage_options)
             return
-        step, resume = self.next_step(), self.resume
-        if str(filepath) == LATEST or self.broadcast(self.is_for_resuming(path, progress_of(checkpoint))):
-            resume = {"step": step, "progress": progress_of(checkpoint), "is_by_fit": self.is_fitting()}
-        if step - resume["step"] >= self.keep_last:  # One more step would retire the one from which `fit` resumes.
+        step = self.next_step()
+        resume = step if str(filepath) == LATEST or self.broadcast(self.is_for_resuming(path)) else self.resume
+        if resume is not None and step - resume >= self.keep_last:  # One more step would retire that one.
             self.save_file(checkpoint, filepath, storage_options)
             return
         self.step_of_path[path] = step
@@ -72,8 +71,10 @@ class ShardlineStrategy(ModelParallelStrategy):
         if str(checkpoint_path) == LATEST:
             if (latest := self.learn_from_latest()) is None:
                 raise FileNotFoundError(f"Run {self.ckpt.run!r} has no checkpoint.")
-            if (step := self.resume["step"]) != latest:
-                advice = f"To resume from such a save, give its path, or save it as {LATEST!r}."
+            advice = f"To resume from such a save, give its path, or save it as {LATEST!r}."
+            if (step := self.resume) is None:
+                raise FileNotFoundError(f"Run {self.ckpt.run!r} has only saves that were made on the side. {advice}")
+            if step != latest:
                 warnings.warn(f"Loading step {step}, since later ones were saved on the side. {advice}", stacklevel=1)
         else:
             path = self.agreed_path(checkpoint_path)
@@ -90,23 +91,20 @@ class ShardlineStrategy(ModelParallelStrategy):
     def next_step(self) -> int:
         """Lightning never asks whether a save was skipped. It is not, once all ranks have waited for the last."""
         last = self.ckpt.wait()
-        if last and last.reason and last.step == self.resume.get("step"):
+        if last and last.reason and last.step == self.resume:
             self.resume = self.earlier_resume
         return self.broadcast(max(self.highest_step, last.step if last else 0) + 1)  # Trainers may share `ckpt`.
 
-    def is_for_resuming(self, path: str, progress: tuple[int, int]) -> bool:
-        """A second save after one batch, or one after `fit`, may have other weights than training, such as averages."""
-        callbacks = [each for each in self.lightning_module.trainer.callbacks if isinstance(each, ModelCheckpoint)]
-        own = [path for each in callbacks for path in (each.best_model_path, each.last_model_path, *each.best_k_models)]
-        if not self.resume or (self.is_fitting() and path in map(real_path, own)):
-            return True
-        if self.is_fitting():
-            return progress != self.resume["progress"]
-        return progress > self.resume["progress"] and not self.resume["is_by_fit"]
-
-    def is_fitting(self) -> bool:
-        state = self.lightning_module.trainer.state
-        return state.fn == "fit" and not state.finished
+    def is_for_resuming(self, path: str) -> bool:
+        """Whether Lightning itself saves there. What a program saves may have other weights, such as averages."""
+        trainer, own = self.lightning_module.trainer, list[str]()
+        is_fitting = trainer.state.fn == "fit" and not trainer.state.finished
+        for each in trainer.callbacks if is_fitting else ():
+            if isinstance(each, ModelCheckpoint):
+                own += each.best_model_path, each.last_model_path, *each.best_k_models
+            elif isinstance(each, OnExceptionCheckpoint):
+                own.append(each.ckpt_path)
+        return path in map(real_path, own) or os.path.basename(path).startswith("hpc_ckpt_")  # Slurm has preempted it.
 
     def agreed_path(self, path: object) -> str:
         """As in the base class, rank 0 says where a path leads. Other hosts may have other links."""
@@ -118,8 +116,7 @@ class ShardlineStrategy(ModelParallelStrategy):
             (rest,) = state["rest"]
             self.highest_step = max(self.highest_step, step)
             self.step_of_path |= {path: each for path, each in paths_in(rest).items() if path not in self.saved_paths}
-            itself = {"step": step, "progress": progress_of(rest), "is_by_fit": False}
-            self.resume = self.earlier_resume = rest.get("resume", itself)
+            self.resume = self.earlier_resume = rest.get("resume", step)
         return step
 
     def find_in_older_steps(self, path: str) -> int | None:
@@ -173,11 +170,6 @@ class ShardlineStrategy(ModelParallelStrategy):
 
 def real_path(path: object) -> str:
     return str(path) if "://" in str(path) else os.path.realpath(str(path))
-
-
-def progress_of(checkpoint: dict[str, Any]) -> tuple[int, int]:
-    """The batches count too, since `global_step` stands still if a module steps the raw optimizer."""
-    return checkpoint["global_step"], checkpoint["loops"]["fit_loop"]["epoch_loop.batch_progress"]["total"]["processed"]
 
 
 def paths_in(checkpoint: dict[str, Any]) -> dict[str, int | None]:

@@ -185,8 +185,10 @@ def test_a_path_stands_for_what_was_last_saved_under_it_by_any_job(
 WITH_ANOTHER_JOB = """
 import sys
 sys.path.insert(0, sys.argv.pop(1))
-import copy, os, lightning, shardline, train_lightning
+import copy, os, lightning, pytest, shardline, train_lightning
 from unittest import mock
+
+OWN = "hpc_ckpt_1.ckpt"  # Lightning saves under this name when Slurm preempts the job.
 
 class Trainer(lightning.Trainer):
     def save(self, step, path, **options):
@@ -212,7 +214,7 @@ CASES = {
         "print('right', load('b') == 2)",
     ),
     "a resume learns what has been saved since the last load": (
-        "self.save(1, 'a'); load('a'); self.save(2, 'a'); load('shardline')",
+        "self.save(1, 'a'); load('a'); self.save(2, 'a'); self.save(2, 'shardline'); load('shardline')",
         "self._accelerator_connector.strategy = other; self.save(3, 'c')",
         "print('right', load('a') == 2)",
     ),
@@ -230,8 +232,8 @@ CASES = {
     ),
     "a save after a load of another step leaves its step to the paths that name it": (
         "self.save(1, 'a'); first = weight(); self.lightning_module.net[1].bias.detach().add_(1)",
-        "self.save(2, 'b'); second = weight(); self.strategy.load_checkpoint('a', False); self.save(2, 'c')",
-        "print('right', [load(each) and weight() for each in ('b', 'c', 'shardline')] == [second, first, second])",
+        "self.save(2, OWN); second = weight(); self.strategy.load_checkpoint('a', False); self.save(2, 'c')",
+        "print('right', [load(each) and weight() for each in (OWN, 'c', 'shardline')] == [second, first, second])",
     ),
     "so does a save after a change of the weights, and no other": (
         "self.save(1, 'a'); first = weight(); self.save(1, 'same')",
@@ -255,23 +257,38 @@ CASES = {
         "print('right', [load(each) and weight() for each in 'ab'] == [first, second])",
     ),
     "a write through data replaces no step, and is not resumed from": (
-        "self.save(1, 'a'); first = weight(); bias.data.add_(1); second = weight(); self.save(1, 'b')",
-        "print('right', [load(each) and weight() for each in ('a', 'b', 'shardline')] == [first, second, first])",
+        "self.save(1, OWN); first = weight(); bias.data.add_(1); second = weight(); self.save(1, 'b')",
+        "print('right', [load(each) and weight() for each in (OWN, 'b', 'shardline')] == [first, second, first])",
     ),
     "no number of saves after fit retires the step that fit resumes from": (
-        "self.state.status = 'running'; self.save(1, 'a'); first = weight()",
+        "self.state.status = 'running'; self.save(1, OWN); first = weight()",
         "self.state.status = 'finished'; bias.data.add_(1); second = weight()",
         "for each in 'bcde': self.save(2, each)",
         "print('right', [load(each) and weight() for each in ('shardline', *'bcde')] == [first, *[second] * 4])",
+    ),
+    "averages that are saved within fit, at a batch of their own, are not resumed from": (
+        "self.state.status = 'running'; self.save(1, OWN); first = weight(); bias.data.add_(1)",
+        "self.save(2, 'average')",
+        "print('right', [load('average'), load('shardline'), weight()] == [2, 1, first])",
+    ),
+    "fit refuses to resume a run that has only such averages": (
+        "self.state.status = 'running'; self.save(1, 'average')",
+        "with pytest.raises(FileNotFoundError, match='on the side'): load('shardline')",
+        "print('right', load('average') == 1)",
+    ),
+    "fit resumes from what Lightning saves on an exception": (
+        "self.callbacks.append(callback := train_lightning.OnExceptionCheckpoint('.'))",
+        "self.state.status = 'interrupted'; self.save(1, OWN); self.save(2, callback.ckpt_path)",
+        "print('right', load('shardline') == 2)",
     ),
     "a program may say where fit resumes": (
         "self.save(1, 'a'); bias.data.add_(1); second = weight(); self.save(1, 'shardline'); load('a')",
         "print('right', load('shardline') and weight() == second)",
     ),
     "fit does not resume from a save that has failed": (
-        "self.state.status = 'running'; self.save(1, 'a')",
+        "self.state.status = 'running'; self.save(1, OWN)",
         "gap = {'w': shardline.Shard(train_lightning.torch.ones(1), (2,), (0,))}",
-        "with mock.patch.object(self.strategy, 'state_with', return_value=gap): self.save(2, 'b')",
+        "with mock.patch.object(self.strategy, 'state_with', return_value=gap): self.save(2, 'shardline')",
         "self.state.status = 'finished'; self.save(2, 'c')",
         "print('right', [load('shardline'), load('c')] == [1, 2])",
     ),
@@ -362,10 +379,12 @@ class Raw(Model):
     def on_train_batch_end(self, outputs, batch, index):
         saved[f"raw-{index}"] = saved[LATEST] = weight(self)
         self.trainer.save_checkpoint(f"raw-{index}")
+        self.trainer.save_checkpoint(LATEST)
 
 class Averaging(Model):
-    def on_train_batch_end(self, *_):
-        saved[LATEST] = weight(self)
+    def on_train_batch_end(self, outputs, batch, index):
+        if index < 2:  # After the third batch only an average is saved.
+            saved[LATEST] = weight(self)
 
 class SavesAnAverage(lightning.Callback):  # Lightning calls this before the ModelCheckpoint.
     def on_train_batch_end(self, trainer, model, *_):
@@ -382,6 +401,7 @@ def fit_and_check(model, batches, *callbacks, then_save=None):
     if then_save:
         saved[then_save] = saved[LATEST] = weight(model)
         trainer.save_checkpoint(then_save)
+        trainer.save_checkpoint(LATEST)
     for path, expected in saved.items():
         strategy.load_checkpoint(path)
         assert weight(model) == expected, path
@@ -390,6 +410,7 @@ dist.init_process_group("gloo")
 with Checkpointer(*sys.argv[2:], keep_last=20) as ckpt:
     fit_and_check(Raw(), 3)
     fit_and_check(Averaging(), 2, SavesAnAverage(), ModelCheckpoint(every_n_train_steps=1))
+    fit_and_check(Averaging(), 3, SavesAnAverage(), ModelCheckpoint(every_n_train_steps=2))
     fit_and_check(Model(), 2, then_save="third")
     fit_and_check(Model(), 2, then_save="fourth")
 dist.destroy_process_group()
@@ -404,5 +425,5 @@ def test_no_save_replaces_another_and_fit_resumes_from_the_last_trained_weights(
     (program := tmp_path / "program.py").write_text(SEVERAL_TRAINERS)
     with torchrun(healthy, 2, program, ROOT / "examples", healthy.store, run := secrets.token_hex(8)) as launcher:
         output_of(launcher)
-    assert healthy.steps(run) == list(range(1, 10))
+    assert healthy.steps(run) == list(range(1, 19))
     assert list(tmp_path.iterdir()) == [program]

@@ -44,6 +44,9 @@ def import_(
     count = len({each.box.name for each in entries})
     result = {"run": run, "step": number, "tensors": count, "bytes": importer.size, "left_out": opened.left_out}
     summary = f"Committed {count} tensors and values, {decimal(importer.size)}, as step {number} of {run}."
+    if opened.unchecked:
+        result["unchecked"] = opened.unchecked
+        typer.echo(f"Warning: {opened.unchecked}", err=True)
     say(json, result, summary + naming_left_out(opened.left_out))
 
 

@@ -38,7 +38,8 @@ class Verbs:
 
     def take_in(self, path, **options):
         import_.import_(path, run := secrets.token_hex(8), self.store, trust_pickle=True, json=True, **options)
-        self.said = json.loads(self._capsys.readouterr().out)
+        said, self.warned = self._capsys.readouterr()
+        self.said = json.loads(said)
         return run
 
     def give_out(self, run, **options):
@@ -217,13 +218,20 @@ def test_every_layout_of_dcp_is_imported_unless_it_is_incomplete(healthy, verbs,
     for name, values in {"pieces": {}, "files": {}, "zstd": lr, "within": lr, "alone": lr | {"seed": seed}}.items():
         state = verbs.restore(verbs.take_in(tmp_path / name), {key: 0 * each for key, each in WHOLE.items()} | values)
         assert all(is_identical(state[key], each) for key, each in WHOLE.items()) and state.get("lr", 0.5) == 0.5, name
-        assert verbs.said["left_out"] == []
+        assert verbs.said["left_out"] == [] and ("unchecked" in verbs.said) == (name in ("pieces", "files"))
     assert seed.value == [0, 1, 2]
     out = verbs.give_out(verbs.take_in(tmp_path / "pieces"))
     dcp.load(state := {"rows": torch.zeros(7, 4)}, storage_reader=dcp.HuggingFaceStorageReader(str(out)))
     assert is_identical(state["rows"], WHOLE["rows"])
 
-    first, second, _ = sorted((tmp_path / "pieces").iterdir())
+    first, second, last = sorted((tmp_path / "pieces").iterdir())
+    shutil.copytree(tmp_path / "pieces", tmp_path / "short", ignore=shutil.ignore_patterns(last.name))
+    verbs.take_in(tmp_path / "short")
+    assert second.name in verbs.warned and "'rows' came out as [6, 4]" in verbs.said["unchecked"]
+    shutil.copy(first, tmp_path / "first.safetensors")
+    verbs.take_in(tmp_path / "first.safetensors")
+    assert "'rows' came out as [3, 4]" in verbs.warned
+
     shutil.move(second, tmp_path / "renamed.safetensors")
     (tmp_path / "alone" / "__2.metadata").unlink()
     refusals = {first: "one rank's", "pieces": "incomplete", "renamed.safetensors": "only a piece"}

@@ -57,11 +57,13 @@ class _Header(NamedTuple):
 def read_source(source: Source) -> list[Incoming]:
     """Take a file, an index, or a folder with an index or with nothing but the files that belong together."""
     file_names, listed = _find_files(source, kept := KeptHeaders())
-    holders = defaultdict[str, list[_Header]](list)
+    holders, of_ranks = defaultdict[str, list[_Header]](list), list[str]()
     for file_name in file_names:
         header = _read_header(source.file(file_name))
         for name in header.entries:
             holders[name].append(header)
+        if _OF_A_RANK.match(file_name) or (header.places and not listed):
+            of_ranks.append(file_name)
         is_usable = re.fullmatch(r"[^/]+\.safetensors", file_name) and not _OF_A_RANK.match(file_name)
         tensors = [source.prefix + name for name in header.entries if len(holders[name]) == 1]
         kept.files.append(File(file_name if is_usable else "", header.metadata, tensors))
@@ -71,7 +73,15 @@ def read_source(source: Source) -> list[Incoming]:
         raise InvalidInputError(f"{source.path} is incomplete: {problem}.")
     packed = msgspec.json.encode(kept)
     source.hidden.append(incoming_bytes(HEADERS, len(packed), lambda: [packed]))
-    return [piece for name, headers in holders.items() if name in chosen for piece in _pieces(name, headers)]
+    pieces = [piece for name, headers in holders.items() if name in chosen for piece in _pieces(name, headers)]
+    if of_ranks and pieces:
+        largest = max((each.box for each in pieces), key=lambda box: math.prod(box.global_shape))
+        source.unchecked = (
+            f"DCP's files do not say how many ranks wrote them. This read {len(of_ranks)}, of which the last is "
+            f"{of_ranks[-1]}. If one is missing, tensors are too short or absent. So compare their shapes with the "
+            f"model's: {largest.name!r} came out as {list(largest.global_shape)}."
+        )
+    return pieces
 
 
 def read_piece(path: Path, start: int, box: Box) -> Iterable[bytes]:

@@ -1,0 +1,5 @@
+# Tests that resumed Lightning from a program's own save
+
+`fit` now [resumes only from what Lightning saved, or from a save to `"shardline"`](../numbering-lightning-s-saves.md). Five cases of `test_another_job_finds_what_a_path_stands_for`, and
+`test_no_save_replaces_another_and_fit_resumes_from_the_last_trained_weights`, saved the step to resume from under an arbitrary path. They now save it under one of those names, and compare the same weights and steps.
+New cases check that a save under an arbitrary path is passed over, or refused if the run has no other.
