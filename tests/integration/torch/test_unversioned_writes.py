@@ -179,24 +179,29 @@ def test_a_refused_save_whose_error_is_kept_blinds_no_later_one(ckpt: Checkpoint
 
 def test_watching_never_waits_for_another_python_thread() -> None:
     """To win the GIL back after each of thousands of system calls took half a minute."""
-    memory, turns, is_over = mmap.mmap(-1, 2000 * mmap.PAGESIZE, mmap.MAP_PRIVATE), [0], threading.Event()
+    memory, turns, is_over = mmap.mmap(-1, 20_000 * mmap.PAGESIZE, mmap.MAP_PRIVATE), [0], threading.Event()
     start, interval = np.frombuffer(memory, np.uint8).ctypes.data, sys.getswitchinterval()
     memory.write(bytes(len(memory)))
-    starts = start + np.arange(0, 2000, 2) * mmap.PAGESIZE
+    starts = start + np.arange(0, 20_000, 20) * mmap.PAGESIZE  # too far apart to be joined
 
     def take_turns() -> None:
+        """All turns during one call into C count as one, since the watch waits only once for them."""
+        seen = 0
         while not is_over.wait(0.0001):
-            turns[0] += 1
+            turns[0], seen = turns[0] + (len(calls) != seen), len(calls)
 
+    calls: list[None] = []
     (other := threading.Thread(target=take_turns)).start()
     gc.disable()
     try:
         sys.setswitchinterval(60)
         time.sleep(0.05)  # The other thread's last wait for the GIL had the old interval.
         before = turns[0]
+        sys.setprofile(lambda *_: calls.append(None))
         _, stops = (watch := written.PageWatch()).begin(starts, np.full(1000, mmap.PAGESIZE))
         found = watch.first_changed(), watch.close(), turns[0] - before
     finally:
+        sys.setprofile(None)
         gc.enable()
         sys.setswitchinterval(interval)
         is_over.set()
