@@ -24,7 +24,7 @@ Shares follow a disk's size and not its free space. Free space would also even o
 
 Such a node answers the leader, so every host had to find it out again in every save. The leader now reads each committed save's timeline, by the rule that `report` uses, and has the next four saves go around a node that it blames.
 
-One run of each on [80 machines](../docs/performance.md#uncapped-links): three commits, in seconds. A healthy later commit took 12.3 s with either version, in the median.
+One run of each on [80 machines](earlier-measurements.md#uncapped-links): three commits, in seconds. A healthy later commit took 12.3 s with either version, in the median.
 
 | One of 16 nodes is | 3641bd7 | It names | e1a5025 | It names |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 # The PyTorch layer
 
 **Problem.** Trainers hold DTensors and optimizers, not Shards. Taking those must add little to the stall (10% is the target), and must not
-bring in DCP's silent failures. The figures are in [the performance page](../docs/performance.md#the-pytorch-layer), with their caveats.
+bring in DCP's silent failures. The figures are in [the performance page](earlier-measurements.md#the-pytorch-layer), with their caveats.
 
 ## Whose copy
 

@@ -58,7 +58,7 @@ The second poll is made inside `NodeRegistry.poll`, and is no new state in `conc
 poll could leave a node up, a commit could count fragments that nobody had confirmed.
 
 The writer and the order of a restore's fetches are unchanged. The plateau is now about 97% of the links, and start and tail take about a second together. The busiest node served 1.06 to
-1.13 times the mean in slow and fast restores alike, so it is not what limits them here, where the nodes' links have no cap. [The results](../docs/performance.md#links-with-short-queues) have three runs each.
+1.13 times the mean in slow and fast restores alike, so it is not what limits them here, where the nodes' links have no cap. [The results](earlier-measurements.md#links-with-short-queues) have three runs each.
 
 ## What it costs, and what is left
 
@@ -74,7 +74,7 @@ The writer and the order of a restore's fetches are unchanged. The plateau is no
 
 ## On separate machines
 
-We then ran f899b7d [on separate machines](../docs/performance.md#a-quarter-of-the-full-count-on-separate-machines). The first fault is cured there: no live node was marked down in three runs on 6 links of 25 Mbit/s.
+We then ran f899b7d [on separate machines](earlier-measurements.md#a-quarter-of-the-full-count-on-separate-machines). The first fault is cured there: no live node was marked down in three runs on 6 links of 25 Mbit/s.
 The second is not, and the small packets have a price. The trials below were changes of a line or two in a copy of the source, and each ran once.
 
 **Small packets cost CPU in a tunnel.** With storage links of 600 Mbit/s and one core a machine, later commits reached 72% of the links, and 92% with both the limit on packets and the window taken out.

@@ -22,4 +22,4 @@ That is without the limit of 0.1 s on listing jobs, which never comes due on vir
 A standby posts a challenge only after 1 s of silence, and wins only if that stays for 2 s. The leader removes challenges on a thread of its own, so even a longer turn would not depose it.
 It also steps down for a standby that hears more nodes, but a node counts as heard for 4 s.
 
-This leaves out the polls of 512 real nodes, which take half a core. [The benchmark at the real size](../docs/performance.md#at-the-real-size) has those, and there a crowded leader marked live nodes down. That was not run again.
+This leaves out the polls of 512 real nodes, which take half a core. [The benchmark at the real size](earlier-measurements.md#at-the-real-size) has those, and there a crowded leader marked live nodes down. That was not run again.

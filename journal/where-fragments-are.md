@@ -25,7 +25,7 @@ into the product. **Asked of the nodes**, it is 12 bytes for each fragment, whic
 
 The times on the right are 500 times those of one checkpoint, below. So writing it down is about five times cheaper. But it says only where fragments were put. An emptied folder, a deleted file and a disk from last week all make it wrong, and wrong in the direction
 of "safe". To find that out the nodes must list their disks anyway, and the leader must compare, so it is the second design with more parts: the exceptions, of which one dead node makes 200,000, would need a place
-outside the run's record, which etcd limits to 1.5 MiB. Asking meets every limit with room to spare ([the figures](../docs/performance.md#at-the-real-size)), so asking stayed.
+outside the run's record, which etcd limits to 1.5 MiB. Asking meets every limit with room to spare ([the figures](earlier-measurements.md#at-the-real-size)), so asking stayed.
 
 ## What was built
 
