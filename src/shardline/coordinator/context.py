@@ -1,17 +1,13 @@
 """What all launches under one leader share."""
 
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-from shardline.coordinator.election.confirmation import SharedCheck
-from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.launch.warm import WarmLookup
-from shardline.coordinator.nodes.keeper import NodeKeeper
-from shardline.coordinator.nodes.registry import NodeRegistry
-from shardline.coordinator.records.store import Records
+from shardline.coordinator.manifests import ManifestStore
+from shardline.coordinator.records.interface import RunRecords
 from shardline.coordinator.status.traces import RecentTraces
-from shardline.coordinator.upkeep.maintenance import MaintenanceTimer
-from shardline.coordinator.voters.fence import Voters
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
@@ -31,27 +27,26 @@ class RunMeasurements:
 
 
 class LeaderContext:
-    def __init__(self, leadership: Leadership, client: Client, background: TaskScope, nodes_planned: int) -> None:
-        self.leadership = leadership
+    def __init__(
+        self, records: RunRecords, keeper: Keeper, manifest_store: ManifestStore, client: Client, background: TaskScope
+    ) -> None:
+        self.records = records
+        self.keeper = keeper
+        self.manifest_store = manifest_store
         self.inherited_launches: dict[str, frozenset[str]] = {}
         """By run, the tokens of the launches that had not ended as the term began, while their hosts may find it."""
         self.steps_being_kept: dict[object, tuple[str, int]] = {}
         """The run and step of each `keep` that is decided, but is not stored yet."""
         self.background = background
-        self.registry = NodeRegistry(client, background)
-        self.confirm_with_catalog = SharedCheck(leadership.confirm, background)
-        self.voters = Voters(client, self.registry, background, self.confirm_with_catalog)
-        self.records = Records(leadership, self.voters)
-        keeper = NodeKeeper(client, self.records, self.registry, self.voters.replicas, nodes_planned)
-        self.keeper: Keeper = keeper
-        self.records.delete_dead = keeper.delete_dead
-        self.manifest_store, self.tolerances = keeper.manifests, keeper.tolerances
-        self.maintenance = MaintenanceTimer(self.records, self.registry, self.manifest_store)
         self.warm_lookup = WarmLookup(client.as_job(), background)
         self.recent_traces = RecentTraces()
         self.figures = defaultdict[str, RunMeasurements](RunMeasurements)
         self._began = clock.now()
         self._steady_offsets: dict[str, float] = {}
+
+    def node_addresses(self) -> Mapping[str, str]:
+        """By name, the nodes that get a lane in a timeline."""
+        return {}
 
     def clock_jump(self, run: str) -> int:
         """Return the `clock_jump` of a commit that is made now.

@@ -1,5 +1,6 @@
-"""Answers the requests that need a leader which is serving."""
+"""Answers the requests of launches and verbs, in the same way for every kind of store."""
 
+import abc
 import asyncio
 import contextlib
 import logging
@@ -16,19 +17,16 @@ from shardline.coordinator.launch.rescue import Readers, flush
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.state import IDLE_SECONDS, LaunchState
 from shardline.coordinator.records import rules
-from shardline.coordinator.records.store import copy_of
-from shardline.coordinator.status.overview import Overview
+from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.status.traces import TraceBuilder
 from shardline.coordinator.tickets import Tickets
-from shardline.coordinator.upkeep.drain import set_draining
-from shardline.coordinator.upkeep.losses import require_lost
-from shardline.coordinator.upkeep.repair import Repair
-from shardline.errors import InvalidInputError, NotFoundError, PinExpiredError, RefusedError, UnavailableError
+from shardline.errors import InvalidInputError, NotFoundError, PinExpiredError, UnavailableError
 from shardline.format.migration import OBSOLETE_KEYS
 from shardline.format.records import (
     RUN_KEY_PREFIX,
     STORE_KEY,
     Attempt,
+    Checkpoint,
     Launch,
     Run,
     SaveId,
@@ -48,15 +46,12 @@ _OfLaunch = api.HostStatus | api.Watch | api.GetUploadAssignment | api.Demand | 
 _OfManifest = api.GetManifestHeader | api.GetPages | api.GetListings | api.Locate | api.Describe
 _Listing = api.ListSteps | api.Find | api.GetTrace | api.ListCheckpoints | operator_api.AwaitRescue
 _OfOperator = (
-    operator_api.GetStatus
-    | operator_api.GetTicket
+    operator_api.GetTicket
     | operator_api.LocateAll
     | operator_api.Remove
     | operator_api.Keep
     | operator_api.Rewind
     | operator_api.Flush
-    | operator_api.Drain
-    | operator_api.AnnounceMaintenance
 )
 
 JobRequest = _OfLaunch | _OfManifest | _Listing
@@ -66,16 +61,23 @@ _CRASHED_SECONDS = 3.0
 """After a launch's `LaunchState` crashes, its hosts get the error for this long. Then a new one replaces it."""
 
 
-class Handlers:
-    def __init__(self, context: LeaderContext, repair: Repair, address: str, pin_seconds: float) -> None:
+class Handlers(abc.ABC):
+    def __init__(self, context: LeaderContext, pin_seconds: float) -> None:
         self._context = context
-        self._records, self._registry, self._manifest_store = context.records, context.registry, context.manifest_store
+        self._records, self._manifest_store = context.records, context.manifest_store
         self._pin_seconds = pin_seconds
         self._launch_states: dict[api.LaunchId, LaunchState] = {}
         self._crashes: dict[api.LaunchId, Failure] = {}
         self._readers = Readers()
         self._tickets = Tickets()
-        self.overview = Overview(context, repair, self._launch_states, address)
+
+    @abc.abstractmethod
+    async def _describe_all(self) -> list[api.CheckpointInfo]:
+        """Answer `ls`."""
+
+    @abc.abstractmethod
+    async def _require_lost(self, run: str, checkpoint: Checkpoint) -> None:
+        """Raise unless this checkpoint can never be restored."""
 
     def resume_launches(self) -> None:
         self._context.background.spawn(self._forget_inherited_launches())
@@ -101,10 +103,7 @@ class Handlers:
                 raise
         if isinstance(request, operator_api.GetTicket):
             return self._tickets.issue()
-        if isinstance(request, operator_api.GetStatus):  # it must answer at once, whatever the nodes do
-            await self._context.leadership.confirm()
-        else:
-            await self._confirm()
+        await self._confirm()
         return await (self._list(request) if isinstance(request, _Listing) else self._handle_admin(request))
 
     async def _confirm(self) -> None:
@@ -163,16 +162,14 @@ class Handlers:
                 return api.Steps([checkpoint.step for checkpoint in self._records.run(run).checkpoints])
             case api.GetTrace(run, kind):
                 trace_builder = self._context.recent_traces.last(run, kind)
-                return api.TraceReply(pack_timeline(trace_builder.timeline(self._records.store.nodes)))
+                return api.TraceReply(pack_timeline(trace_builder.timeline(self._context.node_addresses())))
             case api.Find(run, step):
                 return api.Found(rules.require_step(self._records.run(run), step))
             case api.ListCheckpoints():
-                return api.Checkpoints(await self._context.tolerances.describe_all())
+                return api.Checkpoints(await self._describe_all())
 
     async def _handle_admin(self, request: _OfOperator) -> Message:
         match request:
-            case operator_api.GetStatus():
-                return self.overview.status()
             case operator_api.LocateAll(save):
                 return api.Placements(
                     await self._context.keeper.locate(save, await self._manifest_store.segments(save))
@@ -195,14 +192,6 @@ class Handlers:
                 launches, now = self._launches(run), clock.now()
                 hears_a_host = any(each.saves.membership.hears_a_host(now) for each in self._launch_states.values())
                 return flush(request, self._records.run(run), launches, hears_a_host, now)
-            case operator_api.Drain(node, is_draining):
-                if is_draining and (reason := self._registry.why_saves_are_refused()):
-                    raise RefusedError(f"No node can be drained yet. {reason}")
-                nodes = self._registry.nodes.values()
-                drain = partial(set_draining, name=node, is_draining=is_draining, nodes=nodes)
-                await self._records.update_store(self._guarded(request, None, drain), caller_repeats=True)
-            case operator_api.AnnounceMaintenance(domain, seconds):
-                await self._context.maintenance.announce(domain, seconds, partial(self._guarded, request, None))
         return Done()
 
     def _guarded(
@@ -226,8 +215,7 @@ class Handlers:
         name, serials = request.run, request.serials
 
         def remove(run: Run) -> None:
-            states = self._launch_states.items()
-            vanished = {launch.token for launch, state in states if launch.run == name and state.is_deserted}
+            vanished = self._write_off(run)
             if request.gives_up == "run":
                 has_something = serials or run.checkpoints or rules.may_have_left_a_snapshot(run, vanished)
                 if request.is_dry_run and not has_something:
@@ -238,7 +226,7 @@ class Handlers:
 
         if request.gives_up == "lost":
             for checkpoint in [each for each in self._records.run(name).checkpoints if each.serial in serials]:
-                await require_lost(self._registry, self._manifest_store, name, checkpoint)
+                await self._require_lost(name, checkpoint)
             # Only the dry run, which `Admin.remove` makes first, can tell a retired step from a repeated request.
             listed = {each.serial for each in self._records.run(name).checkpoints}
             is_gone = any(each not in listed or self._context.keeper.is_dead(SaveId(name, each)) for each in serials)
@@ -249,6 +237,11 @@ class Handlers:
         else:
             await self._records.update(name, self._guarded(request, name, remove), caller_repeats=True)
             log.warning("An operator removed saves %s of run %r", serials, name)
+
+    def _write_off(self, run: Run) -> set[str]:
+        """Return the tokens of the launches whose jobs have long been gone, so that they do not hold up a removal."""
+        states = self._launch_states.items()
+        return {launch.token for launch, state in states if launch.run == run.name and state.is_deserted}
 
     def _save_in_flight(self, operation: api.OperationId) -> TraceBuilder | None:
         launch_state = self._launch_states.get(operation.launch)

@@ -8,11 +8,11 @@ from typing import Any
 
 import msgspec
 
-from shardline.coordinator import handlers
-from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.election.connectivity import Connectivity
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.election.transfer import Connections, LeadershipTransfer, count_lacking
+from shardline.coordinator.nodes import handlers
+from shardline.coordinator.nodes.context import NodeContext
 from shardline.coordinator.records import lineage
 from shardline.coordinator.records.pieces import RECORD_BYTES_MAX
 from shardline.coordinator.status import problems
@@ -62,7 +62,7 @@ class Leader:
         self._client = client
         self._settings = settings
         self._background = TaskScope()
-        self._context = context = LeaderContext(leadership, client, self._background, settings.nodes)
+        self._context = context = NodeContext(leadership, client, self._background, settings.nodes)
         self._registry, self._records, self._voters = context.registry, context.records, context.voters
         self._confirm_with_catalog = context.confirm_with_catalog
         self._records.location = settings.catalog
@@ -73,7 +73,7 @@ class Leader:
         self._repair = Repair(client, context.records, context.registry, context.manifest_store)
         self._manifest_store = context.manifest_store
         self._collector = GarbageCollector(client, context.registry, context.manifest_store)
-        self._handlers = handlers.Handlers(context, self._repair, settings.address, settings.pin_seconds)
+        self._handlers = handlers.NodeHandlers(context, self._repair, settings.address, settings.pin_seconds)
         self._reach = reach
         self.leadership_transfer = LeadershipTransfer(self._measure, self._measure_own)
         self.failure = ""

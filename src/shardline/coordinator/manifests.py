@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from itertools import starmap
 
 from shardline.coordinator.records import rules
-from shardline.coordinator.records.store import Records
+from shardline.coordinator.records.interface import RunRecords
 from shardline.errors import PinExpiredError
 from shardline.format.manifest import Manifest, pack_manifest, unpack_head, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
@@ -38,7 +38,7 @@ class _Opened:
 
 
 class ManifestStore:
-    def __init__(self, records: Records, keeper: Keeper) -> None:
+    def __init__(self, records: RunRecords, keeper: Keeper) -> None:
         self._records = records
         self._keeper = keeper
         self._summaries: dict[SaveId, _Summary] = {}

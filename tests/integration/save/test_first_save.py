@@ -7,7 +7,7 @@ from run_record import Writer, steps_of
 
 from shardline import InvalidInputError, NotFoundError, NotSavedError
 from shardline.coordinator.records import rules
-from shardline.coordinator.records.store import copy_of
+from shardline.coordinator.records.interface import copy_of
 from shardline.format.records import Run
 
 

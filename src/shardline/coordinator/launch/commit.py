@@ -74,6 +74,6 @@ def _require_assigned(plan: CachedPlan, reports: list[UploadResult]) -> None:
 
 def _learn_from_timeline(context: LeaderContext, barrier: SaveBarrier) -> bytes:
     """Return the timeline as the manifest stores it."""
-    timeline = barrier.trace_builder.timeline(context.records.store.nodes)
+    timeline = barrier.trace_builder.timeline(context.node_addresses())
     context.keeper.learn_from(timeline, barrier.began)
     return pack_timeline(timeline) if timeline.hosts else b""

@@ -1,4 +1,4 @@
-"""The leader's view of the records, and the one way to change them.
+"""The records of a store with servers, as its leader sees them, and the one way to change them.
 
 A change is written to the catalog, which orders it. The fence then makes it durable, and only then does it show in
 `Records.store` or `Records.runs`. So nobody hears of a change that a lost catalog could take back.
@@ -16,6 +16,7 @@ import msgspec
 from shardline.catalog import TooLargeError
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.records import lineage, rules
+from shardline.coordinator.records.interface import CALLER_SECONDS, Standing, copy_of
 from shardline.coordinator.records.pieces import StoredRecords
 from shardline.coordinator.status import problems
 from shardline.errors import RefusedError, UnavailableError
@@ -27,11 +28,8 @@ T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
-_CALLER_SECONDS = 2.0
-"""How long a change waits for its turn if its caller will ask again."""
 
-
-class Fence(Protocol):
+class Fence(Standing, Protocol):
     """Keeps the records safe from a catalog that is lost, put back or copied."""
 
     async def until_ready(self) -> None:
@@ -39,16 +37,6 @@ class Fence(Protocol):
 
     async def make_durable(self, record_copy: RecordCopy) -> None:
         """Wait until every later leader must find this change, however long that takes."""
-
-    async def confirm(self) -> None:
-        """Raise `UnavailableError` unless no later leader had begun at the call."""
-
-    def hindrance(self) -> str:
-        """Say why changes wait, if they do."""
-
-
-def copy_of(record: T) -> T:
-    return msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=type(record))
 
 
 class Records:
@@ -101,11 +89,6 @@ class Records:
                 await self._record(self._store_copy(store))
 
     async def update(self, name: str, change: Callable[[Run], T], caller_repeats: bool = False) -> T:
-        """Apply one of the `rules` to a run, durably.
-
-        If the `caller_repeats` its request, raise `UnavailableError` unless the change can begin soon. Otherwise the
-        requests would pile up, and one might be carried out long after its caller has given up.
-        """
         async with self._turn(RUN_KEY_PREFIX + name, caller_repeats):
             result = change(run := copy_of(before := self.run(name)))
             if run != before:
@@ -119,7 +102,7 @@ class Records:
     async def _turn(self, key: str, caller_repeats: bool) -> AsyncIterator[None]:
         async with contextlib.AsyncExitStack() as held:
             try:
-                async with asyncio.timeout(_CALLER_SECONDS if caller_repeats else None):
+                async with asyncio.timeout(CALLER_SECONDS if caller_repeats else None):
                     await held.enter_async_context(self._locks[key])
                     await self.fence.until_ready()
             except TimeoutError:

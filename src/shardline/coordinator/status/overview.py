@@ -3,20 +3,18 @@
 from collections.abc import Iterator, Mapping
 from typing import get_args
 
-from shardline.coordinator.context import LeaderContext, RunMeasurements
-from shardline.coordinator.launch.save import LeaderSave
-from shardline.coordinator.launch.snapshots import has_lost_a_mirror
 from shardline.coordinator.launch.state import LaunchState
+from shardline.coordinator.nodes.context import NodeContext
 from shardline.coordinator.nodes.health import NodeHealth, NodeState, count_domains
-from shardline.coordinator.records import rules
+from shardline.coordinator.records.store import Records
 from shardline.coordinator.status import problems
+from shardline.coordinator.status.activity import Activity
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.limits import MIB, RESERVED_BYTES
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.node_api import DiskFaultKind, NodeReport, Origin, Page, Traffic
-from shardline.protocol.operator_api import NodeInfo, PinInfo, Problem, RepairInfo, RunInfo, SaveInfo, Status
+from shardline.protocol.operator_api import NodeInfo, Problem, RepairInfo, Status
 from shardline.rpc.metrics import Metric
-from shardline.runtime import clock
 
 _UNHEARD = NodeReport("", Origin(), Page(), Traffic(), 0, 0)
 _LARGE_RECORD_SHARE = 0.6
@@ -33,27 +31,24 @@ _OF_RUNS = {
 }
 
 
-class Overview:
+class Overview(Activity):
+    _context: NodeContext
+    _records: Records
+
     def __init__(
-        self, context: LeaderContext, repair: Repair, launch_states: Mapping[LaunchId, LaunchState], address: str
+        self, context: NodeContext, repair: Repair, launch_states: Mapping[LaunchId, LaunchState], address: str
     ) -> None:
-        self._context = context
-        self._records, self._registry = context.records, context.registry
+        super().__init__(context, launch_states)
+        self._registry = context.registry
         self._repair = repair
-        self._launch_states = launch_states
         self._address = address
 
     def status(self) -> Status:
-        now = clock.now()
         health = sorted(self._registry.health().items(), key=lambda each: each[0].name)
         voters = self._context.voters
         joining = voters.about_to_vote(self._records.store)
         nodes = [self._describe(node, each, node.name in joining) for node, each in health]
-        saves = [
-            SaveInfo(launch.run, each.attempt.step, now - each.barrier.began, each.slowest_hosts(now))
-            for launch, session in self._launch_states.items()
-            for each in session.saves.ledger.in_flight()
-        ]
+        saves = self.saves()
         writes, drained = self._context.leadership.writes, self._records.store.drained
         refused = self._registry.admission.refused()
         found = [*self._why_saves_fail(is_saving=bool(saves)), *self._why_restores_fail()]
@@ -72,14 +67,14 @@ class Overview:
         sick += voters.why_drains_wait(self._records.store)
         reports = (node.node_report for node, _ in health if node.node_report)
         sick += [problems.records_set_aside(each.name, each.set_aside) for each in reports if each.set_aside]
-        pins, repairs, runs = self._pins(), self._repairs(), self._runs()
+        pins, repairs, runs = self.pins(), self._repairs(), self.runs()
         maintenance = self._context.maintenance.current()
         return Status(
             self._address, nodes, writes, saves, pins, repairs, drained, found, refused, sick, runs, maintenance
         )
 
     def metrics(self) -> Iterator[Metric]:
-        runs, infos, repairs = self._records.runs, self._runs(), self._repairs()
+        runs, infos, repairs = self._records.runs, self.runs(), self._repairs()
         latest = {name: run.checkpoints[-1] for name, run in runs.items() if run.checkpoints}
         saves = {(run, status): self._figures(run).saves[status] for run in runs for status in _OF_SAVES}
         snapshots = {(run, status): self._figures(run).snapshots[status] for run in runs for status in _OF_SNAPSHOTS}
@@ -115,38 +110,9 @@ class Overview:
         yield Metric("last_commit_step", "The latest step.", {run: each.step for run, each in latest.items()}, "run")
         yield Metric("last_commit_bytes", "Without parity.", {run: each.size for run, each in latest.items()}, "run")
         yield Metric("tolerated_node_losses", "Domains that the least safe checkpoint can lose.", tolerates, "run")
-        yield Metric("pins", "Restores that hold a checkpoint.", len(self._pins()))
+        yield Metric("pins", "Restores that hold a checkpoint.", len(self.pins()))
         yield Metric("fragments_lacking", "Fragments that repair has yet to make.", repairs.lacking)
         yield Metric("fragments_rebuilt_total", "Fragments that repair has made.", repairs.rebuilt)
-
-    def _figures(self, run: str) -> RunMeasurements:
-        return self._context.figures.get(run) or RunMeasurements()
-
-    def _runs(self) -> list[RunInfo]:
-        now, infos, held = clock.now(), [], dict[str, LeaderSave]()
-        for launch, session in self._launch_states.items():  # a newer launch's first snapshot ends those of the older
-            if snapshots := [each for each in session.saves.ledger.uncommitted_snapshots() if each.outcome == "held"]:
-                held[launch.run] = snapshots[-1]
-                if has_lost_a_mirror(snapshots[-1], session.saves.membership):
-                    del held[launch.run]
-        for name, run in sorted(self._records.runs.items()):
-            if rules.is_removed(run):
-                continue
-            snapshot, figures, latest = held.get(name), self._figures(name), next(reversed(run.checkpoints), None)
-            infos.append(
-                RunInfo(
-                    name,
-                    snapshot.attempt.step if snapshot else None,
-                    now - snapshot.barrier.began if snapshot else None,
-                    latest.step if latest else None,
-                    max(clock.calendar_time() - latest.committed_at, 0) if latest and latest.committed_at else None,
-                    figures.stall_seconds,
-                    figures.commit_seconds,
-                    self._context.recent_traces.restore_seconds(name),
-                    figures.given_up,
-                )
-            )
-        return infos
 
     def _why_saves_fail(self, is_saving: bool) -> Iterator[Problem]:
         in_service, staying = self._registry.in_service(), self._registry.staying()
@@ -214,15 +180,6 @@ class Overview:
         saves = [save for save in held if not (save.run in serials and serials[save.run].has_issued(save.serial))]
         saves.sort(key=lambda save: (save.run, save.serial))
         return problems.unissued_folders(sum(map(self._unissued_bytes, nodes)), [node.name for node in nodes], saves)
-
-    def _pins(self) -> list[PinInfo]:
-        return [
-            PinInfo(name, pin.checkpoint.step, launch.token, launch.world_size)
-            for name, run in sorted(self._records.runs.items())
-            for launch in run.launches
-            for pin in launch.pins
-            if pin.checkpoint
-        ]
 
     def _repairs(self) -> RepairInfo:
         health = self._repair.health.values()

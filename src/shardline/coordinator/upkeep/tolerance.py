@@ -10,8 +10,9 @@ from shardline.coordinator.nodes.manifests import MappedManifests
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records import retention
 from shardline.coordinator.records.store import Records
+from shardline.coordinator.status.activity import describe_checkpoint
 from shardline.errors import ShardlineError
-from shardline.format.records import Checkpoint, Run, SaveId
+from shardline.format.records import SaveId
 from shardline.limits import CONTROL_SECONDS, NODE_POLL_SECONDS, RETRY_SECONDS
 from shardline.protocol.coordinator_api import CheckpointInfo
 from shardline.runtime import clock
@@ -61,7 +62,7 @@ class Tolerances:
             if not is_retiring or clock.now() - began > CONTROL_SECONDS:
                 reasons = {name: retention.reasons(run) for name, run in runs}
                 return [
-                    _describe(run, each, counts.get(save), reasons[run.name][each.serial])
+                    describe_checkpoint(run, each, counts.get(save), reasons[run.name][each.serial])
                     for (run, each), save in zip(kept, saves, strict=True)
                 ]
             await asyncio.sleep(RETRY_SECONDS)
@@ -121,11 +122,3 @@ class Tolerances:
         if are_nodes_the_same:
             self._counts[save] = _Count(versions, tolerates, down)
         return tolerates
-
-
-def _describe(run: Run, checkpoint: Checkpoint, tolerates: int | None, reasons: list[str]) -> CheckpointInfo:
-    info = CheckpointInfo(run.name, checkpoint.step, checkpoint.size, checkpoint.world_size, tolerates)
-    info.kept, info.rescued = checkpoint.step in run.kept_steps, checkpoint.is_rescue
-    info.reasons = None if reasons == ["keep_last"] else reasons
-    info.committed_at = checkpoint.committed_at
-    return info

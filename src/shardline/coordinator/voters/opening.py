@@ -4,10 +4,10 @@ import asyncio
 import logging
 from collections.abc import Collection, Sequence
 
-from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.nodes.context import NodeContext
 from shardline.coordinator.nodes.health import count_domains
 from shardline.coordinator.records import lineage
-from shardline.coordinator.records.store import copy_of
+from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.status import problems
 from shardline.coordinator.voters import majority
 from shardline.coordinator.voters.replicas import Replica
@@ -28,7 +28,7 @@ _LOOK_SECONDS = 0.1
 class Opening:
     """Make it once the records are loaded."""
 
-    def __init__(self, context: LeaderContext, nodes_expected: int) -> None:
+    def __init__(self, context: NodeContext, nodes_expected: int) -> None:
         self.nodes_expected = nodes_expected
         self.turn = asyncio.Lock()
         """A recovery holds this, so that the term does not begin meanwhile."""

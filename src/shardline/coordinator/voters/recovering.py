@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Collection, Sequence
 
-from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.nodes.context import NodeContext
 from shardline.coordinator.records import lineage, recovery
 from shardline.coordinator.status import problems
 from shardline.coordinator.voters import majority
@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 class Recovering:
     """One try, during the opening's turn. A command that gets `UnavailableError` asks again."""
 
-    def __init__(self, context: LeaderContext, opening: Opening, request: Recover) -> None:
+    def __init__(self, context: NodeContext, opening: Opening, request: Recover) -> None:
         self._context, self._opening, self._request = context, opening, request
         self._records, self._registry, self._replicas = context.records, context.registry, context.voters.replicas
 

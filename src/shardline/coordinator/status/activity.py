@@ -1,0 +1,74 @@
+"""What `status` and `ls` say of runs, saves and pins, on every kind of store."""
+
+from collections.abc import Mapping
+
+from shardline.coordinator.context import LeaderContext, RunMeasurements
+from shardline.coordinator.launch.save import LeaderSave
+from shardline.coordinator.launch.snapshots import has_lost_a_mirror
+from shardline.coordinator.launch.state import LaunchState
+from shardline.coordinator.records import rules
+from shardline.format.records import Checkpoint, Run
+from shardline.protocol.coordinator_api import CheckpointInfo, LaunchId
+from shardline.protocol.operator_api import PinInfo, RunInfo, SaveInfo
+from shardline.runtime import clock
+
+
+class Activity:
+    def __init__(self, context: LeaderContext, launch_states: Mapping[LaunchId, LaunchState]) -> None:
+        self._context = context
+        self._records = context.records
+        self._launch_states = launch_states
+
+    def saves(self) -> list[SaveInfo]:
+        now = clock.now()
+        return [
+            SaveInfo(launch.run, each.attempt.step, now - each.barrier.began, each.slowest_hosts(now))
+            for launch, session in self._launch_states.items()
+            for each in session.saves.ledger.in_flight()
+        ]
+
+    def pins(self) -> list[PinInfo]:
+        return [
+            PinInfo(name, pin.checkpoint.step, launch.token, launch.world_size)
+            for name, run in sorted(self._records.runs.items())
+            for launch in run.launches
+            for pin in launch.pins
+            if pin.checkpoint
+        ]
+
+    def _figures(self, run: str) -> RunMeasurements:
+        return self._context.figures.get(run) or RunMeasurements()
+
+    def runs(self) -> list[RunInfo]:
+        now, infos, held = clock.now(), [], dict[str, LeaderSave]()
+        for launch, session in self._launch_states.items():  # a newer launch's first snapshot ends those of the older
+            if snapshots := [each for each in session.saves.ledger.uncommitted_snapshots() if each.outcome == "held"]:
+                held[launch.run] = snapshots[-1]
+                if has_lost_a_mirror(snapshots[-1], session.saves.membership):
+                    del held[launch.run]
+        for name, run in sorted(self._records.runs.items()):
+            if rules.is_removed(run):
+                continue
+            snapshot, figures, latest = held.get(name), self._figures(name), next(reversed(run.checkpoints), None)
+            infos.append(
+                RunInfo(
+                    name,
+                    snapshot.attempt.step if snapshot else None,
+                    now - snapshot.barrier.began if snapshot else None,
+                    latest.step if latest else None,
+                    max(clock.calendar_time() - latest.committed_at, 0) if latest and latest.committed_at else None,
+                    figures.stall_seconds,
+                    figures.commit_seconds,
+                    self._context.recent_traces.restore_seconds(name),
+                    figures.given_up,
+                )
+            )
+        return infos
+
+
+def describe_checkpoint(run: Run, checkpoint: Checkpoint, tolerates: int | None, reasons: list[str]) -> CheckpointInfo:
+    info = CheckpointInfo(run.name, checkpoint.step, checkpoint.size, checkpoint.world_size, tolerates)
+    info.kept, info.rescued = checkpoint.step in run.kept_steps, checkpoint.is_rescue
+    info.reasons = None if reasons == ["keep_last"] else reasons
+    info.committed_at = checkpoint.committed_at
+    return info
