@@ -5,6 +5,7 @@ TRAINERS_BIN := .venv-trainers/bin
 TRAINERS_PIP := $(TRAINERS_BIN)/pip install -qq --disable-pip-version-check --constraint tests/trainers/constraints.txt
 SOURCES := pyproject.toml $(wildcard src/shardline/native/*.[ch])
 GET_ETCD := $(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
+GET_MINIO := .ci/get-conda-program $(BIN) minio minio-server
 
 # Tests are handed out one at a time, in order. Otherwise one process would get all of the slow ones, which come first.
 PYTEST := $(BIN)/pytest --dist load --maxschedchunk 1
@@ -30,11 +31,13 @@ demo: .venv/installed
 # These tests run no store, so each needs only one core.
 test-unit: .venv/installed-dev
 	$(GET_ETCD)
+	$(GET_MINIO)
 	$(PYTEST) --numprocesses auto --maxprocesses 8 tests/unit tests/contract
 
 # tests/quick.txt lists the tests that this runs.
 test: .venv/installed-dev
 	$(GET_ETCD)
+	$(GET_MINIO)
 	.ci/get-program $(BIN) promtool prometheus
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
@@ -68,6 +71,7 @@ simulate-coverage: .venv/installed
 # FIRST moves the seeds of the simulator and of the history checker alike.
 faults: .venv/installed-dev
 	$(GET_ETCD)
+	$(GET_MINIO)
 	$(BIN)/python tests/support/long_checks.py --first $(FIRST) $(OPTIONS)
 
 # It needs root and a real Slurm, and says why it is skipped on a machine that lacks them.

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from harness import Cluster
 from hypothesis import HealthCheck, settings
+from s3_server import S3Server
 from tiers import SLOWEST_FIRST, is_quick, position
 
 settings.register_profile("shardline", deadline=None, suppress_health_check=list(HealthCheck), database=None)
@@ -33,6 +34,26 @@ def healthy(shared_cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Cluster
     for name, value in shared_cluster.env.items():
         monkeypatch.setenv(name, value)
     return shared_cluster
+
+
+@pytest.fixture(scope="session")
+def s3_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3Server]:
+    with S3Server(tmp_path_factory.mktemp("s3")) as server:
+        yield server
+
+
+@pytest.fixture
+def bucket(s3_server: S3Server, monkeypatch: pytest.MonkeyPatch) -> str:
+    """The address of an empty prefix on a real S3 server, whose endpoint and key are in the environment."""
+    for name, value in s3_server.env.items():
+        monkeypatch.setenv(name, value)
+    return s3_server.new_address()
+
+
+@pytest.fixture(params=["folder", "bucket"])
+def place(request: pytest.FixtureRequest, tmp_path: Path) -> str:
+    """The address of a folder that does not exist yet, and then that of an empty prefix."""
+    return str(tmp_path / "store") if request.param == "folder" else request.getfixturevalue("bucket")
 
 
 @pytest.fixture

@@ -15,6 +15,7 @@ from shardline.errors import (
     RefusedError,
     ShardlineError,
     StagingError,
+    StorageError,
     UnavailableError,
     VersionError,
 )
@@ -79,6 +80,7 @@ __all__ = [
     "ShardlineError",
     "StagingError",
     "State",
+    "StorageError",
     "Typed",
     "UnavailableError",
     "VersionError",

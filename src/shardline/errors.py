@@ -53,6 +53,10 @@ class DataLossError(ShardlineError):
     """Too few intact fragments are within reach to give the right bytes."""
 
 
+class StorageError(ShardlineError):
+    """A store's folder or bucket is missing, full, read-only or unfit. Somebody must act before another try."""
+
+
 class DiskError(ShardlineError):
     """A storage node could not write or read its disk."""
 

@@ -16,7 +16,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from shardline.format.checksums import without_crc
-from shardline.node.direct_io import read_ranges, write_all
+from shardline.native.direct_io import read_ranges, write_all
 from shardline.runtime.files import close_to_others, sync_directory
 
 T = TypeVar("T")

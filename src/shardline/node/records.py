@@ -18,7 +18,7 @@ from shardline.format import migration
 from shardline.format.checksums import with_crc
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, SaveId
 from shardline.format.store import RecordCopy, Stamp, Store, Term
-from shardline.node.direct_io import round_up
+from shardline.native.direct_io import round_up
 from shardline.node.filesystem import FileSystem, read_checked, skipping_damage
 from shardline.node.folder import NodeFolder, disk_errors
 from shardline.node.identity import TERM_FILE

@@ -17,9 +17,9 @@ from shardline.errors import (
 )
 from shardline.format.segments import RECORDS_BYTES_MAX, Blocks
 from shardline.limits import NODE_HEARTBEAT_SECONDS_MAX, TRANSFER_SECONDS
+from shardline.native.direct_io import ALIGNMENT, round_up
 from shardline.node import rebuild
 from shardline.node.admission import AdmissionControl
-from shardline.node.direct_io import ALIGNMENT, round_up
 from shardline.node.disk import Disk, PartialFragment
 from shardline.node.disk_health import DiskMonitor
 from shardline.node.filesystem import FileSystem

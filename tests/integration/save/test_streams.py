@@ -17,7 +17,7 @@ from proxy import before_nodes, holding
 
 from shardline import Shard
 from shardline.limits import MIB, SECTION_BYTES, SEGMENT_SECTIONS_MAX, SEGMENTS_AT_ONCE
-from shardline.node.direct_io import ALIGNMENT
+from shardline.native.direct_io import ALIGNMENT
 from shardline.node.filesystem import NewFile
 from shardline.plan.save import segment_starts
 

@@ -1,6 +1,6 @@
 """File I/O past the page cache, where the file system allows it.
 
-A fragment is written once and read at most about once, so caching it only costs: filling fresh pages takes
+A checkpoint is written once and read at most about once, so caching it only costs: filling fresh pages takes
 twenty times the CPU of the write itself.
 """
 

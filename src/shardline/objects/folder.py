@@ -1,0 +1,199 @@
+"""A folder as `Objects`, on a local or a shared file system. It takes no locks.
+
+An object is written and synced under a temporary name, and then linked to its own, which fails if that exists.
+"""
+
+import contextlib
+import errno
+import os
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from shardline.errors import AuthenticationError, ShardlineError, StorageError, UnavailableError
+from shardline.native import direct_io
+from shardline.objects.interface import Content, Listing
+from shardline.runtime import clock
+from shardline.runtime.files import make_durable_directory, sync_directory
+from shardline.runtime.tasks import in_thread
+
+T = TypeVar("T")
+
+_TEMPORARY = ".shardline-unfinished-"
+_NO_ROOM = "Free some space, or raise the quota."
+_REMEDIES = {
+    errno.ENOSPC: _NO_ROOM,
+    errno.EDQUOT: _NO_ROOM,
+    errno.EFBIG: "Raise the limit on a file's size.",
+    errno.EROFS: "Mount it for writing.",
+    errno.ENOTDIR: "A file is in the place of a folder.",
+    errno.EEXIST: "A file is in the place of a folder.",
+    errno.EISDIR: "A folder is in the place of a file.",
+    errno.ENAMETOOLONG: "Choose a shorter path.",
+    errno.ELOOP: "Mend the symbolic links in its path.",
+    errno.EOPNOTSUPP: "Its file system must have hard links and fsync. Name a mounted bucket by its URL.",
+}
+
+
+class Folder:
+    def __init__(self, address: str) -> None:
+        self.address = address
+        self._root = Path(address)
+
+    async def make(self) -> None:
+        await self._do("make", self._make)
+
+    async def create(self, name: str, data: bytes) -> bool:
+        return await self._do("write to", self._create, self._root / name, data)
+
+    async def put(self, name: str, content: Content) -> None:
+        file = _Unfinished(self._root, self._root / name)
+        try:
+            await self._do("write to", file.open)
+            async for piece in content():
+                await self._do("write to", file.append, piece)
+            await self._do("write to", file.finish)
+        finally:
+            await in_thread(file.discard)
+
+    async def get(self, name: str) -> bytes | None:
+        return await self._do("read", self._look, name, Path.read_bytes)
+
+    async def read(self, name: str, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview] | None:
+        parts = await self._do("read", self._look, name, lambda path: direct_io.read_ranges(path, ranges, buffer))
+        return parts if parts and sum(map(len, parts)) == sum(size for _, size in ranges) else None
+
+    async def list(self, folder: str = "") -> Listing:
+        return await self._do("read", self._look, folder, _list) or Listing({}, [])
+
+    async def delete(self, names: Collection[str]) -> None:
+        await self._do("delete from", self._delete, names)
+
+    async def delete_folder(self, folder: str) -> None:
+        await self._do("delete from", self._look, folder, _remove)
+
+    async def _do(self, verb: str, function: Callable[..., T], *arguments: object) -> T:
+        def run() -> T:
+            try:
+                return function(*arguments)
+            except OSError as error:
+                raise self._explain(verb, error) from error
+
+        return await in_thread(run)
+
+    def _explain(self, verb: str, error: OSError) -> ShardlineError:
+        text = f"Cannot {verb} the folder {self.address}: {error.strerror or error}."
+        if isinstance(error, PermissionError):
+            return AuthenticationError(f"{text} Check the owner and the mode of {error.filename or self.address}.")
+        if error.errno in _REMEDIES:
+            return StorageError(f"{text} {_REMEDIES[error.errno]}")
+        if isinstance(error, FileNotFoundError) and not os.path.isdir(self._root):
+            return StorageError(f"The folder {self.address} does not exist. Check its path, and that it is mounted.")
+        return UnavailableError(text)
+
+    def _make(self) -> None:
+        if not self._root.is_dir():
+            make_durable_directory(self._root)
+
+    def _create(self, path: Path, data: bytes) -> bool:
+        file = _Unfinished(self._root, path)
+        try:
+            file.open()
+            file.append(memoryview(data))
+            return file.finish() or path.read_bytes() == data
+        finally:
+            file.discard()
+
+    def _look(self, name: str, action: Callable[[Path], T]) -> T | None:
+        """NFS remembers that a name was absent until it sees the folder change. Opening a folder makes it look."""
+        path = self._root / name
+        with contextlib.suppress(FileNotFoundError):
+            return action(path)
+        _look_afresh(self._root)
+        with contextlib.suppress(FileNotFoundError):
+            for folder in _folders_down_to(self._root, path):
+                _look_afresh(folder)
+            return action(path)
+        return None
+
+    def _delete(self, names: Collection[str]) -> None:
+        by_folder = defaultdict[str, set[str]](set)
+        for name in names:
+            by_folder[os.path.dirname(name)].add(os.path.basename(name))
+        for folder, doomed in by_folder.items():
+            for entry in self._look(folder, os.listdir) or []:
+                if (entry.removeprefix(_TEMPORARY).partition("-")[2] if _is_temporary(entry) else entry) in doomed:
+                    (self._root / folder / entry).unlink(missing_ok=True)
+
+
+class _Unfinished:
+    def __init__(self, root: Path, path: Path) -> None:
+        self._root, self._path = root, path
+        self._temporary = path.with_name(f"{_TEMPORARY}{clock.new_name(8)}-{path.name}")
+        self._descriptor: int | None = None
+        self._size = 0
+
+    def open(self) -> None:
+        for folder in _folders_down_to(self._root, self._path):
+            with contextlib.suppress(FileExistsError):
+                folder.mkdir()
+        self._descriptor = os.open(self._temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
+
+    def append(self, data: memoryview) -> None:
+        assert self._descriptor is not None
+        direct_io.write_all(self._descriptor, data, self._size)
+        self._size += len(data)
+
+    def finish(self) -> bool:
+        """Return False if the name was taken. NFS says so too when it has repeated a `link` that had succeeded."""
+        assert self._descriptor is not None
+        os.fsync(self._descriptor)
+        is_linked = False
+        with contextlib.suppress(FileExistsError):
+            os.link(self._temporary, self._path)
+            is_linked = True
+        # Whoever made these folders, or the file that was there first, may have died before syncing them.
+        for folder in (self._root, *_folders_down_to(self._root, self._path)):
+            sync_directory(folder)
+        return is_linked
+
+    def discard(self) -> None:
+        if self._descriptor is not None:
+            with contextlib.suppress(OSError):
+                os.close(self._descriptor)
+            with contextlib.suppress(OSError):
+                self._temporary.unlink()
+
+
+def _folders_down_to(root: Path, path: Path) -> Iterator[Path]:
+    """Those between the two."""
+    return (root / each for each in reversed(path.relative_to(root).parents[:-1]))
+
+
+def _look_afresh(folder: Path) -> None:
+    os.close(os.open(folder, os.O_RDONLY | os.O_DIRECTORY))
+
+
+def _is_temporary(entry: str) -> bool:
+    return entry.startswith(_TEMPORARY)
+
+
+def _remove(folder: Path) -> None:
+    for entry in list(os.scandir(folder)):
+        with contextlib.suppress(FileNotFoundError):  # another host is removing it too
+            (_remove if entry.is_dir(follow_symlinks=False) else os.unlink)(Path(entry))
+    folder.rmdir()
+
+
+def _list(folder: Path) -> Listing:
+    listing = Listing({}, [])
+    with os.scandir(folder) as entries:
+        for entry in sorted(entries, key=lambda each: each.name):
+            if entry.is_dir():
+                listing.folders.append(entry.name)
+            elif not _is_temporary(entry.name):
+                listing.sizes[entry.name] = 0
+                with contextlib.suppress(FileNotFoundError):  # The names are of one moment, even if it has gone since.
+                    listing.sizes[entry.name] = entry.stat(follow_symlinks=False).st_size
+    return listing

@@ -1,0 +1,63 @@
+"""Makes throttling and errors of the service cost only time."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from typing import TypeVar
+
+from shardline.errors import UnavailableError
+from shardline.objects.interface import Content, Listing, Objects
+from shardline.runtime import clock
+
+T = TypeVar("T")
+
+log = logging.getLogger(__name__)
+
+PATIENCE_SECONDS = 30.0
+_PAUSE_SECONDS_MIN, _PAUSE_SECONDS_MAX = 0.05, 5.0
+
+
+class Patient:
+    """Repeats a call until `seconds` after its first failure. The pauses grow, and differ so that hosts spread out."""
+
+    def __init__(self, objects: Objects, seconds: float = PATIENCE_SECONDS) -> None:
+        self.address = objects.address
+        self._objects = objects
+        self._seconds = seconds
+
+    async def make(self) -> None:
+        await self._repeat(self._objects.make)
+
+    async def create(self, name: str, data: bytes) -> bool:
+        return await self._repeat(lambda: self._objects.create(name, data))
+
+    async def put(self, name: str, content: Content) -> None:
+        await self._repeat(lambda: self._objects.put(name, content))
+
+    async def get(self, name: str) -> bytes | None:
+        return await self._repeat(lambda: self._objects.get(name))
+
+    async def read(self, name: str, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview] | None:
+        return await self._repeat(lambda: self._objects.read(name, ranges, buffer))
+
+    async def list(self, folder: str = "") -> Listing:
+        return await self._repeat(lambda: self._objects.list(folder))
+
+    async def delete(self, names: Collection[str]) -> None:
+        await self._repeat(lambda: self._objects.delete(names))
+
+    async def delete_folder(self, folder: str) -> None:
+        await self._repeat(lambda: self._objects.delete_folder(folder))
+
+    async def _repeat(self, call: Callable[[], Awaitable[T]]) -> T:
+        pause, give_up = _PAUSE_SECONDS_MIN, None
+        while True:
+            try:
+                return await call()
+            except UnavailableError as error:
+                give_up = clock.now() + self._seconds if give_up is None else give_up
+                if clock.now() >= give_up:
+                    raise
+                log.debug("%s Trying again.", error)
+            await asyncio.sleep(pause * clock.random().uniform(0.5, 1))
+            pause = min(2 * pause, _PAUSE_SECONDS_MAX)
