@@ -170,9 +170,13 @@ def plant(name: str, folder: Path, bugs: dict[str, Bug] = BUGS) -> None:
 def copy_with(edits_by_file: Mapping[str, Mapping[str, str]], folder: Path) -> None:
     package = shutil.copytree(Path(shardline.__file__).parent, folder / "shardline", dirs_exist_ok=True)
     for file, edits in edits_by_file.items():
-        source = (package / file).read_text()
-        for old, new in edits.items():
-            if old not in source:
-                raise LookupError(f"An edit in {__file__} no longer applies: {file} lacks {old!r}.")
-            source = source.replace(old, new)
-        (package / file).write_text(source)
+        (package / file).write_text(edited(file, edits))
+
+
+def edited(file: str, edits: Mapping[str, str]) -> str:
+    source = (Path(shardline.__file__).parent / file).read_text()
+    for old, new in edits.items():
+        if old not in source:
+            raise LookupError(f"A planted bug no longer applies: {file} lacks {old!r}.")
+        source = source.replace(old, new)
+    return source

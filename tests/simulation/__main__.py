@@ -56,11 +56,12 @@ def planted(
     names: Annotated[list[str] | None, typer.Argument()] = None, seeds: int = 2000, jobs: Jobs = _CORES
 ) -> None:
     """Plant each known bug, or the named ones, in a copy of the source, and say how many seeds it takes to find it."""
-    searches = []
+    missed = 0
     for name in names or BUGS:
-        searches.append(search := hunt(name, seeds, jobs))
-        print(f"{name}: {search.stdout.strip()}{search.stderr * bool(search.returncode)}", flush=True)
-    raise typer.Exit(any(search.returncode for search in searches))
+        is_found, how = hunt(name, seeds, jobs)
+        print(f"{name}: {how}", flush=True)
+        missed += not is_found
+    raise typer.Exit(bool(missed))
 
 
 @app.command()

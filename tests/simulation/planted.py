@@ -1,6 +1,7 @@
 """Bugs that the simulator must find. Each is planted in a copy of the source, and `breaks` matches its violations."""
 
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -9,6 +10,7 @@ from pathlib import Path
 from history import planted
 from history.planted import Bug
 
+from simulation import planted_voters
 from simulation.drills import DRILLS_AFTER_A_STORM, DRILLS_WITH_LATE_HOSTS
 
 BUGS = {
@@ -26,61 +28,21 @@ BUGS = {
         {"            partial.file.sync()": "            partial.next_blocks or partial.file.sync()"},
     ),
     "manifest-not-checked": Bug(
-        "unsafe commit", "coordinator/launch/commit.py", {"[*segments, *manifest], ": "segments, "}
+        "unsafe commit", "coordinator/launch/commit.py", {"[*segments, *manifest])": "segments)"}
     ),
     "stale-surveys-trusted": Bug(
         "unsafe commit", "coordinator/nodes/registry.py", {"if job.done() and node.up": "if node.up"}
-    ),
-    "no-witnesses-awaited": Bug(
-        "unwitnessed commit",
-        "coordinator/records/store.py",
-        {"await self._until_safe(is_witnessed, patience)": "True"},
-    ),
-    "two-witnesses-always-enough": Bug(
-        "unwitnessed commit",
-        "coordinator/records/quorum.py",
-        {"return is_spread and all(": "return is_spread or all("},
-    ),
-    "inherited-commit-not-witnessed": Bug(
-        "unwitnessed commit",
-        "coordinator/records/store.py",
-        {"until(lambda: not unwitnessed(), seconds)": "until(lambda: True, seconds)"},
-    ),
-    "deleted-before-settled": Bug(
-        "wrong deletion", "coordinator/records/store.py", {"live = tuple(sorted({*live, *old.live_serials}))": "pass"}
-    ),
-    "leader-hears-too-few": Bug(
-        "deaf leader",
-        "coordinator/records/quorum.py",
-        {"len(unknown) <= store.quorum.silent_max": "len(unknown) <= store.quorum.silent_max + 1"},
-    ),
-    "emptied-witness-counts": Bug(
-        "deaf leader",
-        "coordinator/records/quorum.py",
-        {" for node in heard if STORE_KEY in node.record_versions}": " for node in heard}"},
-    ),
-    "former-quorum-forgotten": Bug(
-        "unsafe quorum", "coordinator/records/quorum.py", {"return (wanted, current) if": "return (wanted, None) if"}
-    ),
-    "former-quorum-let-go-early": Bug(
-        "unsafe quorum",
-        "coordinator/records/quorum.py",
-        {" or not is_change_held(store, record_copies[STORE_KEY], nodes)": ""},
     ),
     "kept-steps-retired": Bug("retention", "coordinator/records/retention.py", {"set(run.kept_steps)": "set[int]()"}),
     "nodes-told-first": Bug(
         "wrong deletion|false catalog loss",
         "coordinator/records/store.py",
         {
-            "await self._write(record_copy)\n        self._registry.replicate(record_copy)": (
-                "self._registry.replicate(record_copy)\n        await self._write(record_copy)"
+            "await self.stored.write(record_copy)\n            except TooLargeError": (
+                "await self.fence.make_durable(record_copy); await self.stored.write(record_copy)\n"
+                "            except TooLargeError"
             )
         },
-    ),
-    "copy-believed": Bug(
-        "wrong deletion|false catalog loss",
-        "coordinator/nodes/admission.py",
-        {"return lineage.outside(self.lineage, origin.terms)": "return []"},
     ),
     "any-restore-will-do": Bug("first save", "format/resuming.py", {"each.step <= step": "True"}),
     "stale-job-takes-over": Bug("first save", "coordinator/records/rules.py", {"commits >= STALE_COMMITS or": ""}),
@@ -156,16 +118,26 @@ _SNAPSHOT_BUGS = {
     ),
 }
 """These are hunted only among seeds that have snapshots and end with drills."""
-BUGS |= _SNAPSHOT_BUGS
-_LONGER_DRILLS = {"new-leader-awaits-no-hosts": DRILLS_WITH_LATE_HOSTS}
-"""In the usual drills, the old hosts find a new leader as soon as the restart does."""
+BUGS |= _SNAPSHOT_BUGS | planted_voters.BUGS
+_AFTERMATHS = dict.fromkeys(_SNAPSHOT_BUGS, DRILLS_AFTER_A_STORM) | planted_voters.AFTERMATHS
+# In the usual drills, the old hosts find a new leader as soon as the restart does.
+_AFTERMATHS["new-leader-awaits-no-hosts"] = DRILLS_WITH_LATE_HOSTS
+_TESTS = Path(__file__).parents[1]
 
 
-def hunt(name: str, seeds: int, jobs: int) -> subprocess.CompletedProcess[str]:
-    """Run `python -m simulation find` on source that has the bug."""
+def hunt(name: str, seeds: int, jobs: int) -> tuple[bool, str]:
+    """Run seeds, or the bug's scripted case, on source that has the bug. Say whether that found it, and how."""
+    breaks, case = BUGS[name].breaks, planted_voters.CASES.get(name)
+    if case:
+        command = ["pytest", "-xq", "--tb=short", "-p", "no:cacheprovider", f"{_TESTS}/simulation/cases/{case}"]
+    else:
+        command = ["simulation", "find", breaks, f"--seeds={seeds}", f"--jobs={jobs}"]
+        command.append(f"--aftermath={_AFTERMATHS.get(name, '')}")
     with tempfile.TemporaryDirectory() as folder:
         planted.plant(name, Path(folder), BUGS)
-        command = [sys.executable, "-m", "simulation", "find", BUGS[name].breaks, f"--seeds={seeds}", f"--jobs={jobs}"]
-        command += [f"--aftermath={_LONGER_DRILLS.get(name, DRILLS_AFTER_A_STORM)}"] * (name in _SNAPSHOT_BUGS)
-        path = os.pathsep.join([folder, str(Path(__file__).parents[1])])
-        return subprocess.run(command, env=os.environ | {"PYTHONPATH": path}, capture_output=True, text=True)
+        env = os.environ | {"PYTHONPATH": os.pathsep.join([folder, str(_TESTS)])}
+        search = subprocess.run([sys.executable, "-m", *command], env=env, capture_output=True, text=True)
+    if case and (failure := re.search(rf"^E +(.*(?:{breaks}).*)", search.stdout, re.MULTILINE)):
+        return True, f"{case} ({failure[1]})"
+    is_found = not case and search.returncode == 0
+    return is_found, search.stdout.strip() + search.stderr * (not is_found)

@@ -30,25 +30,27 @@ BUGS = {
         r"assert 2 in", "node/records.py", {"return any(each.run == save.run and": "return any(False and"}
     ),
     # Nothing is reported, deleted or given as the latest without a majority.
-    "no-majority-awaited": Bug("reported too soon", _FENCE, {"await registry.changed.until(is_durable, None)": "pass"}),
+    "no-majority-awaited": Bug(
+        "reported too soon", _FENCE, {"await self._registry.changed.until(is_durable, None)": "pass"}
+    ),
     "pins-need-no-majority": Bug(
         "reported too soon",
         _FENCE,
         {
-            "await registry.changed.until(is_durable, None)": (
+            "await self._registry.changed.until(is_durable, None)": (
                 "is_pin = b'asked_step' in record_copy.body; "
                 "is_pin &= record_copy.live_serials == record_copy.committed_serials; "
-                "await registry.changed.until(is_durable, 0 if is_pin else None)"
+                "await self._registry.changed.until(is_durable, 0 if is_pin else None)"
             )
         },
     ),
     "deleted-before-stored": Bug(
         "wrong deletion",
-        _FENCE,
+        "coordinator/records/store.py",
         {
-            "        replicas.send(record_copy)\n": (
-                "        replicas.send(record_copy)\n"
-                "        self._note_durable([record_copy] * (record_copy.key != STORE_KEY))\n"
+            "await self.fence.make_durable(record_copy)": (
+                "await self.delete_dead([record_copy] * (record_copy.key != STORE_KEY)); "
+                "await self.fence.make_durable(record_copy)"
             )
         },
     ),
@@ -58,7 +60,7 @@ BUGS = {
     "no-room-for-records": Bug("full disks: restore", "node/reserve.py", {"or not self.size:": "or True:"}),
     # Recovery.
     "recover-fences-a-bare-majority": Bug(
-        "DID NOT RAISE", _MAJORITY, {"count - majority_of(count) + 2": "count - majority_of(count) + 1"}
+        "deaf leader|DID NOT RAISE", _MAJORITY, {"count - majority_of(count) + 2": "count - majority_of(count) + 1"}
     ),
     "force-keeps-the-identity": Bug(
         "unsafe voters", "coordinator/voters/recovering.py", {"store_id = lineage.new_store_id(store_id)": "pass"}

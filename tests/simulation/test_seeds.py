@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from history import planted
 
 from simulation.planted import BUGS, hunt
 from simulation.report import describe
@@ -41,8 +42,14 @@ def test_the_coverage_report_counts_what_runs_and_names_what_does_not() -> None:
     assert re.search(r"node/filesystem.py: never called: .*FileSystem.claim", report)
 
 
+def test_every_planted_bug_still_fits_the_source() -> None:
+    for bug in (*BUGS.values(), *planted.BUGS.values()):
+        for file, edits in {bug.file: bug.edits, **bug.elsewhere}.items():
+            planted.edited(file, edits)
+
+
 @pytest.mark.timeout(3600)  # most take a few seeds, but the blend takes some hundred, and any change draws anew
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_planted_bug_is_found(bug: str) -> None:
-    search = hunt(bug, seeds=2000, jobs=2)
-    assert search.returncode == 0, search.stdout + search.stderr
+    is_found, how = hunt(bug, seeds=2000, jobs=2)
+    assert is_found, how
