@@ -29,12 +29,11 @@ def check(request, tmp_path):
     return lambda test: asyncio.run(run(test))
 
 
-def content_of(*pieces):
-    async def content():
-        for piece in pieces:
-            yield memoryview(piece)
+async def put(objects, name, data, piece=5 << 20):
+    async def fill(number, buffer):
+        buffer[:] = data[number * piece :][:piece]
 
-    return content
+    await objects.put(name, [min(piece, len(data) - start) for start in range(0, len(data), piece)], fill)
 
 
 def test_one_of_many_rivals_creates_an_object_and_can_repeat_that(check):
@@ -54,7 +53,7 @@ def test_ranges_of_a_large_object_are_read_and_those_beyond_its_end_are_missed(c
     data, buffer = random.Random(1).randbytes(3_000_001), memoryview(mmap.mmap(-1, 4 << 20))
 
     async def test(objects):
-        await objects.put("run/saves/1/a", content_of(data[:5], data[5:2_000_000], data[2_000_000:]))
+        await put(objects, "run/saves/1/a", data)
         for ranges in [(0, len(data))], [(1, 2), (4095, 70_000), (2_999_999, 2)], [(3_000_000, 1)]:
             parts = await objects.read("run/saves/1/a", ranges, buffer)
             assert [bytes(part) for part in parts] == [data[offset:][:size] for offset, size in ranges]
@@ -65,14 +64,24 @@ def test_ranges_of_a_large_object_are_read_and_those_beyond_its_end_are_missed(c
     check(test)
 
 
+def test_pieces_are_joined_in_order(check):
+    data = random.Random(2).randbytes((20 << 20) + 7)
+
+    async def test(objects):
+        await put(objects, "run/a", data)
+        assert await objects.get("run/a") == data
+
+    check(test)
+
+
 def test_a_put_that_breaks_off_leaves_nothing(check):
-    async def content():
-        yield memoryview(bytes(6 << 20))
-        raise KeyError
+    async def fill(number, buffer):
+        if number == 2:
+            raise KeyError
 
     async def test(objects):
         with pytest.raises(KeyError):
-            await objects.put("run/a", content)
+            await objects.put("run/a", [5 << 20] * 3, fill)
         assert await objects.get("run/a") is None
         assert await objects.list("run") == Listing({}, [])
 

@@ -5,6 +5,7 @@ import contextlib
 import random
 import shutil
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 from unittest import mock
 
@@ -21,11 +22,15 @@ from shardline.format.segments import spans_of
 from shardline.format.store import TERM_SHIFT, RecordCopy, Store, Term
 from shardline.limits import BLOCK_BYTES
 from shardline.node.server import Node
+from shardline.objects import layout
+from shardline.objects.opening import make_store, open_objects
 from shardline.rpc.client import Client
 from shardline.rpc.server import listen
 from shardline.runtime.tasks import TaskScope
 from shardline.tiers.interface import Keeper, Tier
 from shardline.tiers.nodes.tier import NodeTier
+from shardline.tiers.objects.keeper import ObjectKeeper
+from shardline.tiers.objects.tier import ObjectTier
 from shardline.tiers.stats import NodeStats
 
 SAVE = SaveId("run", 1)
@@ -80,13 +85,50 @@ async def nodes(folder):
         client.close()
 
 
-KINDS = [nodes]
+@contextlib.asynccontextmanager
+async def objects_at(address):
+    objects, background = open_objects(address), TaskScope()
+    await make_store(objects)
+
+    def apart(job):
+        with ThreadPoolExecutor() as pool:
+            return pool.submit(asyncio.run, job).result()
+
+    async def names(save):
+        folder = layout.save(save.run, save.serial)
+        return [f"{folder}/{name}" for name in (await objects.list(folder)).sizes]
+
+    async def rot(save):
+        for name in await names(save):
+            data = await objects.get(name)
+            await objects.delete([name])
+            await objects.create(name, bytes([data[0] ^ 1]) + data[1:])
+
+    try:
+        yield Place(
+            ObjectTier(objects),
+            ObjectKeeper(objects, background),
+            lambda save: bool(apart(names(save))),
+            lambda save: apart(objects.delete_folder(layout.save(save.run, save.serial))),
+            lambda save: apart(rot(save)),
+        )
+    finally:
+        await background.close()
+
+
+KINDS = {
+    "nodes": lambda fixture: nodes(fixture("tmp_path")),
+    "folder": lambda fixture: objects_at(str(fixture("tmp_path"))),
+    "bucket": lambda fixture: objects_at(fixture("bucket")),
+}
 
 
 @pytest.fixture(params=KINDS)
-def run(request, tmp_path):
+def run(request):
+    opening = KINDS[request.param](request.getfixturevalue)
+
     async def main(script):
-        async with asyncio.timeout(60), request.param(tmp_path) as place:
+        async with asyncio.timeout(60), opening as place:
             await script(place)
 
     return lambda script: asyncio.run(main(script))

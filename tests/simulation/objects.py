@@ -83,8 +83,11 @@ class FakeObjects:
 
         return await self._ask("create", effect, self.write_error or self._bucket.write_error)
 
-    async def put(self, name, content):
-        data = b"".join([bytes(piece) async for piece in content()])
+    async def put(self, name, sizes, fill):
+        pieces = [bytearray(size) for size in sizes]
+        for number, piece in enumerate(pieces):
+            await fill(number, memoryview(piece))
+        data = b"".join(pieces)
         await self._ask("put", lambda: self._bucket.write(name, data), self.write_error or self._bucket.write_error)
 
     async def get(self, name):

@@ -45,7 +45,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False, eq=False):
     """Random, and new for every upload."""
     size: Annotated[int, msgspec.Meta(ge=1, le=SEGMENT_SECTIONS_MAX * SECTION_BYTES)]
     k: Annotated[int, msgspec.Meta(ge=1, le=K_MAX)]
-    m: Annotated[int, msgspec.Meta(ge=1, le=M_MAX)]
+    m: Annotated[int, msgspec.Meta(ge=0, le=M_MAX)]
+    """In a folder or a bucket, k is 1 and m is 0, so the one fragment is the segment's object."""
     seal: RandomId | None = None
     """The id of the sealed part that its bytes are from. Without one, as for a manifest, `id` serves as that too."""
     address: Address = 0

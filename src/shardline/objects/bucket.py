@@ -2,20 +2,29 @@
 
 import asyncio
 import contextlib
+import os
 import re
-from collections.abc import AsyncIterator, Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from datetime import timedelta
-from typing import Any
+from typing import Any, Self
 
+import numpy as np
 import obstore
 from obstore import exceptions
 from obstore.store import from_url
 
 from shardline.errors import AuthenticationError, InvalidInputError, ShardlineError, StorageError, UnavailableError
-from shardline.objects.interface import Content, Listing
+from shardline.limits import KIB
+from shardline.objects.interface import Fill, Listing
 
-_SMALL_SECONDS = 20.0
-_REQUEST_SECONDS = 600.0
+_SILENCE = timedelta(seconds=20)
+_REQUEST_TIME = timedelta(seconds=240)
+"""The bound on sending one part, since obstore cannot tell whether that still moves."""
+_PART_RETRIES: Any = {"max_retries": 6, "backoff": {"max_backoff": timedelta(seconds=1)}}
+_PARTS_AT_ONCE = 2
+"""Of each object. A host writes ten objects side by side."""
+_GAP_BYTES_MAX = 256 * KIB
+"""Reading through a smaller gap costs less than another request does."""
 _NO_BUCKET = re.compile("NoSuchBucket|ContainerNotFound|InvalidBucketName")
 _NO_ROOM = re.compile("Quota|StorageFull|507 Insufficient Storage")
 _BAD_RANGE = re.compile("416 Range Not Satisfiable|InvalidRange")
@@ -31,10 +40,15 @@ class Bucket:
         scheme, _, rest = address.partition("://")
         bucket, _, prefix = rest.partition("/")
         self._prefix = prefix and prefix + "/"
-        client: Any = {"allow_http": True, "timeout": timedelta(seconds=_REQUEST_SECONDS)}
+        url = f"{scheme}://{bucket}"
+        # Our own checksums cover the bytes, and SHA-256 would take more time than all else.
+        config: Any = {"unsigned_payload": True} if scheme == "s3" and "AWS_UNSIGNED_PAYLOAD" not in os.environ else {}
+        client: Any = {"allow_http": True, "timeout": _REQUEST_TIME}
         try:
-            # `Patient` tries again, so that the simulator runs the same retries.
-            self._store = from_url(f"{scheme}://{bucket}", client_options=client, retry_config={"max_retries": 0})
+            # `Patient` tries again, but it could only begin a whole upload anew. So obstore repeats the parts of those.
+            self._uploads = from_url(url, config=config, client_options=client, retry_config=_PART_RETRIES)
+            client |= {"read_timeout": _SILENCE}
+            self._store = from_url(url, client_options=client, retry_config={"max_retries": 0})
         except (exceptions.BaseError, ValueError) as error:
             raise InvalidInputError(f"The settings for {address} are incomplete or wrong: {_gist(error)}") from error
 
@@ -42,38 +56,56 @@ class Bucket:
         """A prefix needs no making."""
 
     async def create(self, name: str, data: bytes) -> bool:
-        async with self._asking("write to"):
-            with contextlib.suppress(exceptions.AlreadyExistsError):
-                await obstore.put_async(self._store, self._prefix + name, data, mode="create")
-                return True
+        with self._asking("write to"), contextlib.suppress(exceptions.AlreadyExistsError):
+            await obstore.put_async(self._store, self._prefix + name, data, mode="create")
+            return True
         if (found := await self.get(name)) is None:  # S3 also refuses while a rival's write is under way
             raise UnavailableError(f"{self.address}/{name} is being written or deleted by somebody else.")
         return found == data
 
-    async def put(self, name: str, content: Content) -> None:
-        pieces = [bytes(piece) async for piece in content()]
-        async with self._asking("write to", None):
-            await obstore.put_async(self._store, self._prefix + name, iter(pieces), use_multipart=False)
+    async def put(self, name: str, sizes: Sequence[int], fill: Fill) -> None:
+        """obstore aborts a multipart upload if its pieces fail, but not if it is cancelled. So it never is."""
+        path, pieces = self._prefix + name, _Pieces(len(sizes))
+        sending = asyncio.ensure_future(
+            obstore.put_async(
+                self._uploads,
+                path,
+                pieces,
+                use_multipart=len(sizes) > 1,
+                chunk_size=sizes[0],
+                max_concurrency=_PARTS_AT_ONCE,
+            )
+        )
+        sending.add_done_callback(pieces.end)
+        try:
+            for number, size in enumerate(sizes):
+                if not (wanted := await pieces.wanted.get()):
+                    break
+                piece = np.empty(size, np.uint8).data  # obstore does not say when it is done with one
+                await fill(number, piece)
+                wanted.set_result(piece)
+            with self._asking("write to"):
+                await asyncio.shield(sending)
+        finally:
+            pieces.break_off()
 
     async def get(self, name: str) -> bytes | None:
-        async with self._asking("read"):
-            with _unless_absent():
-                return bytes(await (await obstore.get_async(self._store, self._prefix + name)).bytes_async())
+        with self._asking("read"), _unless_absent():
+            return bytes(await (await obstore.get_async(self._store, self._prefix + name)).bytes_async())
         return None
 
     async def read(self, name: str, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview] | None:
-        start, stop = ranges[0][0], sum(ranges[-1])
-        async with self._asking("read", None):
-            with _unless_absent():
-                data = memoryview(
-                    await obstore.get_range_async(self._store, self._prefix + name, start=start, end=stop)
-                )
-                return [data[offset - start :][:size] for offset, size in ranges] if len(data) == stop - start else None
+        starts, sizes = zip(*ranges, strict=True)
+        with self._asking("read"), _unless_absent():
+            parts = await obstore.get_ranges_async(
+                self._store, self._prefix + name, starts=starts, lengths=sizes, coalesce=_GAP_BYTES_MAX
+            )
+            return [memoryview(part) for part in parts] if tuple(map(len, parts)) == sizes else None
         return None
 
     async def list(self, folder: str = "") -> Listing:
         path = (self._prefix + folder).rstrip("/")
-        async with self._asking("list"):
+        with self._asking("list"):
             found = await obstore.list_with_delimiter_async(self._store, path or None)
         sizes = {_last_part(each["path"]): each["size"] for each in found["objects"] if each["path"] != path}
         return Listing(dict(sorted(sizes.items())), sorted(map(_last_part, found["common_prefixes"])))
@@ -82,7 +114,7 @@ class Bucket:
         await self._delete([self._prefix + name for name in names])
 
     async def delete_folder(self, folder: str) -> None:
-        async with self._asking("list", None):
+        with self._asking("list"):
             found = await obstore.list(self._store, self._prefix + folder).collect_async()
         await self._delete([each["path"] for each in found])
 
@@ -90,7 +122,7 @@ class Bucket:
         """Some providers report an object that is already gone, and obstore then leaves the rest."""
         if not paths:
             return
-        async with self._asking("delete from", None):
+        with self._asking("delete from"):
             with _unless_absent():
                 await obstore.delete_async(self._store, paths)
                 return
@@ -98,13 +130,10 @@ class Bucket:
                 with _unless_absent():
                     await obstore.delete_async(self._store, path)
 
-    @contextlib.asynccontextmanager
-    async def _asking(self, verb: str, seconds: float | None = _SMALL_SECONDS) -> AsyncIterator[None]:
+    @contextlib.contextmanager
+    def _asking(self, verb: str) -> Iterator[None]:
         try:
-            async with asyncio.timeout(seconds):
-                yield
-        except TimeoutError:
-            raise UnavailableError(f"Cannot {verb} {self.address}: it gave no answer in {seconds} s.") from None
+            yield
         except (exceptions.BaseError, OSError, ValueError) as error:
             raise self._explain(verb, error) from error
 
@@ -120,6 +149,40 @@ class Bucket:
         if _REFUSED.search(words) and not _PASSING.search(words):
             return StorageError(f"{text} Check the endpoint and the region.")
         return UnavailableError(text)
+
+
+class _Pieces:
+    """Lets `put` make each piece in its caller's task, when obstore asks for it from another."""
+
+    def __init__(self, count: int) -> None:
+        self._left = count
+        self._asked: asyncio.Future[memoryview] | None = None
+        self._is_broken_off = False
+        self.wanted = asyncio.Queue[asyncio.Future[memoryview] | None]()
+        """None says that the upload has ended."""
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> memoryview:
+        if not self._left:
+            raise StopAsyncIteration
+        if self._is_broken_off:
+            raise UnavailableError("The upload was broken off.")
+        self._left -= 1
+        self._asked = asyncio.get_running_loop().create_future()
+        self.wanted.put_nowait(self._asked)
+        return await self._asked
+
+    def end(self, sending: asyncio.Future[Any]) -> None:
+        self.wanted.put_nowait(None)
+        if not sending.cancelled():
+            sending.exception()  # nobody may be left to look at it
+
+    def break_off(self) -> None:
+        self._is_broken_off = True
+        if self._asked and not self._asked.done():
+            self._asked.set_exception(UnavailableError("The upload was broken off."))
 
 
 @contextlib.contextmanager

@@ -13,13 +13,15 @@ from typing import TypeVar
 
 from shardline.errors import AuthenticationError, ShardlineError, StorageError, UnavailableError
 from shardline.native import direct_io
-from shardline.objects.interface import Content, Listing
+from shardline.objects.interface import PIECE_BYTES_MAX, Fill, Listing
 from shardline.runtime import clock
+from shardline.runtime.buffers import Buffers
 from shardline.runtime.files import make_durable_directory, sync_directory
 from shardline.runtime.tasks import in_thread
 
 T = TypeVar("T")
 
+_PIECES_AT_ONCE = 10
 _TEMPORARY = ".shardline-unfinished-"
 _NO_ROOM = "Free some space, or raise the quota."
 _REMEDIES = {
@@ -40,6 +42,7 @@ class Folder:
     def __init__(self, address: str) -> None:
         self.address = address
         self._root = Path(address)
+        self._buffers = Buffers(_PIECES_AT_ONCE, PIECE_BYTES_MAX)
 
     async def make(self) -> None:
         await self._do("make", self._make)
@@ -47,12 +50,14 @@ class Folder:
     async def create(self, name: str, data: bytes) -> bool:
         return await self._do("write to", self._create, self._root / name, data)
 
-    async def put(self, name: str, content: Content) -> None:
+    async def put(self, name: str, sizes: Sequence[int], fill: Fill) -> None:
         file = _Unfinished(self._root, self._root / name)
         try:
             await self._do("write to", file.open)
-            async for piece in content():
-                await self._do("write to", file.append, piece)
+            for number, size in enumerate(sizes):
+                async with self._buffers.borrow() as buffer:
+                    await fill(number, buffer[:size])
+                    await self._do("write to", file.append, buffer[:size])
             await self._do("write to", file.finish)
         finally:
             await in_thread(file.discard)

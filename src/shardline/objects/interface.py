@@ -7,11 +7,14 @@ A name is relative to the store, with slashes between its parts. Any call may ra
 - `StorageError` if somebody must act first: the bucket or folder is missing, full or read-only.
 """
 
-from collections.abc import AsyncIterable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import NamedTuple, Protocol
 
-Content = Callable[[], AsyncIterable[memoryview]]
-"""Yields an object's bytes in order, and is called again for each try. A piece may be reused once the next is asked."""
+from shardline.limits import MIB
+
+PIECE_BYTES_MAX = 33 * MIB
+Fill = Callable[[int, memoryview], Awaitable[None]]
+"""Writes the piece with this number into a buffer of its size. Each try at an object asks for them in order."""
 
 
 class Listing(NamedTuple):
@@ -35,8 +38,11 @@ class Objects(Protocol):
         So it can be repeated after a lost answer, and rivals must offer different data. It appears whole or not at all.
         """
 
-    async def put(self, name: str, content: Content) -> None:
-        """Make a large object durable, under a name that nobody else writes. It appears whole or not at all."""
+    async def put(self, name: str, sizes: Sequence[int], fill: Fill) -> None:
+        """Make a large object durable, under a name that nobody else writes. It appears whole or not at all.
+
+        `sizes` are those of its pieces. All but the last are equal, and from 5 MiB to `PIECE_BYTES_MAX`.
+        """
 
     async def get(self, name: str) -> bytes | None:
         """Return None if it does not exist."""

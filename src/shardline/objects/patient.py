@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import TypeVar
 
 from shardline.errors import UnavailableError
-from shardline.objects.interface import Content, Listing, Objects
+from shardline.objects.interface import Fill, Listing, Objects
 from shardline.runtime import clock
 
 T = TypeVar("T")
@@ -31,8 +31,8 @@ class Patient:
     async def create(self, name: str, data: bytes) -> bool:
         return await self._repeat(lambda: self._objects.create(name, data))
 
-    async def put(self, name: str, content: Content) -> None:
-        await self._repeat(lambda: self._objects.put(name, content))
+    async def put(self, name: str, sizes: Sequence[int], fill: Fill) -> None:
+        await self._repeat(lambda: self._objects.put(name, sizes, fill))
 
     async def get(self, name: str) -> bytes | None:
         return await self._repeat(lambda: self._objects.get(name))

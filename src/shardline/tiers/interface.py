@@ -38,8 +38,9 @@ class Writer(Protocol):
 
 
 class Reader(Protocol):
-    last_heard: float
-    """When the storage last gave a sign of life."""
+    @property
+    def last_heard(self) -> float:
+        """When the storage last gave a sign of life. After a long silence, peers stop waiting for this host."""
 
     async def read(self, save: SaveId, placement: Placement, blocks: Blocks, out: memoryview) -> NDArray[np.uint64]:
         """Fill `out` with these blocks, checked, and return their checksums.

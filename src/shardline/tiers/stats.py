@@ -8,9 +8,13 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from shardline.errors import ShardlineError
+from shardline.format.records import SaveId
 from shardline.format.timeline import NODES_MAX, STATS
 from shardline.rpc.config import split_named
 from shardline.runtime import clock
+
+STORAGE = ""
+"""Stands for the node in a tier that has none. It gets no lane in a timeline."""
 
 
 @dataclass
@@ -45,6 +49,9 @@ class NodeStats:
             counts.requests += 1
             counts.seconds += counts.last - started
 
+    def add(self, node: str, size: int) -> None:
+        self._nodes[node].bytes += size
+
     @property
     def total_bytes(self) -> int:
         return sum(each.bytes for each in self._nodes.values())
@@ -57,3 +64,27 @@ class NodeStats:
         """As `HostTrace.nodes` and `HostTrace.node_stats`."""
         nodes = sorted(node for node in self._nodes if node and "\n" not in node)[:NODES_MAX]
         return "\n".join(nodes), np.array([tuple(vars(self._nodes[node]).values()) for node in nodes], STATS).tobytes()
+
+
+class CountingReader:
+    """What every tier's `Reader` has in common."""
+
+    def __init__(self) -> None:
+        self._node_stats: dict[SaveId, NodeStats] = {}
+
+    @contextlib.contextmanager
+    def counting(self, save: SaveId, stats: NodeStats) -> Iterator[None]:
+        """Count this save's reads in `stats`, those for peers too. If two callers overlap, the later gets them."""
+        self._node_stats[save] = stats
+        try:
+            yield
+        finally:
+            if self._node_stats.get(save) is stats:
+                del self._node_stats[save]
+
+    def is_restoring(self, save: SaveId) -> bool:
+        """Whether this host's own restore of the save is still running."""
+        return save in self._node_stats
+
+    def stats_of(self, save: SaveId) -> NodeStats:
+        return self._node_stats.get(save) or NodeStats()

@@ -271,7 +271,7 @@ def test_a_node_that_has_taken_much_of_a_stream_is_forgiven_one_hiccup(
         whole.append(node)
         return Done()
 
-    monkeypatch.setattr("shardline.tiers.nodes.writer.in_thread", AsyncMock())  # nothing is coded, so no byte is read
+    monkeypatch.setattr("shardline.tiers.sections.in_thread", AsyncMock())  # nothing is coded, so no byte is read
     client, nodes = cast(Client, SimpleNamespace(call=call)), node_set("012345", 6)
 
     async def write() -> None:

@@ -1,10 +1,8 @@
 """Reads blocks from k fragments, asks another whenever one fails or lags, and checks every block."""
 
 import asyncio
-import contextlib
 import math
 import statistics
-from collections.abc import Iterator
 
 import msgspec
 import numpy as np
@@ -23,7 +21,7 @@ from shardline.runtime.backoff import Backoff
 from shardline.runtime.buffers import IDLE_SECONDS, Buffers, carve
 from shardline.runtime.tasks import TaskScope, cancel_all, maybe_in_thread
 from shardline.tiers.interface import EXTENTS_AT_ONCE
-from shardline.tiers.stats import NodeStats
+from shardline.tiers.stats import CountingReader, NodeStats
 
 _STRAGGLER_SECONDS_MIN = 0.5
 _LOOK_SECONDS = 0.25
@@ -34,29 +32,15 @@ _LOSSES = NotFoundError, DataLossError, DiskError
 """What a node says of a fragment that is gone, cut short or unreadable. Other errors say nothing about the fragment."""
 
 
-class SegmentReader:
+class SegmentReader(CountingReader):
     def __init__(self, client: Client, idle_seconds: float = IDLE_SECONDS) -> None:
+        super().__init__()
         self.last_heard = 0.0
         """When any node last gave a sign of life."""
         self._client = client
         self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * RECORDS_BYTES_MAX, idle_seconds)
         self._slow = Backoff(_SHUN_SECONDS)
-        self._node_stats: dict[SaveId, NodeStats] = {}
         self._background = TaskScope()
-
-    @contextlib.contextmanager
-    def counting(self, save: SaveId, stats: NodeStats) -> Iterator[None]:
-        """Count this save's reads in `stats`, those for peers too. If two callers overlap, the later gets them."""
-        self._node_stats[save] = stats
-        try:
-            yield
-        finally:
-            if self._node_stats.get(save) is stats:
-                del self._node_stats[save]
-
-    def is_restoring(self, save: SaveId) -> bool:
-        """Whether this host's own restore of the save is still running."""
-        return save in self._node_stats
 
     async def read(self, save: SaveId, placement: Placement, blocks: Blocks, out: memoryview) -> NDArray[np.uint64]:
         """Fill `out` with these blocks, and return their checksums.
@@ -66,8 +50,7 @@ class SegmentReader:
         segment, damaged = placement.segment, list[tuple[int, str]]()
         holders = sorted(placement.holders, key=lambda holder: holder[1] in self._slow)
         async with self._buffers.borrow() as buffer:
-            stats = self._node_stats.get(save) or NodeStats()
-            fetch = _Fetch(self, self._client, stats, save, segment, blocks, holders, buffer)
+            fetch = _Fetch(self, self._client, self.stats_of(save), save, segment, blocks, holders, buffer)
             try:
                 for enough in range(segment.k, segment.width + 1):
                     if not await fetch.gather(enough):

@@ -16,13 +16,11 @@ from shardline.format.records import SaveId
 from shardline.format.segments import (
     M_MAX,
     RECORDS_BYTES_MAX,
-    Scattered,
     Segment,
     checksums_in,
-    encode,
     slice_spans,
 )
-from shardline.limits import CONTROL_SECONDS, SECTION_BYTES
+from shardline.limits import CONTROL_SECONDS
 from shardline.plan.boxes import Ints
 from shardline.protocol.coordinator_api import NodeSet, Use
 from shardline.protocol.messages import Message, Queued
@@ -31,10 +29,11 @@ from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.backoff import Backoff
 from shardline.runtime.buffers import Buffers, carve
-from shardline.runtime.tasks import in_thread, run_all
+from shardline.runtime.tasks import run_all
 from shardline.tiers.interface import Source, Written
 from shardline.tiers.nodes.placement import Stripe, choose_stripe, first_with_room, placement_order
 from shardline.tiers.nodes.stream import END, FragmentStream, close_all
+from shardline.tiers.sections import encode_section, new_segment
 from shardline.tiers.stats import NodeStats
 
 SECTIONS_AT_ONCE = 8
@@ -120,8 +119,7 @@ class SegmentWriter:
             if (stripe := self._stripe_for(self._candidates())).k >= 1:
                 segment_id = segment_id_for(self._save, write_key := clock.new_id())
                 self._write_keys[segment_id] = write_key
-                address = 0 if self._seal is None else int(spans[0, 0])
-                segment = Segment(segment_id, int(spans[:, 1].sum()), stripe.k, stripe.m, self._seal, address)
+                segment = new_segment(segment_id, spans, stripe.k, stripe.m, self._seal)
                 if written := await self._stream(segment, stripe, spans, number):
                     return written
                 continue  # with fewer nodes than before
@@ -230,10 +228,7 @@ class SegmentWriter:
         """One section's records for each fragment, in a borrowed buffer."""
         async with self._buffers.borrow() as buffer:
             records = carve(buffer, segment.width, segment.records_size(segment.section(section)))
-            part = slice_spans(spans, section * SECTION_BYTES, SECTION_BYTES)
-            data = await self._read(*part[0].tolist()) if self._read else Scattered(part, None)
-            await in_thread(encode, segment, data.spans, records, section)
-            del data  # a slow node must not keep the memory of a part that has been moved to disk
+            await encode_section(segment, spans, section, self._read, records)
             yield records
 
     def _placement_order(self, domains: dict[str, str], stripe: Stripe, number: int) -> list[str]:

@@ -1,0 +1,100 @@
+"""A folder or a bucket as the leader's `Keeper` (tiers/interface.py)."""
+
+import math
+from collections.abc import Collection, Sequence
+
+from shardline.errors import DataLossError, ShardlineError
+from shardline.format.records import SaveId
+from shardline.format.segments import Segment
+from shardline.format.store import RecordCopy, Serials
+from shardline.format.timeline import Timeline
+from shardline.limits import CONTROL_SECONDS
+from shardline.objects import layout
+from shardline.objects.interface import Objects
+from shardline.protocol.coordinator_api import NodeSet, Placement
+from shardline.runtime import clock
+from shardline.runtime.tasks import TaskScope
+from shardline.tiers.interface import Writer
+from shardline.tiers.objects.sweeper import Sweeper
+from shardline.tiers.objects.tier import ObjectTier
+
+
+class ObjectKeeper:
+    def __init__(self, objects: Objects, background: TaskScope) -> None:
+        self._tier = ObjectTier(objects)
+        self.reader = self._tier.reader
+        self._objects = objects
+        self._background = background
+        self._sweeper = Sweeper(objects, background)
+        self._serials: dict[str, Serials] = {}
+        self._asked_at, self._is_asking, self._has_answered = -math.inf, False, True
+
+    def writer(self, save: SaveId) -> Writer:
+        return self._tier.writer(save, self.targets)
+
+    def targets(self) -> NodeSet:
+        return NodeSet({}, 0)
+
+    async def locate(
+        self, save: SaveId, segments: Sequence[Segment], numbers: Sequence[int] | None = None
+    ) -> list[Placement]:
+        """A segment's id gives its object's name."""
+        return [Placement(segments[number], []) for number in (range(len(segments)) if numbers is None else numbers)]
+
+    async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> None:
+        """This also catches hosts that have written elsewhere, as to local folders with the same path."""
+        folder = layout.save(save.run, save.serial)
+        sizes = {f"{folder}/{name}": size for name, size in (await self._tier.for_saves.list(folder)).sizes.items()}
+        for segment in segments:
+            if sizes.get(name := layout.segment(save.run, save.serial, segment.id)) != segment.fragment_size:
+                raise DataLossError(
+                    f"A host has written {self._objects.address}/{name}, but it is missing or cut short there. "
+                    "All hosts must reach the same storage at that address, and nothing else may delete from it."
+                )
+
+    def note(self, runs: Collection[RecordCopy]) -> None:
+        """Take in these records for `is_dead`, and delete nothing."""
+        self._serials.update({each.run: each.serials for each in runs})
+
+    async def delete_dead(self, runs: Collection[RecordCopy]) -> None:
+        self.note(runs)
+        for each in runs:
+            self._sweeper.take(each.run, each.serials)
+
+    async def until_swept(self) -> None:
+        """Delete now all that `delete_dead` has been told of, with what late writers have added, or raise."""
+        await self._sweeper.sweep_all()
+
+    def is_idle(self) -> bool:
+        return self._sweeper.is_idle
+
+    def is_dead(self, save: SaveId) -> bool:
+        return save.run in self._serials and self._serials[save.run].declares_dead(save.serial)
+
+    def is_readable(self, save: SaveId) -> bool:
+        """An outage must not count against a held snapshot. So while anybody asks this, we keep asking the storage."""
+        is_due = clock.now() - self._asked_at > CONTROL_SECONDS
+        if is_due and self._is_asking:
+            self._has_answered = False
+        elif is_due:
+            self._asked_at, self._is_asking = clock.now(), True
+            self._background.spawn(self._ask())
+        return self._has_answered
+
+    def why_saves_are_refused(self) -> str:
+        return ""
+
+    def note_stalled(self, stalled: set[SaveId], before: set[SaveId]) -> None:
+        """Only a drain of a node cares."""
+
+    def learn_from(self, timeline: Timeline, began: float) -> None:
+        """There are no nodes to choose among."""
+
+    async def _ask(self) -> None:
+        try:
+            await self._objects.get(layout.MARKER)
+            self._has_answered = True
+        except ShardlineError:
+            self._has_answered = False
+        finally:
+            self._is_asking = False

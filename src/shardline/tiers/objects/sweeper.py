@@ -1,0 +1,98 @@
+"""Deletes the saves that records declare dead. Nothing is deleted for its age, or because no record knows it."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from itertools import chain
+
+from shardline.errors import ShardlineError
+from shardline.format.store import Serials
+from shardline.objects import layout
+from shardline.objects.interface import Objects
+from shardline.runtime.tasks import Notifier, TaskScope, run_all
+
+log = logging.getLogger(__name__)
+
+_SAVES_AT_ONCE = 4
+_SERIALS_MAX = 100
+"""Two records that are further apart than this are not compared. A listing then costs less than trying each serial."""
+_LOOK_SECONDS_MIN, _LOOK_SECONDS_MAX = 30.0, 600.0
+"""How long after a deletion a listing looks for what a late writer has added. The pause doubles while none is made."""
+
+
+class Sweeper:
+    """Two records in a row name the saves that died between them, so a commit costs no listing of those that live."""
+
+    def __init__(self, objects: Objects, background: TaskScope) -> None:
+        self._objects = objects
+        self._background = background
+        self._serials: dict[str, Serials] = {}
+        self._doomed = defaultdict[str, set[int]](set)
+        self._unlisted: set[str] = set()
+        """The runs that may have dead saves of which `_doomed` knows nothing."""
+        self._sweeping = asyncio.Lock()
+        self._changed = Notifier()
+        self._look_seconds = _LOOK_SECONDS_MIN
+        self._has_failed = False
+
+    @property
+    def is_idle(self) -> bool:
+        """What could not be deleted is left to a later sweep, by this process or by another."""
+        return not self._sweeping.locked() and not self._has_work()
+
+    def take(self, run: str, serials: Serials) -> None:
+        if not self._serials:
+            self._background.keep_running(self._sweep_when_told)
+            self._background.keep_running(self._look_for_late_writes)
+        before, self._serials[run] = self._serials.get(run), serials
+        if before is None or abs(serials.next - before.next) > _SERIALS_MAX:
+            self._unlisted.add(run)
+        else:
+            gone = set(chain(before.live, range(before.next, serials.next))).difference(serials.live)
+            if dead := set(filter(serials.declares_dead, gone)):
+                self._doomed[run] |= dead
+        self._changed.fire()
+
+    async def sweep_all(self) -> None:
+        self._unlisted.update(self._serials)
+        await self._sweep()
+
+    def _has_work(self) -> bool:
+        return bool(self._unlisted or self._doomed)
+
+    async def _sweep_when_told(self) -> None:
+        while True:
+            await self._changed.until(self._has_work, None)
+            try:
+                await self._sweep()
+                self._has_failed = False
+            except ShardlineError as error:
+                if not self._has_failed:
+                    log.warning("Dead saves still take space, and are tried again later. %s", error)
+                self._has_failed = True
+
+    async def _look_for_late_writes(self) -> None:
+        while True:
+            waited = 0.0
+            while waited < self._look_seconds:
+                await asyncio.sleep(_LOOK_SECONDS_MIN)
+                waited += _LOOK_SECONDS_MIN
+            self._look_seconds = min(2 * self._look_seconds, _LOOK_SECONDS_MAX)
+            self._unlisted.update(self._serials)
+            self._changed.fire()
+
+    async def _sweep(self) -> None:
+        async with self._sweeping:
+            unlisted, self._unlisted = self._unlisted, set()
+            doomed, self._doomed = self._doomed, defaultdict(set)
+            for run in sorted(unlisted):
+                doomed[run] |= await self._list_dead(run)
+            if folders := [layout.save(run, serial) for run in sorted(doomed) for serial in sorted(doomed[run])]:
+                self._look_seconds = _LOOK_SECONDS_MIN
+                await run_all(map(self._objects.delete_folder, folders), _SAVES_AT_ONCE)
+
+    async def _list_dead(self, run: str) -> set[int]:
+        names = (await self._objects.list(layout.saves(run))).folders
+        serials = self._serials[run]
+        found = {int(name) for name in names if name.isdecimal() and str(int(name)) == name}
+        return set(filter(serials.declares_dead, found.difference(serials.live)))

@@ -1,0 +1,30 @@
+"""A folder or a bucket as a host's `Tier`."""
+
+from collections.abc import Callable
+
+from shardline.format.records import SaveId
+from shardline.limits import RESCUE_PATIENCE_SECONDS
+from shardline.objects.interface import Objects
+from shardline.objects.patient import Patient
+from shardline.protocol.coordinator_api import NodeSet
+from shardline.tiers.interface import Source
+from shardline.tiers.objects.reader import ObjectReader
+from shardline.tiers.objects.writer import ObjectWriter
+from shardline.tiers.stats import NodeStats
+
+
+class ObjectTier:
+    def __init__(self, objects: Objects) -> None:
+        self.reader = ObjectReader(objects)
+        self.for_saves = Patient(objects, RESCUE_PATIENCE_SECONDS)
+        """A restore repeats a read that has failed, but an error in a save fails the save. So that waits far longer."""
+
+    def writer(
+        self,
+        save: SaveId,
+        targets: Callable[[], NodeSet],
+        stats: NodeStats | None = None,
+        read: Source | None = None,
+        seal: int | None = None,
+    ) -> ObjectWriter:
+        return ObjectWriter(self.for_saves, save, stats or NodeStats(), read, seal)
