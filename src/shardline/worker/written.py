@@ -133,7 +133,8 @@ class PageWatch:
         places = runs.ctypes.data + (np.cumsum(rows) - rows) * 3 * runs.itemsize
         query = places, rows, 0, none_of, none_of | _REGISTERED, any_of, _REGISTERED
         results = control_each(self._pages, _SCAN, _SCAN_BYTES, flags, starts, stops, 0, *query)
-        return runs * np.repeat(results > 0, rows)[:, None]
+        runs[np.repeat(results < 0, rows)] = 0
+        return runs
 
 
 def _joined(starts: Ints, stops: Ints, mappings: Ints) -> tuple[Ints, Ints, Ints]:
