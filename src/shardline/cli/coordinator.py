@@ -8,6 +8,7 @@ import typer
 
 from shardline.catalog import Catalog, EtcdCatalog, SqliteCatalog
 from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, advertised, begin_logging, run_server
+from shardline.coordinator.handlers import PIN_SECONDS
 from shardline.coordinator.leader import LeaderSettings
 from shardline.coordinator.server import Coordinator
 from shardline.rpc import server
@@ -25,7 +26,9 @@ def coordinator(
     etcd: Annotated[str | None, typer.Option(help="etcd's client URLs, with commas. Needed for a standby.")] = None,
     # This is off because a stranger on a dead member's port looks just like such an etcd. See docs/security.md.
     own_etcd: Annotated[bool, typer.Option("--own-etcd", help="Believe an etcd that Shardline does not run.")] = False,
-    pin_seconds: Annotated[float, typer.Option(min=1, help="How long a silent reader keeps its checkpoint.")] = 600,
+    pin_seconds: Annotated[
+        float, typer.Option(min=1, help="How long a silent reader keeps its checkpoint.")
+    ] = PIN_SECONDS,
     metrics: Metrics = None,
     log_format: Logs = LogFormat.TEXT,
 ) -> None:

@@ -33,9 +33,11 @@ from shardline.format.records import (
     check_run_name,
 )
 from shardline.format.timeline import pack_timeline
+from shardline.limits import RETRY_SECONDS
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
+from shardline.rpc.connection import Connection
 from shardline.runtime import clock
 
 T = TypeVar("T")
@@ -57,16 +59,22 @@ _OfOperator = (
 JobRequest = _OfLaunch | _OfManifest | _Listing
 Request = JobRequest | _OfOperator
 
+PIN_SECONDS = 600.0
+"""How long a silent reader keeps its checkpoint, unless a server is told otherwise."""
 _CRASHED_SECONDS = 3.0
 """After a launch's `LaunchState` crashes, its hosts get the error for this long. Then a new one replaces it."""
 
 
 class Handlers(abc.ABC):
-    def __init__(self, context: LeaderContext, pin_seconds: float) -> None:
+    def __init__(
+        self, context: LeaderContext, pin_seconds: float, on_launch_end: Callable[[], None] = lambda: None
+    ) -> None:
+        self._on_launch_end = on_launch_end
         self._context = context
         self._records, self._manifest_store = context.records, context.manifest_store
         self._pin_seconds = pin_seconds
         self._launch_states: dict[api.LaunchId, LaunchState] = {}
+        self._launch_tasks: dict[api.LaunchId, asyncio.Task[None] | None] = {}
         self._crashes: dict[api.LaunchId, Failure] = {}
         self._readers = Readers()
         self._tickets = Tickets()
@@ -84,9 +92,21 @@ class Handlers(abc.ABC):
         for run in self._records.runs.values():
             unended = (each.token for each in run.launches if not each.has_ended)
             self._context.inherited_launches[run.name] = frozenset(unended)
+        self.watch_launches()
+
+    def watch_launches(self) -> None:
+        for run in self._records.runs.values():
             for launch in run.launches:
                 if _needs_watching(run, launch):
-                    self._launch_state(api.LaunchId(run.name, launch.token))
+                    self._take_up(api.LaunchId(run.name, launch.token))
+
+    def _take_up(self, launch: api.LaunchId) -> None:
+        if launch not in self._crashes and self._may_watch(launch):
+            self._launch_state(launch)
+
+    def _may_watch(self, launch: api.LaunchId) -> bool:
+        """Whether no other coordinator serves this launch."""
+        return True
 
     async def _forget_inherited_launches(self) -> None:
         await asyncio.sleep(IDLE_SECONDS)
@@ -176,9 +196,8 @@ class Handlers(abc.ABC):
                 )
             case operator_api.Remove():
                 await self._remove(request)
-            case operator_api.Keep(run, is_kept=True):
-                keeping = Keeping(request, partial(self._launches, run), self._context)
-                await keeping.carry_out(partial(self._guarded, request, run))
+            case operator_api.Keep(is_kept=True):
+                await self._keep(request)
             case operator_api.Keep(run, step):
                 release = self._guarded(request, run, partial(rules.set_kept, step=step, is_kept=False))
                 await self._records.update(run, release, caller_repeats=True)
@@ -211,18 +230,15 @@ class Handlers(abc.ABC):
 
         return checked
 
+    async def _keep(self, request: operator_api.Keep) -> None:
+        keeping = Keeping(request, partial(self._launches, request.run), self._context)
+        await keeping.carry_out(partial(self._guarded, request, request.run))
+
     async def _remove(self, request: operator_api.Remove) -> None:
         name, serials = request.run, request.serials
 
         def remove(run: Run) -> None:
-            vanished = self._write_off(run)
-            if request.gives_up == "run":
-                has_something = serials or run.checkpoints or rules.may_have_left_a_snapshot(run, vanished)
-                if request.is_dry_run and not has_something:
-                    raise NotFoundError(f"Run {name!r} has no checkpoint.")
-                rules.remove_run(run, serials, vanished)
-            else:
-                rules.remove_checkpoints(run, serials, request.gives_up == "lost", vanished)
+            apply_removal(request, run, self._write_off(run))
 
         if request.gives_up == "lost":
             for checkpoint in [each for each in self._records.run(name).checkpoints if each.serial in serials]:
@@ -253,8 +269,8 @@ class Handlers(abc.ABC):
         """For those who wait for a run's snapshots. It takes up again the launches that have ended with one."""
         run = self._records.run(name)
         for record in run.launches:
-            if rules.has_left_unsaved(run, record) and api.LaunchId(name, record.token) not in self._crashes:
-                self._launch_state(api.LaunchId(name, record.token))
+            if rules.has_left_unsaved(run, record):
+                self._take_up(api.LaunchId(name, record.token))
         states = ((each.token, self._launch_states.get(api.LaunchId(name, each.token))) for each in run.launches)
         return {token: state.saves for token, state in states if state}
 
@@ -271,19 +287,41 @@ class Handlers(abc.ABC):
         return self._launch_states[launch]
 
     async def _run_launch_state(self, launch: api.LaunchId, launch_state: LaunchState) -> None:
+        self._launch_tasks[launch] = asyncio.current_task()
         try:
             with contextlib.suppress(UnavailableError):  # this coordinator no longer leads, and will soon stop
                 await launch_state.run()
         except Exception as error:
             self._crashes[launch] = Failure.of(as_shardline_error(error, "coordinator"))
         finally:
-            del self._launch_states[launch]
+            del self._launch_states[launch], self._launch_tasks[launch]
+            self._on_launch_end()
         if launch in self._crashes:
             await asyncio.sleep(_CRASHED_SECONDS)
             del self._crashes[launch]
             run = self._records.run(launch.run)
             if (record := rules.find_launch(run, launch.token)) and _needs_watching(run, record):
-                self._launch_state(launch)
+                self._take_up(launch)
+
+
+def require_waiting(request: Message, connection: Connection) -> None:
+    """A client that has timed out hangs up and asks again. Serving both would make a busy leader ever busier."""
+    is_late = connection.has_hung_up() and connection.idle_seconds() > RETRY_SECONDS
+    # Late requests are dropped, with two exceptions. Nobody sends a `PutTrace` again. And a leader whose catalog is
+    # lost stays overloaded with retries until it has served a `Recover`.
+    if is_late and not isinstance(request, api.PutTrace | operator_api.Recover):
+        raise ConnectionResetError("the client has hung up")
+
+
+def apply_removal(request: operator_api.Remove, run: Run, vanished: set[str]) -> None:
+    serials = request.serials
+    if request.gives_up == "run":
+        has_something = serials or run.checkpoints or rules.may_have_left_a_snapshot(run, vanished)
+        if request.is_dry_run and not has_something:
+            raise NotFoundError(f"Run {run.name!r} has no checkpoint.")
+        rules.remove_run(run, serials, vanished)
+    else:
+        rules.remove_checkpoints(run, serials, request.gives_up == "lost", vanished)
 
 
 def _needs_watching(run: Run, launch: Launch) -> bool:

@@ -1,0 +1,196 @@
+"""One coordinator of a run in a folder or a bucket, from its start until it is deposed or loses the storage."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+from collections.abc import AsyncIterator
+from typing import Self
+
+import msgspec
+
+from shardline.catalog.run_log import RunLog
+from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.handlers import PIN_SECONDS, JobRequest, require_waiting
+from shardline.coordinator.manifests import ManifestStore
+from shardline.coordinator.records import rules
+from shardline.coordinator.run.handlers import Request, RunHandlers
+from shardline.coordinator.run.private_log import PrivateLog
+from shardline.coordinator.run.records import LogRecords
+from shardline.coordinator.run.roll_call import watch_guest
+from shardline.errors import ShardlineError, UnavailableError
+from shardline.format.records import RUN_KEY_PREFIX
+from shardline.format.run_log import Entry
+from shardline.format.store import RecordCopy
+from shardline.objects.interface import Objects
+from shardline.objects.opening import make_store, require_conditional_creation
+from shardline.objects.patient import PATIENCE_SECONDS
+from shardline.protocol.messages import Message
+from shardline.rpc import server
+from shardline.rpc.client import Client
+from shardline.rpc.connection import Connection
+from shardline.runtime import clock
+from shardline.runtime.tasks import TaskScope, wait_for_event
+from shardline.tiers.objects.keeper import ObjectKeeper
+
+log = logging.getLogger(__name__)
+
+_LOOK_SECONDS = 2.0
+"""Between looks at the records. No promise needs them: they bring the others' changes sooner than the next write."""
+_IDLE_LOOK_SECONDS = 0.02
+
+
+class RunCoordinator:
+    def __init__(self, run_log: RunLog, entry: Entry, coordinator: int) -> None:
+        self._log = run_log
+        self._background, self._tidying = TaskScope(), TaskScope()
+        self._records = LogRecords(run_log, entry, coordinator, self._background)
+        self._keeper = ObjectKeeper(run_log.objects, self._background)
+        self._handlers: RunHandlers | None = None
+        self._guest_watches: dict[int, asyncio.Task[None]] = {}
+
+    @classmethod
+    async def take_over(cls, objects: Objects, run: str, seen_term: int, seat: str) -> Self | None:
+        """Begin the term after that one. Return None if somebody else has. `seat` says how to reach the new leader."""
+        run_log, coordinator = RunLog(objects, run), clock.new_id() or 1
+        entry = await run_log.newest()
+        if entry.term == seen_term:
+            await make_store(objects)
+            await require_conditional_creation(objects)
+        while entry.term == seen_term:
+            called = {each: number for each, number in entry.called.items() if each != entry.leader}
+            draft = msgspec.structs.replace(entry, term=seen_term + 1, seat=seat, leader=coordinator, called=called)
+            _, entry = await run_log.append(entry, draft)
+        return cls(run_log, entry, coordinator) if entry.leader == coordinator else None
+
+    @classmethod
+    async def beside(cls, objects: Objects, run: str, may_write: bool) -> Self:
+        """Return one that deposes nobody. It serves verbs, imports, and the launches that cannot save."""
+        coordinator = clock.new_id() or 1
+        run_log = RunLog(objects, run) if may_write else PrivateLog(objects, run, coordinator)
+        return cls(run_log, await run_log.newest(), coordinator)
+
+    @property
+    def failure(self) -> ShardlineError | None:
+        """Why it has stopped, if it has."""
+        return self._records.failure if self._records.ended.is_set() else None
+
+    def is_idle(self) -> bool:
+        """Whether it has no launch to serve, and nothing left to record or to delete."""
+        serves = (
+            bool(self._handlers and self._handlers.tokens) or self._records.id in self._records.entry.guests.values()
+        )
+        return not serves and self._tidying.is_idle and self._keeper.is_idle()
+
+    async def until_idle(self) -> None:
+        while not (self.is_idle() or self.failure):
+            await asyncio.sleep(_IDLE_LOOK_SECONDS)
+
+    async def serve(self, listener: socket.socket, token: str) -> None:
+        """Return when it is deposed, when the run's folder has been deleted, or when it cannot use the storage."""
+
+        async def handle(request: Request, connection: Connection) -> Message:
+            require_waiting(request, connection)
+            return await self.handle(request)
+
+        with contextlib.closing(Client(token)) as client:
+            async with self.running(client):
+                self._background.spawn(server.serve(listener, token, Request, handle, JobRequest, role="coordinator"))
+                await self._records.ended.wait()
+        log.info("No longer coordinating run %r: %s", self._log.run, self._records.failure)
+
+    @contextlib.asynccontextmanager
+    async def running(self, client: Client) -> AsyncIterator[None]:
+        """Within this, `handle` answers. The `client` is for asking agents about their warm caches."""
+        records = self._records
+        context = LeaderContext(records, self._keeper, ManifestStore(records, self._keeper), client, self._background)
+        self._handlers = RunHandlers(context, PIN_SECONDS, self._hand_back)
+        records.on_record = self._follow
+        try:
+            self._follow(is_ours=records.is_leader)
+            if records.is_leader:
+                self._handlers.resume_launches()
+            self._background.spawn(self._keep_looking())
+            self._background.spawn(self._end_if_stuck())
+            yield
+        finally:
+            records.end(records.failure)
+            await self._background.close()
+            await self._tidying.close()
+
+    async def handle(self, request: Request) -> Message:
+        if self._handlers is None or self.failure:
+            raise UnavailableError(str(self._records.failure))
+        return await self._handlers.serve(request)
+
+    def _follow(self, is_ours: bool) -> None:
+        """Delete only after a write of our own, which has also made the records before it durable."""
+        assert self._handlers
+        entry, dead = self._records.entry, [_serials_in(self._records.entry)]
+        self._keeper.note(dead)
+        self._handlers.let_go()
+        if is_ours and not isinstance(self._log, PrivateLog):
+            self._tidying.spawn(self._tidy(dead))
+        if self._records.is_leader:
+            self._guest_watches = {each: task for each, task in self._guest_watches.items() if not task.done()}
+            for guest in sorted(set(entry.guests.values()) - self._guest_watches.keys()):
+                self._guest_watches[guest] = self._background.spawn(self._watch_guest(guest))
+
+    async def _tidy(self, dead: list[RecordCopy]) -> None:
+        await self._keeper.delete_dead(dead)
+        try:
+            await self._log.compact()
+        except ShardlineError as error:
+            log.warning("Old records of run %r stay until its next change: %s", self._log.run, error)
+
+    async def _watch_guest(self, guest: int) -> None:
+        assert self._handlers
+        with contextlib.suppress(UnavailableError):
+            await watch_guest(self._records, guest, PIN_SECONDS)
+            self._handlers.watch_launches()
+
+    def _hand_back(self) -> None:
+        """Give the leader the launches that need us no longer, so that it does not have to ask whether we live."""
+
+        def hand_back(entry: Entry) -> None:
+            assert self._handlers
+            kept = self._handlers.tokens
+            entry.guests = {token: each for token, each in entry.guests.items() if each != own or token in kept}
+
+        async def record() -> None:
+            with contextlib.suppress(UnavailableError):
+                await self._records.change(hand_back)
+
+        if (own := self._records.id) in self._records.entry.guests.values() and not self.failure:
+            self._tidying.spawn(record())
+
+    async def _keep_looking(self) -> None:
+        """A change that changes nothing is a look, unless a roll call waits for our answer."""
+        with contextlib.suppress(UnavailableError):
+            while True:
+                await asyncio.sleep(_LOOK_SECONDS)
+                await self._records.change(lambda _: None)
+
+    async def _end_if_stuck(self) -> None:
+        """A mount that hangs raises nothing. Another host may have one that works."""
+        records = self._records
+        while records.seconds_waited < 2 * PATIENCE_SECONDS:
+            await wait_for_event(records.ended, _LOOK_SECONDS)
+            if self.failure:
+                return
+        records.end(UnavailableError(records.hindrance()))
+
+
+def _serials_in(entry: Entry) -> RecordCopy:
+    """Serials below the origin are of an earlier run with this name, or of a later one."""
+    run = entry.run
+    return RecordCopy(
+        "",
+        RUN_KEY_PREFIX + run.name,
+        entry.number,
+        b"",
+        run.next_serial,
+        rules.live_serials(run),
+        tuple(rules.readable(run)),
+        skipped_serials=((0, entry.origin),),
+    )

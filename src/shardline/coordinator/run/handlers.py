@@ -1,0 +1,151 @@
+"""What the coordinator of a run in a folder or a bucket answers in its own way.
+
+Each launch has one coordinator at a time. That is the leader, unless the record names a guest for it.
+"""
+
+from collections.abc import Callable, Collection
+from functools import partial
+
+from shardline.coordinator import handlers
+from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.records import retention, rules
+from shardline.coordinator.records.interface import copy_of
+from shardline.coordinator.run import roll_call
+from shardline.coordinator.run.records import LogRecords
+from shardline.coordinator.status.activity import Activity, describe_checkpoint
+from shardline.errors import DataLossError, NotFoundError, RefusedError, UnavailableError
+from shardline.format.records import Checkpoint, Launch, Run, SaveId
+from shardline.format.run_log import Entry
+from shardline.protocol import coordinator_api as api
+from shardline.protocol import operator_api
+from shardline.protocol.messages import Message
+from shardline.tiers.checking import read_through
+
+Request = handlers.Request | operator_api.GetStatus
+
+ROLL_CALL_SECONDS = 15.0
+"""How long a removal waits for a coordinator that stands in its way. By then a job would have replaced a dead one."""
+
+
+class RunHandlers(handlers.Handlers):
+    _records: LogRecords
+
+    def __init__(self, context: LeaderContext, pin_seconds: float, on_launch_end: Callable[[], None]) -> None:
+        super().__init__(context, pin_seconds, on_launch_end)
+        self._activity = Activity(context, self._launch_states)
+
+    @property
+    def tokens(self) -> set[str]:
+        """Those of the launches that are in memory."""
+        return {launch.token for launch in self._launch_states}
+
+    async def serve(self, request: Request) -> Message:
+        match request:
+            case api.HostStatus(launch) | api.Watch(launch):
+                await self._take_on(launch, request.members if isinstance(request, api.HostStatus) else [])
+            case operator_api.GetStatus():
+                await self._confirm()
+                saves, pins, runs = self._activity.saves(), self._activity.pins(), self._activity.runs()
+                no_repair = operator_api.RepairInfo(0, 0, 0, None)
+                return operator_api.Status("", [], self._records.writes, saves, pins, no_repair, [], [], [], runs=runs)
+            case operator_api.Flush(run) if not self._records.is_leader:
+                await self._confirm()
+                self._require_none_unseen(self._records.run(run), "cannot be flushed from here")
+        return await super().serve(request)
+
+    def let_go(self) -> None:
+        """Forget the launches that the record gives to another coordinator."""
+        for launch, task in self._launch_tasks.items():
+            if task and not self._may_watch(launch):
+                task.cancel()
+
+    def _may_watch(self, launch: api.LaunchId) -> bool:
+        return self._records.serves(launch.token) or not rules.find_launch(self._records.run(launch.run), launch.token)
+
+    async def _take_on(self, launch: api.LaunchId, members: list[api.LaunchMember]) -> None:
+        """A launch that cannot save belongs to whichever coordinator its hosts call."""
+        records, token = self._records, launch.token
+        if records.serves(token) and rules.find_launch(records.run(launch.run), token):
+            return
+        await self._confirm()
+        is_import = any(member.is_import for member in members)
+
+        def adopt(entry: Entry) -> None:
+            record = rules.find_launch(entry.run, token)
+            if record is None:
+                needs_leader = any(not (each.read_only or each.is_import or each.epoch) for each in members)
+            else:
+                needs_leader = not (record.read_only or rules.why_fenced(entry.run, record))
+            if records.is_leader:
+                entry.guests.pop(token, None)
+            elif needs_leader and not (is_import or records.serves(token)):
+                raise UnavailableError(f"only the leader of run {launch.run!r} serves a launch that may save")
+            elif record:
+                entry.guests[token] = records.id
+
+        adopt(draft := copy_of(records.entry))
+        if draft != records.entry:
+            await records.change(adopt, caller_repeats=True)
+
+    def _unseen(self, run: Run) -> list[Launch]:
+        """The launches of a leader out of reach whose hosts may hold work that can still commit."""
+        others = (each for each in run.launches if not self._records.serves(each.token))
+        return [each for each in others if rules.may_have_staged_work(run, each) or rules.has_left_unsaved(run, each)]
+
+    def _require_none_unseen(self, run: Run, what: str) -> None:
+        if unseen := self._unseen(run):
+            raise UnavailableError(
+                f"Run {run.name!r} {what}: launch {unseen[-1].token!r} has not ended, and none of its hosts answers. "
+                "Use a machine that reaches them. If no agent runs there any more, what they held is gone"
+            )
+
+    async def _keep(self, request: operator_api.Keep) -> None:
+        """As launch/keeping.py explains, a step must not be kept while a job may hold a snapshot of it."""
+        run = self._records.run(request.run)
+        is_ahead = bool(rules.find_step(run, request.step)) and request.step > run.checkpoints[-1].step
+        if is_ahead and not self._records.is_leader and any(each.takes_snapshots for each in self._unseen(run)):
+            await roll_call.call_roll(self._records, [self._records.entry.leader], ROLL_CALL_SECONDS)
+            if self._records.entry.leader not in roll_call.silent_in(self._records.entry):
+                raise RefusedError(
+                    f"Step {request.step} of run {run.name!r} is not kept: a job that has gone back may be making it "
+                    "again. Ask from a machine that reaches that job's hosts, or once the job has gone past the step."
+                )
+        await super()._keep(request)
+
+    async def _remove(self, request: operator_api.Remove) -> None:
+        entry = self._records.entry
+        silent = roll_call.silent_in(entry)
+        others = {entry.leader, *entry.guests.values()} - silent - {self._records.id}
+        if others and not self._could_remove(request, silent) and self._could_remove(request, silent | others):
+            await roll_call.call_roll(self._records, others, ROLL_CALL_SECONDS)
+        await super()._remove(request)
+
+    def _could_remove(self, request: operator_api.Remove, gone: Collection[int]) -> bool:
+        run = copy_of(self._records.entry.run)
+        try:
+            handlers.apply_removal(request, run, self._write_off(run, gone))
+        except (RefusedError, NotFoundError):
+            return False
+        return True
+
+    def _write_off(self, run: Run, gone: Collection[int] = ()) -> set[str]:
+        tokens = roll_call.launches_of(self._records.entry, gone or roll_call.silent_in(self._records.entry))
+        roll_call.release_all_pins(run, tokens)
+        return tokens | super()._write_off(run)
+
+    async def _describe_all(self) -> list[api.CheckpointInfo]:
+        describe, reasons = partial(describe_checkpoint, run := self._records.entry.run), retention.reasons(run)
+        return [describe(each, None, reasons[each.serial]) for each in run.checkpoints]
+
+    async def _require_lost(self, run: str, checkpoint: Checkpoint) -> None:
+        keeper, save = self._context.keeper, SaveId(run, checkpoint.serial)
+        try:
+            await keeper.confirm(save, segments := await self._manifest_store.segments(save))
+            for placement in await keeper.locate(save, segments):
+                await read_through(keeper.reader, save, placement)
+        except DataLossError:
+            return
+        raise RefusedError(
+            f"Nothing was removed: step {checkpoint.step} of run {run!r} is not lost, since all its bytes are intact. "
+            "To remove it anyway, `shardline rewind` to another step and leave out --lost, or remove the whole run."
+        )

@@ -1,0 +1,159 @@
+"""One coordinator's view of a run's numbered records, and the one way to change them.
+
+Any coordinator may write the next record. One that loses the number reads the winner's, and applies its rule again.
+So every change is decided on the record just before its own, whoever leads.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import AsyncIterator, Callable, Mapping
+from typing import Self, TypeVar
+
+from shardline.catalog.run_log import RunLog
+from shardline.coordinator.election.confirmation import SharedCheck
+from shardline.coordinator.records.interface import CALLER_SECONDS, copy_of
+from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
+from shardline.format.records import Run
+from shardline.format.run_log import Entry
+from shardline.runtime import clock
+from shardline.runtime.tasks import TaskScope
+
+T = TypeVar("T")
+
+
+class LogRecords:
+    def __init__(self, log: RunLog, entry: Entry, coordinator: int, background: TaskScope) -> None:
+        self.entry = entry
+        self.id = coordinator
+        self.is_leader = entry.leader == coordinator
+        self.writes = 0
+        self.on_record: Callable[[bool], None] = lambda _: None
+        """Is called when `entry` has changed, with whether that was by a write of ours."""
+        self.ended = asyncio.Event()
+        self.failure: ShardlineError = UnavailableError("this coordinator has stopped")
+        """Why it has `ended`."""
+        self._log = log
+        self._lock = asyncio.Lock()
+        self._waiting_since = math.inf
+        self._look_with_others = SharedCheck(self._look, background)
+
+    @property
+    def runs(self) -> Mapping[str, Run]:
+        return {self._log.run: self.entry.run} if self.entry.number or self.entry.guests else {}
+
+    @property
+    def fence(self) -> Self:
+        return self
+
+    @property
+    def seconds_waited(self) -> float:
+        """For the request that the storage has yet to answer."""
+        return clock.now() - self._waiting_since
+
+    def run(self, name: str) -> Run:
+        if name != self._log.run:
+            raise InvalidInputError(f"This coordinator serves only run {self._log.run!r}.")
+        return self.entry.run
+
+    def serves(self, token: str) -> bool:
+        return self.entry.coordinator_of(token) == self.id
+
+    def hindrance(self) -> str:
+        is_late = self.seconds_waited > CALLER_SECONDS
+        return f"The storage at {self._log.objects.address} is slow, or does not answer." if is_late else ""
+
+    def end(self, failure: ShardlineError) -> None:
+        if not self.ended.is_set():
+            self.failure = failure
+            self.ended.set()
+
+    async def confirm(self) -> None:
+        await self._look_with_others()
+        self._require_going_on()
+
+    async def update(self, name: str, change: Callable[[Run], T], caller_repeats: bool = False) -> T:
+        self.run(name)
+        return await self.change(lambda entry: change(entry.run), caller_repeats)
+
+    async def change(self, rule: Callable[[Entry], T], caller_repeats: bool = False) -> T:
+        """Like `update`, for the whole record."""
+        async with self._turn(CALLER_SECONDS if caller_repeats else None):
+            while True:
+                before, draft = self.entry, copy_of(self.entry)
+                # A refusal, and a rule that finds nothing to do, are answers too. They must not be of an old record.
+                try:
+                    result = rule(draft)
+                except ShardlineError:
+                    if await self._is_newest(before):
+                        raise
+                    continue
+                self._sign(before, draft)
+                if await (self._is_newest(before) if draft == before else self._append(before, draft)):
+                    return result
+
+    def _sign(self, before: Entry, draft: Entry) -> None:
+        """A launch is ours if we admit it. And any record of ours shows that we live."""
+        old, tokens = {each.token for each in before.run.launches}, [each.token for each in draft.run.launches]
+        if not self.is_leader:
+            draft.guests |= {token: self.id for token in tokens if token not in old}
+        draft.guests = {token: draft.guests[token] for token in tokens if token in draft.guests}
+        others = {draft.leader, *draft.guests.values()} - {self.id}
+        draft.called = {each: number for each, number in draft.called.items() if each in others}
+
+    async def _look(self) -> None:
+        with contextlib.suppress(ShardlineError):  # `confirm` raises it
+            async with self._turn(None):
+                await self._is_newest(self.entry)
+
+    async def _is_newest(self, entry: Entry) -> bool:
+        async with self._asking():
+            self._take(newest := await self._log.newest(), is_ours=False)
+        self._require_going_on()
+        return (newest.origin, newest.number) == (entry.origin, entry.number)
+
+    async def _append(self, before: Entry, draft: Entry) -> bool:
+        async with self._asking():
+            is_ours, newest = await self._log.append(before, draft)
+            self.writes += is_ours
+            self._take(newest, is_ours)
+        self._require_going_on()
+        return is_ours
+
+    def _take(self, newest: Entry, is_ours: bool) -> None:
+        self._log.require_sequel(self.entry, newest)
+        if self.is_leader and newest.leader != self.id:
+            raise UnavailableError(f"another coordinator has taken the lead of run {self._log.run!r}")
+        if is_ours or newest != self.entry:
+            self.entry = newest
+            self.on_record(is_ours)
+
+    @contextlib.asynccontextmanager
+    async def _asking(self) -> AsyncIterator[None]:
+        self._waiting_since = clock.now()
+        try:
+            yield
+        except ShardlineError as error:
+            # The storage may hold a change that we do not know of. If we went on, we could abort a committed save.
+            self.end(error)
+        except Exception:
+            self.end(self.failure)
+            raise
+        finally:
+            self._waiting_since = math.inf
+
+    @contextlib.asynccontextmanager
+    async def _turn(self, seconds: float | None) -> AsyncIterator[None]:
+        async with contextlib.AsyncExitStack() as held:
+            try:
+                async with asyncio.timeout(seconds):
+                    await held.enter_async_context(self._lock)
+            except TimeoutError:
+                why = self.hindrance() or "An earlier change is still being stored."
+                raise UnavailableError(f"the change cannot begin yet. {why}") from None
+            self._require_going_on()
+            yield
+
+    def _require_going_on(self) -> None:
+        if self.ended.is_set():
+            raise UnavailableError(str(self.failure)) from self.failure

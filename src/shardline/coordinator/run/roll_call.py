@@ -1,0 +1,65 @@
+"""Finds out, through a run's records alone, whether a coordinator that cannot be reached is alive.
+
+A record calls it. Every coordinator looks at the records every few seconds, and answers with one of its own. The caller
+times the wait on its own clock. A wrong verdict can cost a reader its pin or a job its run, but never a right answer.
+"""
+
+import asyncio
+from collections.abc import Collection
+from functools import partial
+
+from shardline.coordinator.records import rules
+from shardline.coordinator.run.records import LogRecords
+from shardline.format.records import Run
+from shardline.format.run_log import SILENT, Entry
+from shardline.runtime import clock
+
+_LOOK_SECONDS = 0.5
+
+
+async def call_roll(records: LogRecords, coordinators: Collection[int], seconds: float) -> None:
+    """Return when each has answered, or the records say that it is `SILENT`."""
+
+    def call(entry: Entry) -> dict[int, int]:
+        return {each: entry.called.setdefault(each, entry.number + 1) for each in sorted(coordinators)}
+
+    def unanswered(entry: Entry) -> list[int]:
+        return [each for each, number in calls.items() if entry.called.get(each) == number != SILENT]
+
+    calls = await records.change(call)
+    deadline = clock.now() + seconds
+    while unanswered(records.entry) and clock.now() < deadline:
+        await asyncio.sleep(max(_LOOK_SECONDS, seconds / 300))
+        await records.confirm()
+    await records.change(lambda entry: entry.called.update(dict.fromkeys(unanswered(entry), SILENT)))
+
+
+def silent_in(entry: Entry) -> set[int]:
+    """They include 0, for the launches of a run that has no leader."""
+    return {0, *(each for each, number in entry.called.items() if number == SILENT)}
+
+
+def launches_of(entry: Entry, coordinators: Collection[int]) -> set[str]:
+    return {each.token for each in entry.run.launches if entry.coordinator_of(each.token) in coordinators}
+
+
+def release_all_pins(run: Run, tokens: Collection[str]) -> None:
+    for launch in run.launches:
+        if launch.token in tokens:
+            rules.release_pins(run, launch.token, [pin.number for pin in launch.pins])
+
+
+async def watch_guest(records: LogRecords, guest: int, pin_seconds: float) -> None:
+    """Return once that coordinator serves no launch. If it has died, its launches fall to us, the leader."""
+    while True:
+        await asyncio.sleep(pin_seconds / 10)
+        if guest not in records.entry.guests.values():
+            return
+        await call_roll(records, [guest], pin_seconds)
+        await records.change(partial(_dismiss_if_silent, guest))
+
+
+def _dismiss_if_silent(guest: int, entry: Entry) -> None:
+    if guest in silent_in(entry):
+        release_all_pins(entry.run, tokens := launches_of(entry, [guest]))
+        entry.guests = {token: each for token, each in entry.guests.items() if token not in tokens}

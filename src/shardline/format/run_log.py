@@ -1,0 +1,54 @@
+"""A run's numbered records, as a folder or a bucket holds them. Each is whole, so only the newest is ever read."""
+
+import msgspec
+
+from shardline.errors import DataLossError, VersionError
+from shardline.format import READABLE_RECORD_FORMATS, RECORD_FORMAT
+from shardline.format.checksums import with_crc, without_crc
+from shardline.format.records import Run
+
+SILENT = 0
+"""In `Entry.called`, for a coordinator that has not answered in time."""
+
+
+class Entry(msgspec.Struct):
+    run: Run
+    origin: int = 0
+    """The run's first serial, which is drawn at random when its folder is made. It is 0 if there is no folder."""
+    number: int = 0
+    """It is 0 before the first record."""
+    ids: tuple[int, ...] = ()
+    """A random number for each of the last records. The last is this one's."""
+    term: int = 0
+    """How often the lead has been taken."""
+    seat: str = ""
+    """How to reach the leader."""
+    leader: int = 0
+    """The random id of the coordinator that serves all launches but those in `guests`."""
+    guests: dict[str, int] = {}
+    """By a launch's token, the id of the coordinator that serves it beside the leader."""
+    called: dict[int, int] = {}
+    """The coordinators that were asked whether they live and have written nothing since, with the record that asked."""
+    format: int = RECORD_FORMAT
+
+    def coordinator_of(self, token: str) -> int:
+        return self.guests.get(token, self.leader)
+
+
+class _Head(msgspec.Struct):
+    format: int
+
+
+def pack_entry(entry: Entry) -> bytes:
+    return with_crc(msgspec.msgpack.encode(entry))
+
+
+def unpack_entry(data: bytes, place: str) -> Entry:
+    if (body := without_crc(data)) is None:
+        raise DataLossError(
+            f"The run's newest record, {place}, is damaged. Put it back from a backup. Or stop all jobs of the run and "
+            "delete that file, which undoes the one change that it made."
+        )
+    if (found := msgspec.msgpack.decode(body, type=_Head).format) not in READABLE_RECORD_FORMATS:
+        raise VersionError(f"{place} has format {found}, and this release reads up to {RECORD_FORMAT}.")
+    return msgspec.msgpack.decode(body, type=Entry)
