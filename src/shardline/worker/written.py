@@ -129,7 +129,7 @@ class PageWatch:
 
     def _scan(self, starts: Ints, stops: Ints, rows: Ints, any_of: int, none_of: int = 0, flags: int = 0) -> Ints:
         """Return so many rows for each range. They have its first runs of pages that match, and then zeros."""
-        runs = np.zeros((rows.sum(), 3), np.int64)
+        runs: Ints = np.zeros((rows.sum(), 3), np.int64)
         places = runs.ctypes.data + (np.cumsum(rows) - rows) * 3 * runs.itemsize
         query = places, rows, 0, none_of, none_of | _REGISTERED, any_of, _REGISTERED
         results = control_each(self._pages, _SCAN, _SCAN_BYTES, flags, starts, stops, 0, *query)
