@@ -22,7 +22,7 @@ import numpy as np
 
 from shardline.limits import KIB
 from shardline.native.pages import collapse_each, control_each
-from shardline.plan.boxes import Ints, Mask, product
+from shardline.plan.boxes import Ints, Mask, expand, product
 from shardline.runtime.threads import start_daemon
 from shardline.worker.logs import log
 
@@ -129,7 +129,7 @@ class PageWatch:
 
     def _scan(self, starts: Ints, stops: Ints, rows: Ints, any_of: int, none_of: int = 0, flags: int = 0) -> Ints:
         """Return so many rows for each range. They have its first runs of pages that match, and then zeros."""
-        runs: Ints = np.zeros((rows.sum(), 3), np.int64)
+        runs = np.zeros((rows.sum(), 3), np.int64)
         places = runs.ctypes.data + (np.cumsum(rows) - rows) * 3 * runs.itemsize
         query = places, rows, 0, none_of, none_of | _REGISTERED, any_of, _REGISTERED
         results = control_each(self._pages, _SCAN, _SCAN_BYTES, flags, starts, stops, 0, *query)
@@ -157,7 +157,7 @@ def _run_around(starts: Ints, stops: Ints, run_starts: Ints, run_stops: Ints) ->
 def _huge_pages_within(starts: Ints, stops: Ints) -> Ints:
     firsts = -(-starts // HUGE_PAGE_BYTES)
     counts = np.maximum(stops // HUGE_PAGE_BYTES - firsts, 0)
-    return (np.repeat(firsts + counts - np.cumsum(counts), counts) + np.arange(counts.sum())) * HUGE_PAGE_BYTES
+    return expand(firsts, counts)[1] * HUGE_PAGE_BYTES
 
 
 def _private_mappings() -> tuple[Ints, Ints]:
