@@ -70,7 +70,7 @@ class Cuda:
     def __init__(self) -> None:
         self.trainer_stream, self._stream_of_device_0 = Stream(GPU), Stream(torch.device("cuda", 0))
         self.contexts = set[int]()
-        self.streams_taken = self.bytes_copied = self.bytes_to_pageable = self.most_bytes_queued = 0
+        self.streams_taken = self.bytes_copied = self.pageable_bytes = self.most_bytes_queued = 0
         self.locked: dict[int, int] = {}
         """The size of each locked range, by its address."""
         self.locking_threads: list[threading.Thread] = []
@@ -118,11 +118,17 @@ class Cuda:
         is_own = (device.index if device else self._here.device) == GPU.index
         return self._here.stream or (self.trainer_stream if is_own else self._stream_of_device_0)
 
-    def copy_to_host(self, target: torch.Tensor, source: torch.Tensor, non_blocking: bool) -> None:
-        is_locked = any(0 <= target.data_ptr() - at <= size - target.nbytes for at, size in self.locked.items())
+    def transfer(self, target: torch.Tensor, source: torch.Tensor, host: torch.Tensor, non_blocking: bool) -> None:
+        """`host` is one of the other two. Torch moves it through pageable memory unless it is contiguous."""
+        starts = [host.data_ptr() - at for at in self.locked]
+        touched = [
+            (at, size) for at, size in zip(starts, self.locked.values(), strict=True) if -host.nbytes < at < size
+        ]
+        assert all(0 <= at <= size - host.nbytes for at, size in touched), "CUDA refuses memory that is partly locked."
+        is_locked = bool(touched) and host.is_contiguous()
         (stream := self.current_stream()).queued.append((target, source))
         self.bytes_copied += target.nbytes
-        self.bytes_to_pageable += 0 if is_locked else target.nbytes
+        self.pageable_bytes += 0 if is_locked else target.nbytes
         self.most_bytes_queued = max(self.most_bytes_queued, sum(each.nbytes for each, _ in stream.queued))
         if not (is_locked and non_blocking):
             stream.synchronize()
@@ -138,7 +144,8 @@ class Cuda:
     def cudaHostUnregister(self, pointer: int) -> int:
         self.contexts.add(self._here.device)
         mappings = Path("/proc/self/maps").read_text().splitlines()
-        self.was_unmapped_while_locked |= not any(m.startswith(f"{pointer:x}-") and "arena" in m for m in mappings)
+        ours = [[int(each, 16) for each in line.split()[0].split("-")] for line in mappings if "shardline-" in line]
+        self.was_unmapped_while_locked |= not any(start <= pointer < stop for start, stop in ours)
         del self.locked[pointer]
         return 0
 
@@ -169,13 +176,21 @@ class OnGpu(torch.Tensor):
     @classmethod
     def __torch_dispatch__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
         is_to_host = function in (aten._foreach_copy_.default, aten.copy_.default) and not isinstance(args[0], OnGpu)
+        is_from_host = function is aten.copy_.default and not isinstance(args[1], OnGpu)
+        first = args[0]
         args, kwargs = tree_map_only(OnGpu, lambda tensor: tensor.hidden, (args, kwargs or {}))
         if is_to_host:
             is_list = isinstance(args[0], list)
             for target, source in zip(*args[:2], strict=True) if is_list else [args[:2]]:
-                Cuda.active.copy_to_host(target, source, args[2:] == (True,) or kwargs.get("non_blocking", False))
-            return None if is_list else args[0]
-        if function in (aten.index.Tensor, aten.equal.default, aten.copy_.default):  # Each waits for a transfer.
+                Cuda.active.transfer(target, source, target, args[2:] == (True,))
+            return None if is_list else first
+        if function is aten.copy_.default:
+            if is_from_host:
+                Cuda.active.transfer(args[0], args[1], args[1], args[2:] == (True,))
+            else:
+                Cuda.active.current_stream().queued.append(args[:2])
+            return first
+        if function in (aten.index.Tensor, aten.equal.default):  # Each waits for a transfer.
             Cuda.active.current_stream().synchronize()
         result = function(*args, **kwargs)
         if function is aten.cat.default:

@@ -47,6 +47,7 @@ class BenchSettings:
     seed: int = 0
     timeout: float = 600
     trainer: Trainer = Trainer.IDLE
+    device: str | None = None
 
 
 class BenchJob:
@@ -158,6 +159,7 @@ class BenchJob:
             settings.seed,
             settings.keep_last,
             settings.timeout,
+            settings.device,
         )
         pool = WorkerPool(launch, machines)
         try:

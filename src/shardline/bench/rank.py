@@ -3,8 +3,9 @@
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cached_property, partial
 from time import perf_counter, thread_time
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -12,6 +13,9 @@ from shardline import Checkpointer, Save, Shard
 from shardline.bench import content
 from shardline.bench.figures import BenchError, Figures
 from shardline.bench.workload import TORCHTITAN_PARAMETERS, TORCHTITAN_SETTINGS, Model, Workload, WorkloadLayout
+
+if TYPE_CHECKING:
+    from shardline.bench.device import DeviceCopies
 
 
 @dataclass(frozen=True)
@@ -26,6 +30,7 @@ class BenchLaunch:
     seed: int
     keep_last: int
     timeout: float
+    device: str | None = None
 
 
 class Rank:
@@ -35,6 +40,18 @@ class Rank:
         self._state: dict[str, Any] = {
             p.name: Shard(array, p.global_shape, p.offset, p.replica, p.replicas) for array, p in self._boxes
         }
+
+    @cached_property
+    def _device(self) -> "DeviceCopies | None":
+        """It is first asked for within a step, which reports what goes wrong."""
+        if not self._launch.device:
+            return None
+        from shardline.bench.device import DeviceCopies  # Only this option needs PyTorch.
+
+        device = DeviceCopies(self._launch.device, self.number, [array for array, _ in self._boxes])
+        for array, (_, piece) in zip(device.arrays, self._boxes, strict=True):
+            self._state[piece.name].data = array
+        return device
 
     def join(self) -> Figures:
         launch, start = self._launch, perf_counter()
@@ -55,6 +72,8 @@ class Rank:
     def train(self, step: int) -> Figures:
         for array, piece in self._boxes:
             content.fill(array, piece, self._launch.seed, step)
+        if self._device:
+            self._device.upload()
         self._state["trainer"] = self._plain_values(step)
         return {
             "held_bytes": sum(array.nbytes for array, _ in self._boxes),
@@ -68,13 +87,16 @@ class Rank:
 
     def prepare_plain_copy(self) -> Figures:
         fair_share = sum(piece.nbytes // piece.replicas for _, piece in self._boxes)
-        self._source, self._target = np.ones((2, fair_share), np.uint8)
+        if self._device:
+            self._plain_copy = self._device.plain_copy(fair_share)
+        else:
+            self._plain_copy = partial(np.copyto, *np.ones((2, fair_share), np.uint8))
         return {}
 
     def plain_copy(self) -> Figures:
         """Time the least that a stall could take: one copy of this rank's fair share, into memory already touched."""
         start = perf_counter()
-        np.copyto(self._target, self._source)
+        self._plain_copy()
         return {"copy_seconds": perf_counter() - start}
 
     def note_slowest_copy(self, seconds: float) -> Figures:
@@ -128,6 +150,8 @@ class Rank:
     def forget(self, step: int) -> Figures:
         for array, piece in self._boxes:
             content.spoil(array, piece, self._launch.seed, step)
+        if self._device:
+            self._device.upload()
         if not self._launch.layout.weights_only:
             self._state["trainer"] = self._plain_values(-1)
         return {}
@@ -140,6 +164,8 @@ class Rank:
         return {"restore_seconds": perf_counter() - start}
 
     def check(self, step: int) -> Figures:
+        if self._device:
+            self._device.download()
         for array, piece in self._boxes:
             if (position := content.first_wrong(array, piece, self._launch.seed, step)) is not None:
                 raise BenchError(f"wrong bytes restored in {piece.name} at {position}")

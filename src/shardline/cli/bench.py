@@ -23,6 +23,7 @@ READERS_HELP = (
     "state; with ':transposed' what was split by rows is split by columns. '' for none."
 )
 TRAINER_HELP = "Whether workers wait for a commit, compute during the local copy, or compute during the upload."
+DEVICE_HELP = "Keep the state in PyTorch tensors on this device. With 'cuda' the ranks take all in turn."
 WARM_HELP = "The fraction of the writers' hosts whose agents live on into the restores. 0.84 loses 1 in 6."
 
 
@@ -41,6 +42,9 @@ def bench(
     # See journal/overlap-and-warm-restores.md.
     warm: Annotated[float, Option(min=0, max=1, help=WARM_HELP)] = 0,
     trainer: Annotated[Trainer, Option(help=TRAINER_HELP)] = Trainer.IDLE,
+    # This measures copies to and from an accelerator. It is off because it needs one, and PyTorch. Turn it on where
+    # you will train. It gains no speed. See journal/copies-from-devices.md.
+    device: Annotated[str | None, Option(help=DEVICE_HELP)] = None,
     # Not the shared option: a SHARDLINE_STORE left in the shell must not aim a benchmark at a store in use.
     store: Annotated[str | None, Option(help="Use this store, and start none of our own.")] = None,
     nodes: Annotated[int, Option(min=2, help="Own store: storage nodes.")] = 6,
@@ -64,7 +68,7 @@ def bench(
     workload = Workload(model, parse_size(size), writers)
     layouts = tuple(_parse_layout(text) for text in readers.split(",") if text)
     settings = BenchSettings(
-        workload, layouts, saves, workers_per_host, threads, warm, run, keep_last, seed, timeout, trainer
+        workload, layouts, saves, workers_per_host, threads, warm, run, keep_last, seed, timeout, trainer, device
     )
     host, _, port = rendezvous.rpartition(":")
     if machine >= machines:

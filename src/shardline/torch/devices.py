@@ -64,6 +64,16 @@ def on_side_stream(device: torch.device) -> Iterator[bool]:
         stream.synchronize()
 
 
+@contextlib.contextmanager
+def on_trainer_stream(device: torch.device) -> Iterator[bool]:
+    """As `on_side_stream`, but the work comes after the kernels that the trainer has queued."""
+    try:
+        yield _has_queue(device)
+    finally:
+        if _has_queue(device):
+            torch.accelerator.current_stream(device).synchronize()
+
+
 def has_room(device: torch.device, size: int) -> bool:
     """Whether so many more bytes would have fitted beside the most that the trainer has taken so far.
 
@@ -97,7 +107,7 @@ def lock_pages(device: torch.device, memory: memoryview) -> Callable[[], None] |
     with contextlib.suppress(RuntimeError), ThreadPoolExecutor(1) as thread:
         if thread.submit(lock).result() == 0:
             return unlock
-    log.warning("The staging memory cannot be page-locked, so copies from %s are slower.", device)
+    log.warning("Shared memory cannot be page-locked, so copies to and from %s are slower.", device)
     return None
 
 

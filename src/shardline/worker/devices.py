@@ -31,7 +31,7 @@ class Transfer(NamedTuple):
 Read = Callable[[Iterable[Transfer], float], bool]
 """Copies to the host, on any thread, and returns whether it finished before the deadline."""
 PageLocker = Callable[[memoryview], Callable[[], None] | None]
-"""Page-locks memory, which speeds up copies from a device. It returns a function that unlocks it, or None."""
+"""Page-locks memory, which speeds up copies to and from a device. It returns a function that unlocks it, or None."""
 
 
 class DeviceArray(ABC):
@@ -77,3 +77,9 @@ class DeviceArray(ABC):
 
     @abstractmethod
     def write(self, part: Index, host: NDArray[np.uint8]) -> None: ...
+
+    @staticmethod
+    def write_all(writes: Iterable[tuple["DeviceArray", Index, NDArray[np.uint8]]]) -> None:
+        """A library may queue these and wait once. The memory on the host is used again as soon as this ends."""
+        for array, part, host in writes:
+            array.write(part, host)

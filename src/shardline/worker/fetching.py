@@ -1,13 +1,17 @@
 """The part of a local copy that reads from devices. All of it runs on the copy thread."""
 
+import contextlib
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 import numpy as np
 from numpy.typing import NDArray
 
+from shardline.limits import MIB
 from shardline.native.copy import HASH_GATHERED_SAMPLE, HASH_SAMPLE, HASH_WHOLE, Copies, sampled_positions
+from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Ints, padded
 from shardline.plan.fingerprints import CheckedParts
 from shardline.plan.layout import Holdings, sizes_of
@@ -16,8 +20,25 @@ from shardline.worker.arenas import lock_pages_once
 from shardline.worker.devices import DeviceArray, Index, Read, Transfer
 from shardline.worker.state import Array, locate
 
-Hashed = dict[int, tuple[Array, int]]
-"""For a row of the layout or a checked part, an array to hash in place of the one on the device, and the mode."""
+_SCRATCH_BYTES = 64 * MIB
+"""What is hashed but not staged comes through page-locked memory of this size, or of that of the largest part."""
+_ALIGNMENT = 64
+
+Hashed = dict[int, tuple[NDArray[np.uint8], int]]
+"""For a row of the layout or a checked part, the bytes to hash in place of those on the device, and the mode."""
+
+
+class _Check(NamedTuple):
+    """A part of an array that is fetched only to be hashed. Its shape ends with the item's size."""
+
+    row: int
+    array: DeviceArray
+    part: Index
+    shape: tuple[int, ...]
+    mode: int
+
+    def room(self) -> int:
+        return -(-math.prod(self.shape) // _ALIGNMENT) * _ALIGNMENT
 
 
 class Fetcher:
@@ -31,30 +52,49 @@ class Fetcher:
         self._hash_modes: list[int] = hash_modes.tolist()
         self._is_owned: list[bool] = (sizes_of(owned) > 0).tolist()
         self._views: WeakKeyDictionary[Arena, dict[int, tuple[Index, Array, object]]] = WeakKeyDictionary()
+        self._scratches: list[Arena] = []
+        """Those that are not in use. A call may fetch while the copy thread does."""
 
     def fetch(
         self, arrays: Mapping[int, DeviceArray], read: Read, arena: Arena, step: int, deadline: float
     ) -> NDArray[np.uint64] | None:
         """Return a fingerprint for each row and checked part, or None once the deadline passes. The host's get 0."""
-        lock_pages_once(arena, next(iter(arrays.values())).page_locker())
-        hashed: Hashed = {}
-        if not read(self._transfers(arrays, arena, step, hashed), deadline):
+        lock_pages_once(arena, locker := next(iter(arrays.values())).page_locker())
+        fingerprints, staged, checks = np.zeros(len(self._itemsizes), np.uint64), Hashed(), list[_Check]()
+
+        def fetch_and_hash(transfers: Iterable[Transfer], hashed: Hashed) -> bool:
+            if not read(transfers, deadline) or (found := self._fingerprints(hashed, step, deadline)) is None:
+                return False
+            fingerprints[list(hashed)] = found
+            return True
+
+        if not fetch_and_hash(self._transfers(arrays, arena, step, staged, checks), staged):
             return None
-        stand_ins, dimensions = [array for array, _ in hashed.values()], self._held.dimensions
-        (pointers, strides), rows = locate(stand_ins, dimensions), np.array(list(hashed), np.int64)
-        extents = padded([array.shape for array in stand_ins], dimensions, 1)
-        whole = Copies.of(pointers, pointers, self._itemsizes[rows], extents, strides, strides)
-        found = whole.fingerprints(np.array([mode for _, mode in hashed.values()]), step, deadline)
-        if found is None:
-            return None
-        fingerprints = np.zeros(len(self._itemsizes), np.uint64)
-        fingerprints[rows] = found
+        if batches := list(batched_by_size(checks, _Check.room, _SCRATCH_BYTES)):
+            scratch = self._take_scratch(max(sum(map(_Check.room, batch)) for batch in batches))
+            lock_pages_once(scratch, locker)
+            if not all(fetch_and_hash(*_placed(batch, scratch)) for batch in batches):
+                return None
+            self._scratches.append(scratch)
         return fingerprints
 
+    def _take_scratch(self, size: int) -> Arena:
+        with contextlib.suppress(IndexError):
+            if len((scratch := self._scratches.pop()).view) >= size:
+                return scratch
+        return Arena.create("scratch", size)
+
+    def _fingerprints(self, hashed: Hashed, step: int, deadline: float) -> NDArray[np.uint64] | None:
+        stand_ins = [host.view(f"V{host.shape[-1]}")[..., 0] for host, _ in hashed.values()]
+        pointers, strides = locate(stand_ins, dimensions := self._held.dimensions)
+        extents = padded([array.shape for array in stand_ins], dimensions, 1)
+        whole = Copies.of(pointers, pointers, self._itemsizes[list(hashed)], extents, strides, strides)
+        return whole.fingerprints(np.array([mode for _, mode in hashed.values()]), step, deadline)
+
     def _transfers(
-        self, arrays: Mapping[int, DeviceArray], arena: Arena, step: int, hashed: Hashed
+        self, arrays: Mapping[int, DeviceArray], arena: Arena, step: int, staged: Hashed, checks: list[_Check]
     ) -> Iterator[Transfer]:
-        """Yield what must come from the devices, and note in `hashed` what must be hashed once it has come."""
+        """Yield what is to be staged. Note what must be hashed in the arena, and what must be fetched besides."""
         views = self._views.setdefault(arena, {})
         for row, box in enumerate(self._box_of_row.tolist()):
             if (array := arrays.get(box)) is None:
@@ -66,21 +106,18 @@ class Fetcher:
                 part, host, target = views[row]
                 is_staged_whole = not part
                 yield Transfer(array, part, target, host.size)
-            if mode & HASH_WHOLE and not is_staged_whole:
-                host = np.empty((*array.shape, array.itemsize), np.uint8)
-                yield Transfer(array, (), array.target_for(host), host.size)
-            elif mode & HASH_SAMPLE and not is_staged_whole:
+            if mode and is_staged_whole:
+                staged[row] = host, mode
+            elif mode & HASH_WHOLE:
+                checks.append(_Check(row, array, (), (*array.shape, array.itemsize), mode))
+            elif mode & HASH_SAMPLE:
                 positions = sampled_positions(math.prod(array.shape), array.itemsize, step)
-                mode, host = HASH_GATHERED_SAMPLE, np.empty((len(positions), array.itemsize), np.uint8)
-                yield Transfer(array, np.unravel_index(positions, array.shape), array.target_for(host), host.size)
-            if mode:
-                hashed[row] = host.view(f"V{array.itemsize}")[..., 0], mode
+                part, shape = np.unravel_index(positions, array.shape), (len(positions), array.itemsize)
+                checks.append(_Check(row, array, part, shape, HASH_GATHERED_SAMPLE))
         for number, row in enumerate(self._checked.rows.tolist()):
             if (array := arrays.get(int(self._box_of_row[row]))) is not None:
-                part, shape = self._slices(row, self._checked.boxes, number, array)
-                host = np.empty((*shape, array.itemsize), np.uint8)
-                yield Transfer(array, part, array.target_for(host), host.size)
-                hashed[len(self._held) + number] = host.view(f"V{array.itemsize}")[..., 0], HASH_WHOLE
+                part, sides = self._slices(row, self._checked.boxes, number, array)
+                checks.append(_Check(len(self._held) + number, array, part, (*sides, array.itemsize), HASH_WHOLE))
 
     def _slices(self, row: int, parts: Holdings, number: int, array: DeviceArray) -> tuple[Index, tuple[int, ...]]:
         """Return where one of the `parts` is in the array of this row, and its shape."""
@@ -93,3 +130,12 @@ class Fetcher:
         part, shape = self._slices(row, self._owned, row, array)
         host = np.ndarray((*shape, array.itemsize), np.uint8, arena.view, int(self._offsets[row]))
         return () if shape == array.shape else part, host, array.target_for(host)
+
+
+def _placed(checks: list[_Check], scratch: Arena) -> tuple[list[Transfer], Hashed]:
+    transfers, hashed, offset = [], Hashed(), 0
+    for check in checks:
+        host = np.ndarray(check.shape, np.uint8, scratch.view, offset)
+        transfers.append(Transfer(check.array, check.part, check.array.target_for(host), host.size))
+        hashed[check.row], offset = (host, check.mode), offset + check.room()
+    return transfers, hashed

@@ -10,10 +10,11 @@ from shardline.format.tables import load_columns
 from shardline.format.values import pack_value, unpack_value
 from shardline.native.copy import Copies
 from shardline.plan.boxes import PER_RANK, Ints, Tensor, dot
-from shardline.plan.restore.pieces import PieceFinder, Pieces, boxes_within
+from shardline.plan.restore.pieces import PieceFinder, Pieces
 from shardline.protocol.agent_api import BlocksCopied, BlocksReady, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.aliases import Aliases, Filled, one_object_error
+from shardline.worker.device_target import DeviceTarget, WindowLocks
 from shardline.worker.devices import DeviceArray
 from shardline.worker.fitting import Conversion, as_saved
 from shardline.worker.receipts import Receipts
@@ -61,6 +62,7 @@ class RestoreTarget:
         if window:
             try:
                 self._window = window.mapped()
+                self._locks = WindowLocks(window)
             except OSError as error:  # a mapping takes a descriptor of its own, and address space
                 raise UnavailableError(f"Rank {self._rank} cannot map the restore's window: {error}.") from error
         elif not plan.id.number:  # the kernel drops a descriptor for which the receiver has no room
@@ -88,7 +90,7 @@ class RestoreTarget:
         targets = pointers[pieces.box] + dot(pieces.offset, strides)
         if any(are_on_device := [isinstance(array, DeviceArray) for array in arrays]):
             on_host = ~np.array(are_on_device)[pieces.box]
-            self._devices = _DeviceRestoreTarget(pieces[~on_host], arrays, self._window)
+            self._devices = DeviceTarget(pieces[~on_host], arrays, self._locks)
             pieces, targets, strides = pieces[on_host], targets[on_host], strides[on_host]
         self._copies = Copies.of(pieces.address, targets, pieces.itemsize, pieces.counts, pieces.strides, strides)
         self._finder = PieceFinder(pieces)
@@ -99,8 +101,8 @@ class RestoreTarget:
             rows = self._finder.within(placed.start, placed.stop)
             if rows.stop > rows.start:
                 self._copies[rows].run_from(placed.start, placed.stop, self._window.pointer + placed.offset)
-            if self._devices:
-                self._devices.copy(placed.start, placed.stop, placed.offset)
+        if self._devices:
+            self._devices.copy(fill.ranges)
         self._receipts.add(fill)
 
     def end(self, ending: BlocksCopied) -> None:
@@ -168,25 +170,6 @@ class RestoreTarget:
             )
         ranks = range(saved_world_size) if self._must_merge(slot) else [rank]
         return [Box(slot.name, PER_RANK, (saved_world_size,), (each,), (1,), 0) for each in ranks]
-
-
-class _DeviceRestoreTarget:
-    """Copies the pieces that go to a device, where the C loop cannot write. A piece's `box` indexes `arrays`."""
-
-    def __init__(self, pieces: Pieces, arrays: list[DeviceArray], window: SharedMemory) -> None:
-        self._pieces, self._arrays, self._window = pieces, arrays, window
-        self._finder = PieceFinder(pieces)
-
-    def copy(self, start: int, stop: int, place: int) -> None:
-        """The addresses [start, stop) are at `place` in the window."""
-        columns = (column.tolist() for column in self._pieces[self._finder.within(start, stop)].columns())
-        for box, offset, counts, address, strides, itemsize in zip(*columns, strict=True):
-            array = self._arrays[box]
-            axes = slice(len(array.shape))
-            offset, counts, strides = [*offset[axes], 0], [*counts[axes], itemsize], [*strides[axes], 1]
-            for first, sides in boxes_within(address, counts, strides, start, stop):
-                host = np.ndarray(tuple(map(len, sides)), np.uint8, self._window.view, place + first - start, strides)
-                array.write(tuple(slice(at + s.start, at + s.stop) for at, s in zip(offset, sides, strict=True)), host)
 
 
 def _read_as_saved(flat: FlatState, rank: int, saved: Mapping[str, Tensor]) -> list[Conversion]:

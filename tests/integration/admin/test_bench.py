@@ -177,6 +177,18 @@ def test_bench_on_its_own_store_leaves_nothing_behind(tmp_path: Path) -> None:
     assert not agents_and_servers_of(tmp_path)
 
 
+def test_the_state_may_be_in_tensors_on_a_device(tmp_path: Path) -> None:
+    options = "--writers", "2", "--readers", "1:transposed", "--saves", "1", "--threads", "--dir", str(tmp_path)
+    report = json.loads(subprocess.check_output([*BENCH, *options, "--device", "cpu", "--json"]))
+    assert report["restores"][0]["delivered_bytes"] == report["saves"][0]["unique_bytes"]
+
+
+def test_a_device_that_does_not_exist_is_named() -> None:
+    workload, layout = Workload(Model.DENSE, 1 << 20, 1), WorkloadLayout(1)
+    with pytest.raises(BenchError, match="--device gpu cannot be used"):
+        Rank(BenchLaunch("", "", "", workload, layout, 0, 1, 1, "gpu"), 0, "host").train(1)
+
+
 def test_two_machines_add_up_to_one_job(tmp_path: Path) -> None:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         rendezvous = f"127.0.0.1:{probe.getsockname()[1]}"

@@ -1,5 +1,6 @@
 """Saves and restores on a real CUDA device. Without one, all of these are skipped."""
 
+import math
 import secrets
 
 import pytest
@@ -10,8 +11,11 @@ from torch import nn
 from torch.utils._pytree import tree_map_only
 from torch_ranks import is_identical, random_tensor
 
-from shardline import Outcome
+from shardline import Outcome, Shard
 from shardline.torch import Checkpointer
+from shardline.torch.tensors import OnDevice
+from shardline.worker.copy_thread import CopyThread
+from shardline.worker.staging import Stager
 
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="It needs a CUDA device.")
 
@@ -120,3 +124,28 @@ def test_a_clone_is_made_only_if_the_step_s_peak_leaves_room_and_is_then_freed(c
         assert cloned_bytes(2) == 0
     finally:
         torch.cuda.reset_peak_memory_stats()
+
+
+@pytest.mark.parametrize("columns", [slice(0, 5000), slice(1001, 3500)], ids=["whole rows", "some columns"])
+def test_a_large_restore_gives_every_byte_behind_the_trainer_s_kernels(ckpt, columns, caplog):
+    """Each stretch of the window is used often enough to be page-locked."""
+    saved = {f"w{n}": torch.randn(2000, 5000, device="cuda") for n in range(30)}
+    ckpt.commit(1, saved)
+    found = {name: torch.empty_like(each[:, columns].T.contiguous()).T for name, each in saved.items()}
+    found["w0"] = found["w0"].contiguous()
+    torch.cuda._sleep(500_000_000)
+    torch._foreach_zero_(list(found.values()))
+    ckpt.restore({name: Shard(each, (2000, 5000), (0, columns.start)) for name, each in found.items()})
+    assert all(each.equal(saved[name][:, columns]) for name, each in found.items())
+    assert "page-locked" not in caplog.text
+
+
+def test_replicas_on_the_device_have_the_fingerprints_of_those_on_the_host():
+    wholes, thread = [torch.randn(3000, 3001) for _ in range(6)], CopyThread()
+    on_gpu, on_host = (
+        {f"w{n}": Shard(wrap(each), each.shape, (0, 0), 0, 3) for n, each in enumerate(wholes)}
+        for wrap in (lambda each: OnDevice(each.cuda()), torch.Tensor.numpy)
+    )
+    found, expected = (Stager(0, 3, thread).plan(each, 1).make(math.inf) for each in (on_gpu, on_host))
+    thread.close()
+    assert found == expected is not None

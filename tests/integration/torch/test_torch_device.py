@@ -4,6 +4,7 @@ import gc
 import math
 import os
 import secrets
+from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -111,7 +112,7 @@ def test_without_room_for_a_clone_the_call_makes_the_transfer(cuda: Cuda, opened
         assert save_around(ckpt, state, state["w0"].hidden.zero_) == Outcome("committed")
         ckpt.restore({"w0": (restored := torch.zeros(ITEMS))})
     assert restored.equal(expected) and not cuda.clones
-    assert (cuda.bytes_to_pageable, cuda.contexts) == (0, {GPU.index})
+    assert (cuda.pageable_bytes, cuda.contexts) == (0, {GPU.index})
 
 
 def test_each_arena_is_locked_once_and_unlocked_before_it_is_unmapped(cuda: Cuda, opened: Open) -> None:
@@ -120,7 +121,7 @@ def test_each_arena_is_locked_once_and_unlocked_before_it_is_unmapped(cuda: Cuda
         assert len(cuda.locked) == 1
         for step, count in enumerate([2, 2, 8, 8]):  # The arena grows once.
             assert_saves_exactly(ckpt, step, weights(count), overlap=step % 2 == 1)
-    assert (cuda.bytes_to_pageable, len(cuda.locking_threads)) == (0, 2)
+    assert (cuda.pageable_bytes, len(cuda.locking_threads)) == (0, 2)
     eventually(lambda: not cuda.locked)
     assert not cuda.was_unmapped_while_locked
 
@@ -161,3 +162,50 @@ def test_a_refused_lock_only_warns(cuda: Cuda, opened: Open, caplog: pytest.LogC
         (thread,) = cuda.locking_threads
         assert not thread.is_alive(), "the error stays pending on that thread, for its next kernel to raise"
     assert caplog.text.count("cannot be page-locked") == 1
+
+
+def test_replicas_are_checked_in_page_locked_memory_that_is_used_again(cuda, monkeypatch):
+    """Rank 0 stages a part of each tensor. It checks the other part, and hashes or samples the whole."""
+    monkeypatch.setattr("shardline.worker.fetching._SCRATCH_BYTES", 5 << 20)
+    monkeypatch.setattr("shardline.plan.layout.PIECE_BYTES_MIN", 1000)
+    wholes, copy_thread = [torch.randn(1 << 20) for _ in range(6)], CopyThread()
+    on_gpu, on_host = (
+        {f"w{n}": Shard(wrap(each), each.shape, (0,), 0, 2) for n, each in enumerate(wholes)}
+        for wrap in (lambda each: OnDevice(OnGpu(each)), torch.Tensor.numpy)
+    )
+    stager = Stager(0, 2, copy_thread)
+    for step in (1, 2):
+        expected = Stager(0, 2, copy_thread).plan(on_host, step).make(math.inf)
+        assert stager.plan(on_gpu, step).make(math.inf) == expected is not None
+    assert cuda.bytes_copied > 2 * sum(each.nbytes for each in wholes) and cuda.pageable_bytes == 0
+    assert len(cuda.locking_threads) == 2 and min(cuda.locked.values()) <= 5 << 20
+    copy_thread.close()
+
+
+@pytest.mark.parametrize("columns", [slice(0, 500), slice(100, 350)], ids=["whole rows", "some columns"])
+def test_a_restore_queues_batches_from_page_locked_memory(cuda, opened, monkeypatch, columns):
+    monkeypatch.setattr("shardline.worker.device_target.STRETCH_BYTES", stretch := 64 * KIB)
+    monkeypatch.setattr("shardline.worker.device_target.Counter", AlreadyUsed)
+    saved = {f"w{n}": torch.randn(300, 500) for n in range(8)}
+    on_gpu = {name: OnGpu(torch.zeros_like(each[:, columns].contiguous())) for name, each in saved.items()}
+    with opened() as ckpt:
+        ckpt.commit(1, saved)
+    with opened(read_only=True) as ckpt:
+        ckpt.restore({name: Shard(each, (300, 500), (0, columns.start)) for name, each in on_gpu.items()})
+        assert not cuda.trainer_stream.queued and not cuda.locked
+    assert all(each.hidden.equal(saved[name][:, columns]) for name, each in on_gpu.items())
+    assert cuda.pageable_bytes == 0 and cuda.most_bytes_queued > 2 * stretch
+    assert not cuda.was_unmapped_while_locked
+
+
+class AlreadyUsed(Counter):
+    def __missing__(self, _):
+        return 64 * KIB - 1
+
+
+def test_a_small_restore_locks_nothing(cuda, opened):
+    with opened() as ckpt:
+        ckpt.commit(1, {"w0": (saved := torch.randn(ITEMS))})
+    with opened(read_only=True) as ckpt:
+        ckpt.restore(state := weights(1))
+    assert state["w0"].hidden.equal(saved) and not cuda.locking_threads
