@@ -24,7 +24,7 @@ import typer
 
 from shardline.admin.client import Admin
 from shardline.agent import calls
-from shardline.agent.context import AgentContext
+from shardline.agent.context import AgentContext, HostContext
 from shardline.agent.launch import HostLaunch
 from shardline.agent.restore.sources import BlockFetcher, look_up
 from shardline.agent.save.state import Staging
@@ -82,9 +82,8 @@ class Host:
         self.ranks = list(range(number * WORKERS_PER_HOST, (number + 1) * WORKERS_PER_HOST))
         self.layouts = [layout_of(rank, world_size, writers, self.columns) for rank in self.ranks]
         self.world_size = world_size
-        self.context = AgentContext(
-            store, token_from_environment(), f"host-{number}:1", is_warm=False, host=f"host-{number}"
-        )
+        shared = HostContext(store, token_from_environment(), f"host-{number}:1", is_warm=False, host=f"host-{number}")
+        self.context = AgentContext.of_servers(store, shared)
         self.launch = HostLaunch(launch, self.context)
         self.mailbox = Mailbox()
         self.channel = cast(WorkerChannel, self.mailbox)

@@ -15,7 +15,7 @@ from shardline.limits import MESSAGE_BYTES_MAX, TRANSFER_SECONDS
 from shardline.protocol.messages import Identity, Message, Payload
 from shardline.rpc.auth.handshake import require_identity
 from shardline.rpc.auth.tokens import is_job_token, job_token
-from shardline.rpc.config import parse_address, split_named
+from shardline.rpc.config import Tokens, parse_address, split_named
 from shardline.rpc.connection import KEEPALIVE_SECONDS, Connection
 from shardline.rpc.transport import TRANSPORT
 from shardline.runtime.tasks import TaskScope
@@ -35,6 +35,9 @@ class Listener:
 
     def getsockname(self) -> tuple[str, int]:
         return parse_address(self.address)
+
+    def close(self) -> None:
+        pass
 
 
 class Network:
@@ -246,17 +249,18 @@ class _Sockets:
         return pipe
 
     async def accept(
-        self, listener: Any, token: str, identity: Identity, attend: Callable[[Connection], Awaitable[None]]
+        self, listener: Any, token: Tokens, identity: Identity, attend: Callable[[Connection], Awaitable[None]]
     ) -> NoReturn:
-        network, process, tokens = self._network, self._process, (token, job_token(token))
+        network, process = self._network, self._process
         connections, context = TaskScope(), process.context.copy()
 
         async def serve_one(pipe: Pipe) -> None:
             try:
                 theirs = (await pipe.next_frame())[0].decode()
+                tokens = (token, job_token(token)) if isinstance(token, str) else token()
                 pipe.post((b"known" if theirs in tokens else b"", msgspec.msgpack.encode(identity)))
                 if theirs in tokens:
-                    pipe.is_operator = not is_job_token(theirs)
+                    pipe.is_operator, pipe.token = not is_job_token(theirs), theirs
                     await attend(pipe)
             except OSError:
                 pass

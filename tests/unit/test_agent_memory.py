@@ -12,7 +12,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from shardline.agent.context import AgentContext
+from shardline.agent.context import AgentContext, HostContext
 from shardline.agent.save import freeing, memory
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
@@ -94,7 +94,8 @@ def test_a_slice_that_outlives_its_arena_stays_valid_and_frees_nothing(free_next
 
 
 def saves_of_rank_0() -> HostSaves:
-    context = AgentContext("shardline://127.0.0.1:1", "job-token", "", is_warm=False)
+    store = "shardline://127.0.0.1:1"
+    context = AgentContext.of_servers(store, HostContext(store, "job-token", "", is_warm=False))
     return HostSaves(LAUNCH, context, lambda: [LaunchMember(1, 0, 2, False, epoch=1, mirror=True)], lambda _: None)
 
 

@@ -1,13 +1,17 @@
-"""What all launches on a host share."""
+"""What the launches on a host share."""
 
 import contextlib
+import os
 import socket
 from collections.abc import Callable
+from typing import Self
 
 from shardline.agent.restore.peer_server import PeerServer
 from shardline.agent.save.room import Folders, Room
 from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
+from shardline.hosting.network import ADDRESS_VARIABLE, own_address
+from shardline.objects.address import has_servers
 from shardline.protocol.agent_api import AgentTraffic
 from shardline.protocol.coordinator_api import LaunchId, PutTrace
 from shardline.protocol.messages import Done, Message
@@ -19,7 +23,7 @@ from shardline.runtime.tasks import TaskScope
 from shardline.tiers.choice import open_tier
 
 
-class AgentContext:
+class HostContext:
     def __init__(
         self, store: str, token: str, peer_address: str, is_warm: bool, host: str = "", folders: Folders | None = None
     ) -> None:
@@ -27,25 +31,42 @@ class AgentContext:
         self.clock_offset = clock.monotonic_offset()
         self.peer_address = peer_address
         """Where the other hosts reach this one. Empty if it takes no part in sharing."""
-        self._is_warm = is_warm
+        self.is_warm = is_warm
         self.warm_cache = WarmCache()
         self.room = Room(folders or Folders(), self.warm_cache)
         self.client = Client(token)
-        self.leader = LeaderClient(self.client, store)
-        self.tier = open_tier(self.client)
-        self.reader = self.tier.reader
+        self.tier = open_tier(store, self.client)
         self.traffic = AgentTraffic()
-        self.peer_server = PeerServer(peer_address, self.leader, self.reader, self.warm_cache, self.traffic)
         self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
         """Whether another launch has snapshots on this host, whose memory may soon be free."""
+
+
+class AgentContext:
+    """What the launches with one leader share. On a store of servers those are all of the host's."""
+
+    def __init__(self, shared: HostContext, leader: LeaderClient) -> None:
+        self._shared = shared
+        self.host, self.clock_offset = shared.host, shared.clock_offset
+        self.warm_cache, self.room, self.traffic = shared.warm_cache, shared.room, shared.traffic
+        self.tier, self.reader = shared.tier, shared.tier.reader
+        self.leader, self.client = leader, leader.client
+        self.peer_server = PeerServer(shared.peer_address, leader, self.reader, self.warm_cache, self.traffic)
         self._background = TaskScope()
+
+    @classmethod
+    def of_servers(cls, store: str, shared: HostContext) -> Self:
+        return cls(shared, LeaderClient(shared.client, store))
+
+    @property
+    def peer_address(self) -> str:
+        return self._shared.peer_address
 
     @property
     def warm_address(self) -> str:
-        return self.peer_address if self._is_warm else ""
+        return self.peer_address if self._shared.is_warm else ""
 
-    def set_peer_address(self, address: str) -> None:
-        self.peer_address = self.peer_server.address = address
+    def others_hold_memory(self, launch: LaunchId) -> bool:
+        return self._shared.others_hold_memory(launch)
 
     def send_trace(self, put_trace: PutTrace) -> None:
         """Send this host's trace to the leader. If the message is lost, the timeline merely lacks this host."""
@@ -62,11 +83,12 @@ class AgentContext:
 
 
 def listen_for_peers(store: str, ports: str) -> socket.socket:
-    """Listen on the interface that leads to the store, at the first free one of `ports`, such as "7200-7299"."""
+    """Listen at the first free one of `ports`, such as "7200-7299"."""
     first, _, last = ports.partition("-")
     if not (first.isdecimal() and (last or first).isdecimal()):
         raise InvalidInputError(f"{ports!r} is not a range of ports. Write it as 7200-7299, as 0 for any, or as off.")
-    host = _own_address_towards(parse_store(store))
+    is_routed = has_servers(store) and not os.environ.get(ADDRESS_VARIABLE)
+    host = _own_address_towards(parse_store(store)) if is_routed else own_address()
     for port in range(int(first), int(last or first)):
         with contextlib.suppress(UnavailableError):
             return listen(f"{host}:{port}")

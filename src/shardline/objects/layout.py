@@ -11,6 +11,14 @@ def records(run: str) -> str:
     return f"{run}/records"
 
 
+def proofs(run: str) -> str:
+    return f"{run}/proofs"
+
+
+def readers(run: str) -> str:
+    return f"{run}/readers"
+
+
 def saves(run: str) -> str:
     return f"{run}/saves"
 

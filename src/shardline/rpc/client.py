@@ -20,7 +20,7 @@ from shardline.errors import (
     VersionError,
 )
 from shardline.limits import CONTROL_SECONDS, HEARTBEAT_VALID_SECONDS_MAX, RELAY_SECONDS_MAX, RETRY_SECONDS
-from shardline.protocol import coordinator_api, node_api, operator_api, peer_api
+from shardline.protocol import coordinator_api, door_api, node_api, operator_api, peer_api
 from shardline.protocol.coordinator_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
 from shardline.protocol.messages import Continue, Failure, Message, Payload, Proceed, Queued, Received
 from shardline.rpc.auth.handshake import greet_server
@@ -47,6 +47,7 @@ _COMPARE_SECONDS = 0.5
 _ROLES = {
     coordinator_api.__name__: "coordinator",
     operator_api.__name__: "coordinator",
+    door_api.__name__: "door",
     node_api.__name__: "node",
     peer_api.__name__: "agent",
 }
@@ -121,6 +122,11 @@ class Client:
             connection.close()
         else:
             idle.append((connection, clock.now(), role))
+
+    def use_token(self, token: str) -> None:
+        if token != self._token:
+            self._token = token
+            self.close()
 
     def as_job(self) -> "Client":
         """Return a client for calling agents.

@@ -3,9 +3,12 @@
 import os
 import re
 import socket
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from shardline.errors import AuthenticationError, InvalidInputError
+
+Tokens = str | Callable[[], Collection[str]]
+"""What a server accepts. An agent of a folder or a bucket has a changing set of job tokens, since each run has one."""
 
 _SCHEME = "shardline://"
 _ADDRESS = re.compile(r"\[?((?:[\w:%-]{1,63}\.){0,16}[\w:%-]{1,63}\.?)\]?:(\d{1,5})", re.ASCII)
@@ -16,6 +19,10 @@ def parse_address(address: str) -> tuple[str, int]:
     if not match or int(match[2]) > 65535:
         raise InvalidInputError(f"{address!r} is not an address. Write it as host:port.")
     return match[1], int(match[2])
+
+
+def address_of(listener: socket.socket) -> str:
+    return "{}:{}".format(*listener.getsockname())
 
 
 def named(name: str, address: str) -> str:

@@ -81,6 +81,8 @@ class Connection:
         """What is left of the last frame's payload."""
         self.is_operator = False
         """On a server: whether the client has proved the operator's token."""
+        self.token = ""
+        """On a server: the one that the client has proved."""
 
     def use_keys(self, sending: bytes, receiving: bytes) -> None:
         """The handshake calls this before the first frame."""

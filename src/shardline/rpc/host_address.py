@@ -6,10 +6,12 @@ import os
 from pathlib import Path
 from urllib.parse import quote
 
+from shardline.objects.address import has_servers
 from shardline.protocol import PROTOCOL_VERSION
 from shardline.rpc.auth.tls import TLS_VARIABLE, tls_environment
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import parse_store
+from shardline.rpc.host_token import AGENT_TOKEN_VARIABLE, lasting_identity
 
 _PREFIX = "shardline-service-"
 _STORE, _TOKEN = "store address", "token"
@@ -20,7 +22,7 @@ def agent_identity(store: str, host: str, token: str) -> dict[str, object]:
     return {
         "protocol version": PROTOCOL_VERSION,
         "user": os.geteuid(),
-        _STORE: sorted({address.lower() for address in parse_store(store)}),
+        _STORE: sorted({address.lower() for address in parse_store(store)}) if has_servers(store) else store,
         "host name": host,
         _TOKEN: job_token(token),
         TLS_VARIABLE: tls_environment().get(TLS_VARIABLE),
@@ -35,7 +37,7 @@ def service_address(store: str, host: str, token: str) -> str:
 def folder_name(store: str, host: str, token: str) -> str:
     """Where a host's agents keep their files. It outlasts an upgrade, so the next agent can remove what is left."""
     identity = agent_identity(store, host, token)
-    lasting = repr([identity[part] for part in ("user", _STORE, "host name", _TOKEN)])
+    lasting = repr([*(identity[part] for part in ("user", _STORE, "host name")), lasting_identity(store, token)])
     return f"shardline-{quote(host, safe='')[:100]}-{hashlib.sha256(lasting.encode()).hexdigest()[:16]}"
 
 
@@ -49,7 +51,12 @@ def describe_nearest_service(store: str, host: str, token: str) -> str:
     differences = [[part for part in ours if theirs.get(part) != ours[part]] for theirs in services]
     # One with another address and another token too is another store's, and no mistake.
     nearest = min((parts for parts in differences if not {_STORE, _TOKEN} <= set(parts)), key=len, default=None)
-    return f"A service agent runs on this machine, but with another {' and another '.join(nearest)}." if nearest else ""
+    if not nearest:
+        return ""
+    found = f"A service agent runs on this machine, but with another {' and another '.join(nearest)}."
+    if _TOKEN in nearest and not has_servers(store):
+        found += f" Its /dev/shm or its view of the storage differs, so give both the same {AGENT_TOKEN_VARIABLE}."
+    return found
 
 
 def _digests(store: str, host: str, token: str) -> dict[str, str]:

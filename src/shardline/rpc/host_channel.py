@@ -22,8 +22,8 @@ from shardline.native.library import pointer_to
 from shardline.protocol.agent_api import AgentTraffic, GetTraffic
 from shardline.protocol.messages import Message
 from shardline.rpc import host_proof
-from shardline.rpc.config import token_from_environment
 from shardline.rpc.host_address import agent_identity
+from shardline.rpc.host_token import host_token
 
 M = TypeVar("M")
 
@@ -196,7 +196,7 @@ def agent_pid(store: str, host: str, token: str | None = None) -> int | None:
     while time.monotonic() < deadline:
         with unix_socket() as sock:
             sock.setblocking(False)
-            if sock.connect_ex(agent_address(store, host, token or token_from_environment())):
+            if sock.connect_ex(agent_address(store, host, token or host_token(store))):
                 return None
             pid = host_proof.credentials(sock)[0]
         # Until a new agent has taken the socket over, the kernel names the worker that made it.
@@ -211,7 +211,7 @@ def agent_traffic(store: str, host: str) -> AgentTraffic:
     """What this host's agent has moved for restores since it started."""
     with unix_socket() as sock:
         sock.settimeout(_AGENT_START_SECONDS)
-        host_proof.connect(sock, agent_address(store, host, token := token_from_environment()))
+        host_proof.connect(sock, agent_address(store, host, token := host_token(store)))
         host_proof.check_agent(sock, token)
         host_proof.prove_to_agent(sock, token)
         sock.send(msgspec.msgpack.encode(GetTraffic()))

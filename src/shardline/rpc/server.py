@@ -17,9 +17,9 @@ from shardline.errors import AuthenticationError, ShardlineError, UnavailableErr
 from shardline.limits import JOB_REQUEST_BYTES_MAX, MESSAGE_BYTES_MAX, QUEUED_SECONDS, RETRY_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.messages import Failure, Identity, Message, Queued, as_shardline_error
 from shardline.rpc.auth.handshake import greet_client
-from shardline.rpc.auth.names import AgentKey
+from shardline.rpc.auth.names import ServerKey
 from shardline.rpc.auth.tls import tls_from_environment
-from shardline.rpc.config import family_of, parse_address
+from shardline.rpc.config import Tokens, family_of, parse_address
 from shardline.rpc.connection import Connection
 from shardline.rpc.transport import TRANSPORT
 from shardline.runtime.tasks import TaskScope, cancel_all
@@ -128,20 +128,21 @@ def admit() -> None:
 
 async def serve(
     listener: socket.socket,
-    token: str,
+    token: Tokens,
     requests: Any,
     handle: Handler,
     for_jobs: Any = (),
     *,
     role: str = "",
     name: str = "",
-    key: AgentKey | None = None,
+    key: ServerKey | None = None,
+    job_bytes_max: int = JOB_REQUEST_BYTES_MAX,
 ) -> NoReturn:
     """`requests` is the union of the messages that `handle` takes. The job token allows only those in `for_jobs`."""
     decoder, tls, identity = msgspec.msgpack.Decoder(requests), tls_from_environment(), Identity(role, name)
 
     async def attend(connection: Connection) -> None:
-        most_bytes = MESSAGE_BYTES_MAX if connection.is_operator else JOB_REQUEST_BYTES_MAX
+        most_bytes = MESSAGE_BYTES_MAX if connection.is_operator else job_bytes_max
         while True:
             connection.silence_seconds = IDLE_SECONDS
             if not (connection.is_operator or transport):  # without its connection, a leader would take a node for down

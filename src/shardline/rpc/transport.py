@@ -6,6 +6,7 @@ from contextvars import ContextVar
 from typing import NoReturn, Protocol
 
 from shardline.protocol.messages import Identity
+from shardline.rpc.config import Tokens
 from shardline.rpc.connection import Connection
 
 
@@ -15,7 +16,11 @@ class Transport(Protocol):
     async def connect(self, address: str, token: str, silence_seconds: float, role: str) -> Connection: ...
 
     async def accept(
-        self, listener: socket.socket, token: str, identity: Identity, attend: Callable[[Connection], Awaitable[None]]
+        self,
+        listener: socket.socket,
+        token: Tokens,
+        identity: Identity,
+        attend: Callable[[Connection], Awaitable[None]],
     ) -> NoReturn:
         """Run `attend` for each client that knows the token, and close the connection when it raises an OSError."""
 

@@ -28,7 +28,7 @@ from shardline.protocol.messages import Done, Identity
 from shardline.rpc.auth.names import ServerKey, agent_name, signer_of
 from shardline.rpc.auth.tls import TLS_VARIABLE, Tls
 from shardline.rpc.auth.tokens import is_job_token, is_store_key, job_token, store_key
-from shardline.rpc.config import split_named
+from shardline.rpc.config import Tokens, split_named
 from shardline.rpc.connection import Connection
 
 _MAGIC = b"shardline"
@@ -95,10 +95,10 @@ def require_identity(found: Identity, wanted: Identity) -> None:
 
 
 async def greet_client(
-    connection: Connection, token: str, tls: Tls | None, identity: Identity, key: ServerKey | None = None
+    connection: Connection, tokens: Tokens, tls: Tls | None, identity: Identity, key: ServerKey | None = None
 ) -> None:
     """A server with the operator's token signs with the store's key."""
-    key = key or (None if is_job_token(token) else store_key(token))
+    key = key or (store_key(tokens) if isinstance(tokens, str) and not is_job_token(tokens) else None)
     ours = _greeting(tls is not None)
     ours += _checksum(ours)
     await connection.write(memoryview(ours))
@@ -111,11 +111,12 @@ async def greet_client(
         raise ConnectionError(_DAMAGED)
     _, _, is_job, _ = _GREETING.unpack(theirs)
     # With our certificate in it, a proof is no use to a man in the middle who has another from the same authority.
-    token, said = job_token(token) if is_job else token, ours + theirs + (tls.certificate if tls else b"")
-    is_known = hmac.compare_digest(proof, _derive(token, b"client", said))
+    said = ours + theirs + (tls.certificate if tls else b"")
+    known = [job_token(tokens) if is_job else tokens] if isinstance(tokens, str) else tokens()
+    token = next((each for each in known if hmac.compare_digest(proof, _derive(each, b"client", said))), "")
     # A client with a wrong proof gets nothing derived from the token, so it cannot test guesses offline.
-    await connection.write(memoryview(_derive(token, b"server", said) if is_known else bytes(_PROOF_BYTES)))
-    if not is_known:
+    await connection.write(memoryview(_derive(token, b"server", said) if token else bytes(_PROOF_BYTES)))
+    if not token:
         raise ConnectionRefusedError("wrong token")
     connection.use_keys(_derive(token, b"to client", said), _derive(token, b"to server", said))
     secret = X25519PrivateKey.generate()
@@ -126,7 +127,7 @@ async def greet_client(
     said += (share := bytes(await connection.read(_SHARE_BYTES))) + _exchange(secret, share)
     connection.use_keys(_derive(token, b"on to client", said), _derive(token, b"on to server", said))
     await connection.receive(_DONE_DECODER, KIB)  # until this comes, the proof may be one that a stranger has borrowed
-    connection.is_operator = not is_job_token(token)
+    connection.is_operator, connection.token = not is_job_token(token), token
 
 
 def _with_identity(said: bytes, identity: Identity) -> bytes:

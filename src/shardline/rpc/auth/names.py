@@ -29,9 +29,13 @@ class ServerKey:
 
 class AgentKey(ServerKey):
     def __init__(self) -> None:
-        # The simulator must draw the same names when it replays a seed.
-        super().__init__(clock.new_id().to_bytes(_KEY_BYTES) if TRANSPORT.get() else secrets.token_bytes(_KEY_BYTES))
+        super().__init__(new_secret())
         self.name = agent_name(self.public)
+
+
+def new_secret() -> bytes:
+    """The simulator must draw the same ones when it replays a seed."""
+    return clock.new_id().to_bytes(_KEY_BYTES) if TRANSPORT.get() else secrets.token_bytes(_KEY_BYTES)
 
 
 def signer_of(proof: bytes, said: bytes) -> bytes | None:

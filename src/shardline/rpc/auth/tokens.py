@@ -31,6 +31,11 @@ def job_token(token: str) -> str:
     return _JOB_PREFIX + (hmac.digest(token.encode(), b"job token", "sha256") + store_key(token).public).hex()
 
 
+def guest_token(key: str) -> str:
+    """A job token with no secret in it. Its holder can still tell the server that has this public key from others."""
+    return _JOB_PREFIX + "0" * 64 + key
+
+
 @lru_cache(maxsize=8)
 def store_key(operators_token: str) -> ServerKey:
     return ServerKey(hmac.digest(operators_token.encode(), b"store key", "sha256"))

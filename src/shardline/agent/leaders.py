@@ -1,0 +1,139 @@
+"""Gives each launch of an agent its leader, and says which peers may ask for what."""
+
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+from typing import Protocol
+
+from shardline.agent.context import AgentContext, HostContext
+from shardline.agent.launch import HostLaunch
+from shardline.errors import AuthenticationError
+from shardline.hosting.follower import Follower, Party
+from shardline.hosting.offices import Offices
+from shardline.protocol.coordinator_api import LaunchId
+from shardline.rpc.auth.tokens import job_token
+from shardline.runtime import clock
+from shardline.runtime.tasks import TaskScope
+
+_LINGER_SECONDS = 60.0
+"""How long a launch's peers are still served after its workers have left this host."""
+
+
+class Leaders(Protocol):
+    def begin(self, name: LaunchId) -> HostLaunch: ...
+
+    def end(self, name: LaunchId) -> None: ...
+
+    def contexts(self) -> Collection[AgentContext]: ...
+
+    def peer_tokens(self) -> Collection[str]: ...
+
+    def context_for_peer(self, token: str, run: str, launch: LaunchId | None) -> AgentContext:
+        """Raise unless that token opens that run."""
+
+    def forget_idle(self, warm_seconds: float) -> None: ...
+
+    def hosts_a_coordinator(self) -> bool: ...
+
+    async def close(self) -> None: ...
+
+
+class StoresLeader:
+    """A store of servers has one leader and one job token for all runs."""
+
+    def __init__(self, store: str, token: str, shared: HostContext) -> None:
+        self._tokens = [job_token(token)]
+        self._context = AgentContext.of_servers(store, shared)
+
+    def begin(self, name: LaunchId) -> HostLaunch:
+        return HostLaunch(name, self._context)
+
+    def end(self, name: LaunchId) -> None:
+        pass
+
+    def contexts(self) -> Collection[AgentContext]:
+        return [self._context]
+
+    def peer_tokens(self) -> Collection[str]:
+        return self._tokens
+
+    def context_for_peer(self, token: str, run: str, launch: LaunchId | None) -> AgentContext:
+        return self._context
+
+    def forget_idle(self, warm_seconds: float) -> None:
+        pass
+
+    def hosts_a_coordinator(self) -> bool:
+        return False
+
+    async def close(self) -> None:
+        pass
+
+
+@dataclass
+class _Following:
+    context: AgentContext
+    stop: Callable[[], object]
+    ended_at: float | None = None
+
+
+class HostedLeaders:
+    """In a folder or a bucket each run has a leader and a token of its own."""
+
+    def __init__(self, offices: Offices, shared: HostContext) -> None:
+        self._offices, self._shared = offices, shared
+        self._following: dict[LaunchId, _Following] = {}
+        """The newest comes last."""
+        self._background = TaskScope()
+
+    def begin(self, name: LaunchId) -> HostLaunch:
+        follower = Follower(name, self._offices, lambda: _party_of(launch))
+        launch = HostLaunch(name, context := AgentContext(self._shared, follower))
+        if earlier := self._following.pop(name, None):
+            earlier.context.client.close()
+        self._following[name] = _Following(context, self._background.keep_running(follower.run).cancel)
+        return launch
+
+    def end(self, name: LaunchId) -> None:
+        self._following[name].stop()
+        self._following[name].ended_at = clock.now()
+
+    def contexts(self) -> Collection[AgentContext]:
+        return [each.context for each in self._following.values()]
+
+    def peer_tokens(self) -> Collection[str]:
+        return [token for run in self._offices.tokens for token in self._tokens_of(run)]
+
+    def context_for_peer(self, token: str, run: str, launch: LaunchId | None) -> AgentContext:
+        of_run = [name for name in self._following if name.run == run]
+        if not of_run or token not in self._tokens_of(run):
+            raise AuthenticationError("The caller has not joined that run.")
+        return self._following[launch if launch in of_run else of_run[-1]].context
+
+    def forget_idle(self, warm_seconds: float) -> None:
+        """A run's last context stays for as long as the warm cache may."""
+        last = {name.run: name for name in self._following}
+        for name, following in list(self._following.items()):
+            seconds = warm_seconds if name == last[name.run] else _LINGER_SECONDS
+            if following.ended_at is not None and clock.now() - following.ended_at > seconds:
+                self._following.pop(name).context.client.close()
+        for run in self._offices.tokens.keys() - last.keys() - self._offices.runs():
+            del self._offices.tokens[run]
+
+    def hosts_a_coordinator(self) -> bool:
+        return bool(self._offices.runs())
+
+    async def close(self) -> None:
+        await self._background.close()
+        await self._offices.close()
+
+    def _tokens_of(self, run: str) -> list[str]:
+        return [job_token(token) for token in self._offices.tokens.get(run, {}).values()]
+
+
+def _party_of(launch: HostLaunch) -> Party:
+    members = [*(each.member for each in launch.workers.values()), *launch.saves.keeper.departed()]
+    return Party(
+        world_size=max((each.world_size for each in members), default=1),
+        read_only=bool(members) and all(each.read_only for each in members),
+        is_joining=any(not (each.member.epoch or each.refusal) for each in launch.present()),
+    )

@@ -1,0 +1,109 @@
+"""Gives a run's token to whoever can write the run, and to nobody else.
+
+The caller draws half of a key exchange, and creates an object that is named after it and after the coordinator's key.
+The coordinator finds that object, and encrypts the token for that half. So whoever reads the object's name, or relays
+or repeats the request, gets an answer that only the writer can open.
+
+A door is served with a token that anybody can work out from the seat. Its handshake therefore proves nothing of the
+caller, but does prove that the server has the key which the storage names.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import socket
+from typing import NoReturn, TypeVar
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
+from shardline.hosting.seats import Seat
+from shardline.limits import KIB
+from shardline.objects import layout
+from shardline.objects.interface import Objects
+from shardline.protocol.door_api import Hail, Knock, Opened
+from shardline.protocol.messages import Done, Message
+from shardline.rpc.auth.names import new_secret
+from shardline.rpc.auth.tokens import guest_token, store_key
+from shardline.rpc.client import Client
+from shardline.rpc.connection import Connection
+from shardline.rpc.server import sending_keepalives, serve
+
+R = TypeVar("R", bound=Message)
+
+_LOOKS_AT_ONCE = 64
+"""Each knock costs a request to the storage, and a stranger may knock too."""
+_NONCE = bytes(12)
+"""Each key encrypts one message."""
+
+
+def new_token() -> str:
+    return new_secret().hex()
+
+
+def key_of(token: str) -> str:
+    return store_key(token).public.hex()
+
+
+async def keep_door(listener: socket.socket, objects: Objects, run: str, seat: Seat, token: str) -> NoReturn:
+    looking = asyncio.Semaphore(_LOOKS_AT_ONCE)
+
+    async def answer(request: Hail | Knock, connection: Connection) -> Message:
+        if isinstance(request, Hail):
+            if request.seat != seat.id:
+                raise UnavailableError(f"{seat.door}: another coordinator answers there")
+            return Done()
+        async with sending_keepalives(connection), looking:
+            try:
+                proof = await objects.get(_proof_name(run, seat, request.share))
+            except ShardlineError:  # its text is not for strangers
+                raise UnavailableError(f"{seat.door}: the coordinator cannot read the storage") from None
+        if proof is None:
+            raise AuthenticationError(f"{seat.door} finds no proof that this host can write the run")
+        secret = X25519PrivateKey.from_private_bytes(new_secret())
+        return Opened(_share_of(secret), _cipher(secret, request.share).encrypt(_NONCE, token.encode(), None))
+
+    requests, key = Hail | Knock, store_key(token)
+    await serve(listener, guest_token(seat.key), requests, answer, requests, role="door", key=key, job_bytes_max=KIB)
+
+
+async def hail(seat: Seat, seconds: float) -> None:
+    """Raise `UnavailableError` unless the coordinator is there."""
+    await _ask(seat, Hail(seat.id), Done, seconds)
+
+
+async def knock(objects: Objects, run: str, seat: Seat, seconds: float) -> str:
+    """Return the run's token. Any error but an `UnavailableError` is the storage's."""
+    secret = X25519PrivateKey.from_private_bytes(new_secret())
+    name = _proof_name(run, seat, _share_of(secret))
+    await objects.create(name, b"This host can write the run.\n")
+    try:
+        opened = await _ask(seat, Knock(_share_of(secret)), Opened, seconds)
+    finally:
+        with contextlib.suppress(ShardlineError):
+            await objects.delete([name])
+    return _cipher(secret, opened.share).decrypt(_NONCE, opened.token, None).decode()
+
+
+async def _ask(seat: Seat, request: Message, reply_type: type[R], seconds: float) -> R:
+    with contextlib.closing(Client(guest_token(seat.key))) as client:
+        try:
+            return await client.call(seat.door, request, reply_type, silence_seconds=seconds)
+        except ShardlineError as error:  # another process may have the port by now, with another key or release
+            raise UnavailableError(str(error)) from error
+
+
+def _proof_name(run: str, seat: Seat, share: bytes) -> str:
+    return f"{layout.proofs(run)}/{hashlib.sha256(bytes.fromhex(seat.key) + share).hexdigest()}"
+
+
+def _share_of(secret: X25519PrivateKey) -> bytes:
+    return secret.public_key().public_bytes_raw()
+
+
+def _cipher(secret: X25519PrivateKey, share: bytes) -> AESGCM:
+    try:
+        return AESGCM(hashlib.sha256(b"run token" + secret.exchange(X25519PublicKey.from_public_bytes(share))).digest())
+    except ValueError:
+        raise AuthenticationError("That is no half of a key exchange.") from None

@@ -1,0 +1,250 @@
+"""Keeps one launch of an agent in touch with a coordinator, and starts one if none answers.
+
+- A launch that saves follows the run's leader, and takes the lead if that does not answer.
+- A launch that can save no more never does. A private coordinator tells it so.
+- A read-only launch never does either. Its hosts meet at a post of their own, or, if they may not write, not at all.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
+
+from shardline.catalog.run_log import RunLog
+from shardline.errors import (
+    AuthenticationError,
+    LaunchError,
+    NotFoundError,
+    ShardlineError,
+    StorageError,
+    UnavailableError,
+)
+from shardline.format.records import Run
+from shardline.hosting import door
+from shardline.hosting.network import ADDRESS_VARIABLE
+from shardline.hosting.offices import LOOK_SECONDS, Offices
+from shardline.hosting.seats import Post, ReadersPost, Seat, unpack_seat
+from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
+from shardline.objects.opening import find_store, make_store
+from shardline.protocol.coordinator_api import LaunchId
+from shardline.protocol.messages import Message
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.client import Client, LeaderClient
+from shardline.runtime import clock
+from shardline.runtime.tasks import Notifier, wait_for_event
+
+R = TypeVar("R", bound=Message)
+
+log = logging.getLogger(__name__)
+
+_RANKS_PER_SECOND = 4096
+"""The hosts of a job spread what all of them would do at once over one second for each so many ranks."""
+_HAIL_SECONDS = 1.5
+_RIVAL_SECONDS, _RIVAL_SECONDS_MAX = 4.0, 300.0
+"""A leader that this host has never reached may be serving others. Each further one gets twice as long."""
+_NEWER_JOB_SECONDS = 60.0
+"""And one that may be serving a newer job gets this long at least, in which that job can restore and fence ours."""
+_MAY_NOT_WRITE = AuthenticationError, StorageError
+
+
+class Party(NamedTuple):
+    """What an agent knows of a launch."""
+
+    world_size: int
+    read_only: bool
+    is_joining: bool
+    """Whether a worker waits to be admitted. Nothing else may bring back a run or a folder that was removed."""
+
+
+class Follower(LeaderClient):
+    def __init__(self, launch: LaunchId, offices: Offices, party: Callable[[], Party]) -> None:
+        self.client, self.patience = Client(""), 0
+        self._launch, self._offices, self._party = launch, offices, party
+        self._objects = offices.objects
+        self._run_log = RunLog(self._objects, launch.run)
+        self._readers = ReadersPost(self._objects, launch.run, launch.token)
+        self._seat: Seat | None = None
+        self._last_reached: Seat | None = None
+        self._unreached: list[Seat] = []
+        self._trouble: ShardlineError | None = None
+        self._changed = Notifier()
+        self._doubt = asyncio.Event()
+
+    async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
+        await self._changed.until(lambda: self._seat or self._has_lasting_trouble(), CONTROL_SECONDS)
+        if not (seat := self._seat):
+            error = self._trouble or UnavailableError(f"The store at {self._objects.address} does not answer.")
+            raise type(error)(*error.args)
+        silence = CONTROL_SECONDS + self._spread() + held_seconds
+        try:
+            return await self.client.call(seat.address, request, reply_type, silence_seconds=silence)
+        except ShardlineError as error:
+            if isinstance(error, UnavailableError):
+                self._doubt.set()
+            elif isinstance(error, AuthenticationError) and await self._why_silent(seat):
+                self._doubt.set()
+                raise UnavailableError(f"The coordinator on host {seat.host!r} has gone.") from error
+            raise
+
+    async def send_heartbeats(self, pause_seconds: Callable[[], float]) -> None:
+        """There are no standbys to count this host."""
+
+    async def run(self) -> None:
+        while True:
+            try:
+                seat = await self._find()
+            except ShardlineError as error:
+                self._note(error)
+                await asyncio.sleep(RETRY_SECONDS + self._spread())
+                continue
+            self.client.use_token(job_token(self._offices.tokens[self._launch.run][seat.key]))
+            office = self._offices.find(seat)
+            users = office.users if office else set()
+            users.add(self._launch)
+            self._seat = self._last_reached = seat
+            self._note(None)
+            try:
+                await self._until_lost(seat)
+            finally:
+                users.discard(self._launch)
+            self._seat = None
+
+    async def _until_lost(self, seat: Seat) -> None:
+        is_private = bool((office := self._offices.find(seat)) and office.is_private)
+        meets_others = self._party().read_only and self._party().world_size > 1 and not is_private
+        self._doubt.clear()
+        while True:
+            await wait_for_event(self._doubt, LOOK_SECONDS + self._spread() if meets_others else None)
+            if self._doubt.is_set():
+                if is_private or await self._why_silent(seat):
+                    return
+                self._doubt.clear()
+                await asyncio.sleep(RETRY_SECONDS)
+            if meets_others:  # some of its hosts may have lost a coordinator that this one still reaches
+                with contextlib.suppress(ShardlineError):
+                    if (await self._readers.look()).seat not in (None, seat):
+                        return
+
+    async def _find(self) -> Seat:
+        await self._open_store()
+        if not self._party().read_only:
+            return await self._find_leader()
+        try:
+            return await self._find_for_readers()
+        except _MAY_NOT_WRITE:
+            if self._party().world_size > 1:  # each worker then joins again, as a launch of its own
+                raise
+        return await self._host_privately()
+
+    async def _open_store(self) -> None:
+        try:
+            await find_store(self._objects)
+        except (NotFoundError, StorageError) as absence:
+            if not self._party().is_joining:
+                raise UnavailableError(str(absence)) from absence
+            await self._let_others_go_first()
+            try:
+                await make_store(self._objects)
+            except _MAY_NOT_WRITE as error:
+                raise (absence if self._party().read_only else error) from None
+
+    async def _find_leader(self) -> Seat:
+        silent: tuple[Post, float] | None = None
+        while True:
+            entry = await self._run_log.newest()
+            post = Post(entry.term, unpack_seat(entry.seat))
+            if post.seat and await self._reach(post.seat):
+                return post.seat
+            if self._can_save_no_more(entry.run):
+                return await self._host_privately()
+            if post.seat and (silent is None or silent[0] != post):
+                silent = post, clock.now() + self._patience_with(post.seat, entry.run)
+            elif silent and post.seat and clock.now() < silent[1]:
+                await asyncio.sleep(min(silent[1] - clock.now(), LOOK_SECONDS + self._spread()))
+            else:
+                await self._let_others_go_first()
+                if seat := await self._offices.take_lead(self._launch, post):
+                    return seat
+
+    async def _find_for_readers(self) -> Seat:
+        while True:
+            post = await self._readers.look()
+            known = post.seat if post.term else unpack_seat((await self._run_log.newest()).seat)
+            if known and await self._reach(known):
+                return known
+            if post.seat:
+                await asyncio.sleep(self._patience_with(post.seat, None))
+            await self._let_others_go_first()
+            if seat := await self._offices.host_readers(self._launch, self._readers, Post(post.term, known)):
+                return seat
+
+    async def _host_privately(self) -> Seat:
+        seat = await self._offices.host_privately(self._launch)
+        assert seat
+        return seat
+
+    async def _reach(self, seat: Seat) -> bool:
+        """Return True once the coordinator has answered, and this agent has its token."""
+        if why := await self._why_silent(seat):
+            self._note(UnavailableError(self._describe_silence(seat, why)))
+            return False
+        run = self._launch.run
+        token = self._offices.tokens[run].get(seat.key)
+        self._offices.keep_token(run, token or await door.knock(self._objects, run, seat, self._hail_seconds()))
+        return True
+
+    async def _why_silent(self, seat: Seat) -> str:
+        try:
+            if not self._offices.find(seat):
+                await door.hail(seat, self._hail_seconds())
+        except UnavailableError as error:
+            return str(error).rstrip(".")
+        return ""
+
+    def _patience_with(self, seat: Seat, run: Run | None) -> float:
+        """Hosts that cannot reach each other take turns, and ever longer ones, so that each side gets its work done."""
+        if seat == self._last_reached:
+            return 0
+        if seat not in self._unreached:
+            self._unreached = [*self._unreached[-15:], seat]
+        if self._party().is_joining and sum(each.launch == self._launch.token for each in self._unreached) > 1:
+            raise LaunchError(f"The hosts of launch {self._launch.token!r} cannot reach each other. {self._trouble}")
+        rivals = len(self._unreached) - 1
+        seconds = min(_RIVAL_SECONDS * 2.0 ** (rivals - 1), _RIVAL_SECONDS_MAX) if rivals else 0
+        is_outranked = run and seat.launch != self._launch.token and _has_newer_job(run, self._launch.token)
+        return max(seconds, _NEWER_JOB_SECONDS) if is_outranked else seconds
+
+    def _can_save_no_more(self, run: Run) -> bool:
+        is_new = self._party().is_joining and all(each.token != self._launch.token for each in run.launches)
+        return not is_new and self._offices.coordinators.is_fenced(run, self._launch.token)
+
+    def _describe_silence(self, seat: Seat, why: str) -> str:
+        return (
+            f"The coordinator of run {self._launch.run!r}, on host {seat.host!r}, does not answer ({why}). If that "
+            f"host is up, set {ADDRESS_VARIABLE} on all hosts to an interface over which they reach each other, and "
+            "SHARDLINE_PEER_PORTS to a range that their firewalls let through."
+        )
+
+    def _note(self, trouble: ShardlineError | None) -> None:
+        if trouble and str(trouble) != str(self._trouble):
+            log.info("Launch %r has no coordinator yet: %s", self._launch.token, trouble)
+        self._trouble = trouble
+        self._changed.fire()
+
+    def _has_lasting_trouble(self) -> bool:
+        return self._trouble is not None and not isinstance(self._trouble, UnavailableError)
+
+    def _spread(self) -> float:
+        return self._party().world_size / _RANKS_PER_SECOND
+
+    def _hail_seconds(self) -> float:
+        return _HAIL_SECONDS + self._spread()
+
+    async def _let_others_go_first(self) -> None:
+        await asyncio.sleep(clock.random().uniform(0, self._spread()))
+
+
+def _has_newer_job(run: Run, token: str) -> bool:
+    ours = next((each.epoch for each in run.launches if each.token == token), run.next_epoch)
+    return any(each.epoch > ours and not (each.read_only or each.has_ended) for each in run.launches)

@@ -1,0 +1,56 @@
+"""The address at which the other hosts reach this one, where there are no servers to route towards."""
+
+import contextlib
+import os
+import socket
+from pathlib import Path
+
+import psutil
+
+from shardline.errors import InvalidInputError
+
+ADDRESS_VARIABLE = "SHARDLINE_ADDRESS"
+LOOPBACK = "127.0.0.1"
+
+
+def own_address() -> str:
+    """Return what the variable names, or else an address of the interface with the default route, or of any other."""
+    addresses = _addresses_by_interface()
+    if wanted := os.environ.get(ADDRESS_VARIABLE):
+        if wanted in addresses or any(wanted in each for each in addresses.values()):
+            return addresses.get(wanted, [wanted])[0]
+        found = ", ".join(f"{name} ({each[0]})" for name, each in addresses.items())
+        raise InvalidInputError(
+            f"{ADDRESS_VARIABLE} is {wanted!r}, which is no interface or address of this host. It has {found}."
+        )
+    names = [*_default_routes(), *sorted(addresses)]
+    return next((addresses[name][0] for name in names if name in addresses and name != "lo"), LOOPBACK)
+
+
+def _addresses_by_interface() -> dict[str, list[str]]:
+    """Of those that are up, with IPv4 first. A link-local address, which has a scope, means nothing to another host."""
+    up = {name for name, stats in psutil.net_if_stats().items() if stats.isup}
+    usable = {
+        name: [
+            each.address
+            for each in sorted(found, key=lambda each: each.family)
+            if each.family in (socket.AF_INET, socket.AF_INET6) and "%" not in each.address
+        ]
+        for name, found in psutil.net_if_addrs().items()
+    }
+    return {name: addresses for name, addresses in usable.items() if addresses and name in up}
+
+
+def _default_routes() -> list[str]:
+    """Their interfaces, the cheapest first."""
+    routes = []
+    with contextlib.suppress(OSError):
+        for name, destination, *_, metric, mask, _, _, _ in map(str.split, _lines("route")[1:]):
+            routes += [(4, int(metric), name)] * (int(destination, 16) == int(mask, 16) == 0)
+        for _, length, _, _, _, metric, *_, name in map(str.split, _lines("ipv6_route")):
+            routes += [(6, int(metric, 16), name)] * (int(length, 16) == 0)
+    return [name for *_, name in sorted(routes)]
+
+
+def _lines(table: str) -> list[str]:
+    return Path("/proc/net", table).read_text().splitlines()

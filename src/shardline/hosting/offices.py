@@ -1,0 +1,172 @@
+"""The coordinators that one agent hosts, and the tokens of the runs that it has joined."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, Protocol
+
+from shardline.catalog.run_log import RunLog
+from shardline.errors import ShardlineError
+from shardline.format.records import Run
+from shardline.hosting import door
+from shardline.hosting.seats import Post, ReadersPost, Seat, unpack_seat
+from shardline.objects.interface import Objects
+from shardline.protocol.coordinator_api import LaunchId
+from shardline.rpc.config import address_of
+from shardline.runtime import clock
+from shardline.runtime.tasks import TaskScope, cancel_all
+
+log = logging.getLogger(__name__)
+
+LOOK_SECONDS = 2.0
+"""How often a coordinator looks whether it still has its post. One that holds only snapshots writes nothing."""
+_TOKENS_KEPT = 4
+"""For each run. A peer that has not met the newest coordinator yet still calls with an earlier one's."""
+
+
+class Coordinator(Protocol):
+    async def serve(self, listener: socket.socket, token: str) -> None:
+        """Return once it can serve no more."""
+
+    def is_idle(self) -> bool: ...
+
+
+class Coordinators(Protocol):
+    """`RunCoordinator`, which no agent may import."""
+
+    async def take_over(self, objects: Objects, run: str, seen_term: int, seat: str) -> Coordinator | None: ...
+
+    async def beside(self, objects: Objects, run: str, may_write: bool) -> Coordinator: ...
+
+    def is_fenced(self, run: Run, launch: str) -> bool: ...
+
+
+@dataclass
+class Office:
+    run: str
+    seat: Seat
+    is_private: bool
+    """Whether no other host knows of it. It then writes nothing to the storage."""
+    users: set[LaunchId] = field(default_factory=set)
+    """The launches of this agent that follow it."""
+
+
+class Offices:
+    def __init__(
+        self, objects: Objects, host: str, listen: Callable[[bool], socket.socket], coordinators: Coordinators
+    ) -> None:
+        """`listen` is told whether other hosts must reach the socket."""
+        self.objects, self.coordinators = objects, coordinators
+        self.tokens: defaultdict[str, dict[str, str]] = defaultdict(dict)
+        """By run and key. The newest comes last."""
+        self._host, self._listen = host, listen
+        self._offices: dict[Seat, Office] = {}
+        self._background = TaskScope()
+
+    def runs(self) -> set[str]:
+        return {office.run for office in self._offices.values()}
+
+    def find(self, seat: Seat) -> Office | None:
+        return self._offices.get(seat)
+
+    def keep_token(self, run: str, token: str) -> None:
+        tokens, key = self.tokens[run], door.key_of(token)
+        tokens[key] = tokens.pop(key, token)
+        while len(tokens) > _TOKENS_KEPT:
+            del tokens[next(iter(tokens))]
+
+    async def take_lead(self, launch: LaunchId, seen: Post) -> Seat | None:
+        """Return None if another agent was quicker."""
+        run_log = RunLog(self.objects, launch.run)
+
+        async def begin(seat: Seat) -> Coordinator | None:
+            return await self.coordinators.take_over(self.objects, launch.run, seen.term, seat.pack())
+
+        async def look() -> Seat | None:
+            return unpack_seat((await run_log.newest()).seat)
+
+        return await self._open(launch, seen.seat, begin, look)
+
+    async def host_readers(self, launch: LaunchId, post: ReadersPost, seen: Post) -> Seat | None:
+        async def begin(seat: Seat) -> Coordinator | None:
+            is_ours = await post.take(seen.term, seat)
+            return await self.coordinators.beside(self.objects, launch.run, True) if is_ours else None
+
+        async def look() -> Seat | None:
+            return (await post.look()).seat
+
+        return await self._open(launch, seen.seat, begin, look, post.remove)
+
+    async def host_privately(self, launch: LaunchId) -> Seat | None:
+        for office in self._offices.values():
+            if office.run == launch.run and office.is_private:
+                return office.seat
+        return await self._open(launch, None, lambda _: self.coordinators.beside(self.objects, launch.run, False), None)
+
+    async def close(self) -> None:
+        await self._background.close()
+
+    async def _open(
+        self,
+        launch: LaunchId,
+        predecessor: Seat | None,
+        begin: Callable[[Seat], Awaitable[Coordinator | None]],
+        look: Callable[[], Awaitable[Seat | None]] | None,
+        tidy: Callable[[], Awaitable[None]] | None = None,
+    ) -> Seat | None:
+        """With its predecessor's token, a coordinator spares all hosts a new proof."""
+        token = (predecessor and self.tokens[launch.run].get(predecessor.key)) or door.new_token()
+        with contextlib.ExitStack() as stack:
+            # These listen before the storage names them, so that a quick caller waits and is not refused.
+            main, entrance = (stack.enter_context(contextlib.closing(self._listen(bool(look)))) for _ in range(2))
+            places = address_of(main), address_of(entrance)
+            seat = Seat(clock.new_name(8), *places, door.key_of(token), self._host, launch.token)
+            if not (coordinator := await begin(seat)):
+                return None
+            self.keep_token(launch.run, token)
+            self._offices[seat] = office = Office(launch.run, seat, is_private=not look)
+            jobs = [
+                partial(coordinator.serve, main, token),
+                partial(door.keep_door, entrance, self.objects, launch.run, seat, token),
+                partial(self._while_needed, office, coordinator, tidy),
+                *([partial(_while_seated, seat, look)] if look else []),
+            ]
+            self._background.spawn(self._run(launch.run, seat, jobs, stack.pop_all()))
+        return seat
+
+    async def _run(
+        self, run: str, seat: Seat, jobs: list[Callable[[], Coroutine[Any, Any, None]]], sockets: contextlib.ExitStack
+    ) -> None:
+        log.info("Hosting a coordinator of run %r at %s", run, seat.address)
+        tasks = [asyncio.create_task(job()) for job in jobs]
+        try:
+            for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
+                task.result()
+        except ShardlineError as error:
+            log.warning("The coordinator of run %r has failed: %s", run, error)
+        finally:
+            with sockets:
+                del self._offices[seat]
+                await cancel_all(tasks)
+            log.info("No longer hosting the coordinator of run %r at %s", run, seat.address)
+
+    async def _while_needed(
+        self, office: Office, coordinator: Coordinator, tidy: Callable[[], Awaitable[None]] | None
+    ) -> None:
+        await asyncio.sleep(LOOK_SECONDS)
+        while office.users or not coordinator.is_idle():
+            await asyncio.sleep(LOOK_SECONDS)
+        if tidy:
+            await tidy()
+
+
+async def _while_seated(seat: Seat, look: Callable[[], Awaitable[Seat | None]]) -> None:
+    """An error ends the office too, so that a host which still reaches the storage can take it."""
+    await asyncio.sleep(LOOK_SECONDS)
+    while await look() == seat:
+        await asyncio.sleep(LOOK_SECONDS)

@@ -1,0 +1,28 @@
+"""What anybody may ask at the door of a coordinator that an agent hosts."""
+
+from typing import Annotated
+
+import msgspec
+
+from shardline.protocol.messages import Message
+
+Share = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+"""One half of a key exchange (X25519)."""
+
+
+class Hail(Message):
+    """Answered by `Done` if this is the door of the seat with that id."""
+
+    seat: str
+
+
+class Knock(Message):
+    """The caller has created the object that its share names. Answered by `Opened`."""
+
+    share: Share
+
+
+class Opened(Message):
+    share: Share
+    token: bytes
+    """The run's token, encrypted for the holder of the share that has knocked."""
