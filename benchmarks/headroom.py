@@ -82,7 +82,7 @@ class Host:
         self.ranks = list(range(number * WORKERS_PER_HOST, (number + 1) * WORKERS_PER_HOST))
         self.layouts = [layout_of(rank, world_size, writers, self.columns) for rank in self.ranks]
         self.world_size = world_size
-        shared = HostContext(store, token_from_environment(), f"host-{number}:1", is_warm=False, host=f"host-{number}")
+        shared = HostContext(token_from_environment(), f"host-{number}:1", is_warm=False, host=f"host-{number}")
         self.context = AgentContext.of_servers(store, shared)
         self.launch = HostLaunch(launch, self.context)
         self.mailbox = Mailbox()

@@ -1,6 +1,8 @@
 """Tries a new store, with NumPy alone: restores and checks the last step, then takes a snapshot of the next.
 
 python first_job.py RANK WORLD_SIZE LAUNCH
+
+The store is SHARDLINE_STORE, or else the folder `checkpoints`.
 """
 
 import argparse
@@ -23,7 +25,7 @@ mine = np.arange(SIZE * rank // world_size, SIZE * (rank + 1) // world_size)
 weights = mine.copy()
 state = {"weights": Shard(weights, global_shape=(SIZE,), offset=(mine[0],))}
 
-store = os.environ["SHARDLINE_STORE"]
+store = os.environ.get("SHARDLINE_STORE", "checkpoints")
 with Checkpointer(store, "first", rank=rank, world_size=world_size, launch=launch, timeout=60) as ckpt:
     step = ckpt.restore(state) or 0
     if not np.array_equal(weights, mine + step):

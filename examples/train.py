@@ -1,6 +1,6 @@
 """Trains a small transformer with FSDP2 and AdamW, and resumes by itself on any number of ranks.
 
-    torchrun --nproc-per-node 8 examples/train.py --store shardline://127.0.0.1:7000
+    torchrun --nproc-per-node 8 examples/train.py --store ./checkpoints
 
 It takes a snapshot after every step. Kill it at any moment and start it again with 6 or 12, and it goes on from the
 last one. It needs no signal handler for that. It learns to continue arithmetic sequences, on the CPU.

@@ -11,7 +11,7 @@ from shardline.limits import MIB
 from shardline.native.library import pointer_to
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import PER_RANK, Tensor
-from shardline.rpc.config import parse_store
+from shardline.rpc.config import StoreAddress, check_store, parse_store
 from shardline.state.names import (
     beginnings,
     gains_keys,
@@ -110,7 +110,9 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "pointer_to",
     # Keeping one job's identity across several Checkpointers
     "ProcessMemory",
+    "StoreAddress",
     "check_run_name",
+    "check_store",
     "memory_of",
     "parse_store",
 ]

@@ -94,8 +94,7 @@ def test_a_slice_that_outlives_its_arena_stays_valid_and_frees_nothing(free_next
 
 
 def saves_of_rank_0() -> HostSaves:
-    store = "shardline://127.0.0.1:1"
-    context = AgentContext.of_servers(store, HostContext(store, "job-token", "", is_warm=False))
+    context = AgentContext.of_servers("shardline://127.0.0.1:1", HostContext("job-token", "", is_warm=False))
     return HostSaves(LAUNCH, context, lambda: [LaunchMember(1, 0, 2, False, epoch=1, mirror=True)], lambda _: None)
 
 

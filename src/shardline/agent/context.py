@@ -12,6 +12,7 @@ from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
 from shardline.hosting.network import ADDRESS_VARIABLE, own_address
 from shardline.objects.address import has_servers
+from shardline.objects.interface import Objects
 from shardline.protocol.agent_api import AgentTraffic
 from shardline.protocol.coordinator_api import LaunchId, PutTrace
 from shardline.protocol.messages import Done, Message
@@ -25,7 +26,13 @@ from shardline.tiers.choice import open_tier
 
 class HostContext:
     def __init__(
-        self, store: str, token: str, peer_address: str, is_warm: bool, host: str = "", folders: Folders | None = None
+        self,
+        token: str,
+        peer_address: str,
+        is_warm: bool,
+        host: str = "",
+        folders: Folders | None = None,
+        objects: Objects | None = None,
     ) -> None:
         self.host = host
         self.clock_offset = clock.monotonic_offset()
@@ -35,7 +42,7 @@ class HostContext:
         self.warm_cache = WarmCache()
         self.room = Room(folders or Folders(), self.warm_cache)
         self.client = Client(token)
-        self.tier = open_tier(store, self.client)
+        self.tier = open_tier(self.client, objects)
         self.traffic = AgentTraffic()
         self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
         """Whether another launch has snapshots on this host, whose memory may soon be free."""

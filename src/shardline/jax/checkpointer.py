@@ -9,7 +9,7 @@ from jax.experimental import multihost_utils
 
 import shardline
 from shardline import RestoreOptions, Save, State, check_restore_options
-from shardline.adapter import warn_of_passed_over
+from shardline.adapter import StoreAddress, warn_of_passed_over
 from shardline.jax.arrays import is_array
 from shardline.jax.restoring import read_leaves
 from shardline.jax.saving import shards_of
@@ -34,7 +34,7 @@ class Checkpointer(shardline.Checkpointer):
     the job is one process. Unless `launch` is given, all ranks must construct this together, for one broadcast.
     """
 
-    def __init__(self, store: str, run: str, **options: Any) -> None:
+    def __init__(self, store: StoreAddress, run: str, **options: Any) -> None:
         self._stored_tree = StoredTree()
         if "launch" not in options:
             options["launch"] = _new_launch()

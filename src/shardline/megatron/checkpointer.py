@@ -20,6 +20,7 @@ from megatron.core.dist_checkpointing.utils import extract_sharded_base
 
 import shardline.torch
 from shardline import InvalidInputError, Keyed, NotFoundError, PerRank, Pinned
+from shardline.adapter import StoreAddress
 from shardline.megatron.sharded import is_saved_here, model_shards, optimizer_shards, split_off_optimizers
 from shardline.torch.extra_state import (
     has_engine,
@@ -61,7 +62,9 @@ class Checkpointer(shardline.torch.Checkpointer):
 
     stores_tree = False
 
-    def __init__(self, store: str, run: str, *, process_group: dist.ProcessGroup | None = None, **options: Any) -> None:
+    def __init__(
+        self, store: StoreAddress, run: str, *, process_group: dist.ProcessGroup | None = None, **options: Any
+    ) -> None:
         self._process_group = process_group
         super().__init__(store, run, process_group=process_group, **options)
 

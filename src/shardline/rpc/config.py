@@ -6,7 +6,9 @@ import socket
 from collections.abc import Callable, Collection, Iterable
 
 from shardline.errors import AuthenticationError, InvalidInputError
+from shardline.objects.address import canonical, has_servers
 
+StoreAddress = str | os.PathLike[str]
 Tokens = str | Callable[[], Collection[str]]
 """What a server accepts. An agent of a folder or a bucket has a changing set of job tokens, since each run has one."""
 
@@ -48,6 +50,13 @@ def parse_store(store: str) -> list[str]:
     for address in addresses:
         parse_address(address)
     return addresses
+
+
+def check_store(store: StoreAddress) -> str:
+    """Return the one form in which all who name this store agree."""
+    if has_servers(address := canonical(store)):
+        parse_store(address)
+    return address
 
 
 def format_store(addresses: Iterable[str]) -> str:

@@ -1,13 +1,12 @@
 """The one place in which a host learns which kind of tier its store has."""
 
-from shardline.objects.address import has_servers
-from shardline.objects.opening import open_objects
+from shardline.objects.interface import Objects
 from shardline.rpc.client import Client
 from shardline.tiers.interface import Tier
 from shardline.tiers.nodes.tier import NodeTier
 from shardline.tiers.objects.tier import ObjectTier
 
 
-def open_tier(store: str, client: Client) -> Tier:
-    """`store` is canonical."""
-    return NodeTier(client) if has_servers(store) else ObjectTier(open_objects(store))
+def open_tier(client: Client, objects: Objects | None = None) -> Tier:
+    """`objects` is None for a store of servers."""
+    return ObjectTier(objects) if objects else NodeTier(client)

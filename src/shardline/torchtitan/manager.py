@@ -19,6 +19,7 @@ from torchtitan.config.override import derive
 from torchtitan.tools.logging import logger
 
 from shardline import Admin, Description, InvalidInputError, NotFoundError, ShardlineError
+from shardline.adapter import check_store
 from shardline.torch import Checkpointer
 from shardline.torchtitan.loader import (
     guard_unpickling,
@@ -34,6 +35,7 @@ _RECEIPT_SECONDS = 30.0
 _SET_ELSEWHERE = {"keep_last": "keep_latest_k", "read_only": "load_only"}
 """The options of `Checkpointer` for which torchtitan has its own."""
 _ADDRESS = re.compile(r"(?P<store>shardline://[^/]+)/(?P<run>[^/]+)(?:/step-(?P<step>\d+))?/?")
+_PATH = re.compile(r"(?P<store>.+?)/(?P<run>[^/]+)(?:/step-(?P<step>\d+))?/?")
 
 
 class CheckpointManager(stock.CheckpointManager):
@@ -45,7 +47,7 @@ class CheckpointManager(stock.CheckpointManager):
         """The run's name in the store. It must be given, and stay the same when the job restarts."""
 
         store: str = ""
-        """The coordinators, as shardline://host:port,... The default is $SHARDLINE_STORE."""
+        """A folder, a bucket such as s3://bucket/prefix, or shardline://host:port,... The default is $SHARDLINE_STORE."""
 
         # With snapshots a failure costs a step or two, and not all the steps since the last save. They are off because
         # each host then needs memory for six times its share. Turn them on if it has that, and its agent is a service.
@@ -72,7 +74,7 @@ class CheckpointManager(stock.CheckpointManager):
             return
         store = config.store or os.environ.get("SHARDLINE_STORE", "")
         _check(config, store)
-        self._config, self._store = config, store
+        self._config, self._store = config, check_store(store)
         self._weights = Weights(parts["model_parts"])
         self._is_prepared = False
         guard_unpickling(self.states[DATALOADER])
@@ -127,7 +129,7 @@ class CheckpointManager(stock.CheckpointManager):
     def _load_initial(self, step: int) -> bool:
         """The run has no checkpoint, so look where torchtitan would: in its folder, and then at `initial_load_path`."""
         logger.info(f"Run {self._config.run!r} has no checkpoint yet.")
-        address = _ADDRESS.fullmatch(self.initial_load_path or "")
+        address = _run_named_by(self.initial_load_path or "", self._store)
         if not address or step != -1 or self._find_load_step() != -1:
             has_loaded = bool(super()._load(step))
             if has_loaded and DATALOADER in self.exclude_from_loading:
@@ -243,6 +245,12 @@ class CheckpointManager(stock.CheckpointManager):
     def _close(self) -> None:
         if self._checkpointer:  # torchtitan also closes a manager whose constructor has raised.
             self._checkpointer.close()
+
+
+def _run_named_by(path: str, store: str) -> re.Match[str] | None:
+    """A path or a URL outside the job's own store is torchtitan's to load."""
+    in_store = (found := _PATH.fullmatch(path)) and re.match("/|s3://.|gs://.|az://.", found["store"])
+    return found if found and in_store and check_store(found["store"]) == store else _ADDRESS.fullmatch(path)
 
 
 def _check(config: CheckpointManager.Config, store: str) -> None:

@@ -35,7 +35,8 @@ from shardline.adapter import (
     is_outline,
     keep_from_saves,
     numpy_dtype,
-    parse_store,
+    check_store,
+    StoreAddress,
     renamed,
     require_saved_keys,
 )
@@ -82,12 +83,11 @@ class StorageWriter(dcp.StorageWriter):
     is replaced. `overwrite=True` means more than in DCP: as in the Checkpointer, the job may begin the run again.
     """
 
-    def __init__(self, store: str, run: str, step: int, *, generation: int = 0, **options: Any) -> None:
+    def __init__(self, store: StoreAddress, run: str, step: int, *, generation: int = 0, **options: Any) -> None:
         require_supported_torch()
         prepare_for_exit()
-        parse_store(store)
         self.step, self._generation = step, generation
-        self._store, self._run = store, check_run_name(run)
+        self._store, self._run = check_store(store), check_run_name(run)
         self._must_be_new = options.get("overwrite") is False
         if self._must_be_new:
             del options["overwrite"]
@@ -183,11 +183,10 @@ class StorageWriter(dcp.StorageWriter):
 class StorageReader(dcp.StorageReader):
     """Pass this as the `storage_reader` of `dcp.load`. It loads `step`, or else the latest, and then sets `step`."""
 
-    def __init__(self, store: str, run: str, step: int | None = None, **options: Any) -> None:
+    def __init__(self, store: StoreAddress, run: str, step: int | None = None, **options: Any) -> None:
         require_supported_torch()
-        parse_store(store)
         self.step = step
-        self._store, self._run, self._asked_step = store, check_run_name(run), step
+        self._store, self._run, self._asked_step = check_store(store), check_run_name(run), step
         self.load_id = secrets.token_hex(16)
         self._options = options
 
