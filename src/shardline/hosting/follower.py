@@ -23,7 +23,7 @@ from shardline.errors import (
 from shardline.format.records import Run
 from shardline.hosting import door
 from shardline.hosting.network import ADDRESS_VARIABLE
-from shardline.hosting.offices import LOOK_SECONDS, Offices
+from shardline.hosting.offices import Offices
 from shardline.hosting.seats import Post, ReadersPost, Seat, unpack_seat
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.objects.opening import find_store, make_store
@@ -40,6 +40,7 @@ log = logging.getLogger(__name__)
 
 _RANKS_PER_SECOND = 4096
 """The hosts of a job spread what all of them would do at once over one second for each so many ranks."""
+_LOOK_SECONDS = 2.0
 _HAIL_SECONDS = 1.5
 _RIVAL_SECONDS, _RIVAL_SECONDS_MAX = 4.0, 300.0
 """A leader that this host has never reached may be serving others. Each further one gets twice as long."""
@@ -115,7 +116,7 @@ class Follower(LeaderClient):
         meets_others = self._party().read_only and self._party().world_size > 1 and not is_private
         self._doubt.clear()
         while True:
-            await wait_for_event(self._doubt, LOOK_SECONDS + self._spread() if meets_others else None)
+            await wait_for_event(self._doubt, _LOOK_SECONDS + self._spread() if meets_others else None)
             if self._doubt.is_set():
                 if is_private or await self._why_silent(seat):
                     return
@@ -161,7 +162,7 @@ class Follower(LeaderClient):
             if post.seat and (silent is None or silent[0] != post):
                 silent = post, clock.now() + self._patience_with(post.seat, entry.run)
             elif silent and post.seat and clock.now() < silent[1]:
-                await asyncio.sleep(min(silent[1] - clock.now(), LOOK_SECONDS + self._spread()))
+                await asyncio.sleep(min(silent[1] - clock.now(), _LOOK_SECONDS + self._spread()))
             else:
                 await self._let_others_go_first()
                 if seat := await self._offices.take_lead(self._launch, post):

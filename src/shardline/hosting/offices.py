@@ -10,11 +10,9 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Protocol
 
-from shardline.catalog.run_log import RunLog
 from shardline.errors import ShardlineError
-from shardline.format.records import Run
 from shardline.hosting import door
-from shardline.hosting.seats import Post, ReadersPost, Seat, unpack_seat
+from shardline.hosting.seats import Post, ReadersPost, Seat
 from shardline.objects.interface import Objects
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.config import address_of
@@ -23,8 +21,7 @@ from shardline.runtime.tasks import TaskScope, cancel_all
 
 log = logging.getLogger(__name__)
 
-LOOK_SECONDS = 2.0
-"""How often a coordinator looks whether it still has its post. One that holds only snapshots writes nothing."""
+_LOOK_SECONDS = 1.0
 _TOKENS_KEPT = 4
 """For each run. A peer that has not met the newest coordinator yet still calls with an earlier one's."""
 
@@ -43,8 +40,6 @@ class Coordinators(Protocol):
 
     async def beside(self, objects: Objects, run: str, may_write: bool) -> Coordinator: ...
 
-    def is_fenced(self, run: Run, launch: str) -> bool: ...
-
 
 @dataclass
 class Office:
@@ -60,7 +55,7 @@ class Offices:
     def __init__(
         self, objects: Objects, host: str, listen: Callable[[bool], socket.socket], coordinators: Coordinators
     ) -> None:
-        """`listen` is told whether other hosts must reach the socket."""
+        """`listen` is told whether the socket is only for this host."""
         self.objects, self.coordinators = objects, coordinators
         self.tokens: defaultdict[str, dict[str, str]] = defaultdict(dict)
         """By run and key. The newest comes last."""
@@ -82,31 +77,25 @@ class Offices:
 
     async def take_lead(self, launch: LaunchId, seen: Post) -> Seat | None:
         """Return None if another agent was quicker."""
-        run_log = RunLog(self.objects, launch.run)
 
         async def begin(seat: Seat) -> Coordinator | None:
             return await self.coordinators.take_over(self.objects, launch.run, seen.term, seat.pack())
 
-        async def look() -> Seat | None:
-            return unpack_seat((await run_log.newest()).seat)
-
-        return await self._open(launch, seen.seat, begin, look)
+        return await self._open(launch, seen.seat, begin)
 
     async def host_readers(self, launch: LaunchId, post: ReadersPost, seen: Post) -> Seat | None:
         async def begin(seat: Seat) -> Coordinator | None:
             is_ours = await post.take(seen.term, seat)
             return await self.coordinators.beside(self.objects, launch.run, True) if is_ours else None
 
-        async def look() -> Seat | None:
-            return (await post.look()).seat
-
-        return await self._open(launch, seen.seat, begin, look, post.remove)
+        return await self._open(launch, seen.seat, begin, tidy=post.remove)
 
     async def host_privately(self, launch: LaunchId) -> Seat | None:
         for office in self._offices.values():
             if office.run == launch.run and office.is_private:
                 return office.seat
-        return await self._open(launch, None, lambda _: self.coordinators.beside(self.objects, launch.run, False), None)
+        begin = partial(self.coordinators.beside, self.objects, launch.run, False)
+        return await self._open(launch, None, lambda _: begin(), is_private=True)
 
     async def close(self) -> None:
         await self._background.close()
@@ -116,25 +105,24 @@ class Offices:
         launch: LaunchId,
         predecessor: Seat | None,
         begin: Callable[[Seat], Awaitable[Coordinator | None]],
-        look: Callable[[], Awaitable[Seat | None]] | None,
+        is_private: bool = False,
         tidy: Callable[[], Awaitable[None]] | None = None,
     ) -> Seat | None:
         """With its predecessor's token, a coordinator spares all hosts a new proof."""
         token = (predecessor and self.tokens[launch.run].get(predecessor.key)) or door.new_token()
         with contextlib.ExitStack() as stack:
             # These listen before the storage names them, so that a quick caller waits and is not refused.
-            main, entrance = (stack.enter_context(contextlib.closing(self._listen(bool(look)))) for _ in range(2))
+            main, entrance = (stack.enter_context(contextlib.closing(self._listen(is_private))) for _ in range(2))
             places = address_of(main), address_of(entrance)
             seat = Seat(clock.new_name(8), *places, door.key_of(token), self._host, launch.token)
             if not (coordinator := await begin(seat)):
                 return None
             self.keep_token(launch.run, token)
-            self._offices[seat] = office = Office(launch.run, seat, is_private=not look)
+            self._offices[seat] = office = Office(launch.run, seat, is_private)
             jobs = [
                 partial(coordinator.serve, main, token),
                 partial(door.keep_door, entrance, self.objects, launch.run, seat, token),
                 partial(self._while_needed, office, coordinator, tidy),
-                *([partial(_while_seated, seat, look)] if look else []),
             ]
             self._background.spawn(self._run(launch.run, seat, jobs, stack.pop_all()))
         return seat
@@ -158,15 +146,8 @@ class Offices:
     async def _while_needed(
         self, office: Office, coordinator: Coordinator, tidy: Callable[[], Awaitable[None]] | None
     ) -> None:
-        await asyncio.sleep(LOOK_SECONDS)
+        await asyncio.sleep(_LOOK_SECONDS)
         while office.users or not coordinator.is_idle():
-            await asyncio.sleep(LOOK_SECONDS)
+            await asyncio.sleep(_LOOK_SECONDS)
         if tidy:
             await tidy()
-
-
-async def _while_seated(seat: Seat, look: Callable[[], Awaitable[Seat | None]]) -> None:
-    """An error ends the office too, so that a host which still reaches the storage can take it."""
-    await asyncio.sleep(LOOK_SECONDS)
-    while await look() == seat:
-        await asyncio.sleep(LOOK_SECONDS)
