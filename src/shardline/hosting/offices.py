@@ -11,6 +11,7 @@ from functools import partial
 from typing import Any, Protocol
 
 from shardline.errors import ShardlineError
+from shardline.format.records import Run
 from shardline.hosting import door
 from shardline.hosting.seats import Post, ReadersPost, Seat
 from shardline.objects.interface import Objects
@@ -39,6 +40,8 @@ class Coordinators(Protocol):
     async def take_over(self, objects: Objects, run: str, seen_term: int, seat: str) -> Coordinator | None: ...
 
     async def beside(self, objects: Objects, run: str, may_write: bool) -> Coordinator: ...
+
+    def is_fenced(self, run: Run, launch: str) -> bool: ...
 
 
 @dataclass

@@ -58,7 +58,8 @@ def restore_with(fault: Fault, seed: int = 0, is_warm: bool = False) -> Seen:
                 seen.checkpoints_read += len(message.blocks) / message.fragment.segment.k / BLOCKS
             seen.wide_requests += isinstance(message, GetBlocks) and len(message.segments.placements) > 1
             for host in (host for host in cluster.hosts if cluster.is_alive(f"agent@{host}")):
-                seen.most_held = max(seen.most_held, cluster.agent(host)[1]._context.peer_server._cache.size)
+                (context,) = cluster.agent(host)[1]._leaders.contexts()
+                seen.most_held = max(seen.most_held, context.peer_server._cache.size)
 
         writers = start(Action("save"), 8)
         assert await writers.changed.until(lambda: writers.is_over, 60)
