@@ -122,7 +122,7 @@ class Offices:
                 return None
             self.keep_token(launch.run, token)
             self._offices[seat] = office = Office(launch.run, seat, is_private)
-            jobs = [
+            jobs: list[Callable[[], Coroutine[Any, Any, None]]] = [
                 partial(coordinator.serve, main, token),
                 partial(door.keep_door, entrance, self.objects, launch.run, seat, token),
                 partial(self._while_needed, office, coordinator, tidy),

@@ -1,0 +1,1 @@
+"""Tests of a folder and a bucket as the store, on real processes."""
