@@ -10,7 +10,7 @@ from shardline.agent.save.keeping import FoundPart
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import WorkerChannel
-from shardline.errors import AuthenticationError, CatalogLostError, InternalError, ShardlineError, VersionError
+from shardline.errors import AuthenticationError, CatalogLostError, InternalError, LaunchError, ShardlineError, VersionError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
@@ -81,7 +81,7 @@ class HostLaunch:
         self.saves = HostSaves(launch, context, self._admitted, self.report_status)
         self._background = TaskScope()
         self._reach = NodeReach(context.client)
-        self._partner = ""
+        self._partners: list[str] = []
         self._last_commit_at = clock.now()
         self._refusals_told = self._statuses_sent = 0
         self._forgotten_until = -1, 0
@@ -130,6 +130,11 @@ class HostLaunch:
 
     def add(self, member: LaunchMember, channel: WorkerChannel) -> Worker:
         self.workers[member.nonce] = worker = Worker(member, channel)
+        others = (each.member for each in self.present() if each.member.rack and not each.refusal)
+        other = next((each for each in others if each.rack != member.rack), None)
+        if member.rack and other and not member.epoch:
+            ranks = f"Rank {member.rank} is in rack {member.rack!r}, and rank {other.rank} in {other.rack!r}"
+            worker.refusal = Failure.of(LaunchError(f"{ranks}, but both are on host {self._context.host!r}."))
         self.report_status(urgently=len(self.workers) == member.world_size)
         return worker
 
@@ -266,7 +271,7 @@ class HostLaunch:
             asked_at, time_counts = clock.now(), False
             try:
                 watched = await self._context.leader.call(watch, Watched, held_seconds=hold)
-                self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
+                self.view, self._partners, self.trouble = watched.view or old, watched.partners, None
                 answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
                 received_at = clock.now()
                 if watched.view:
@@ -344,11 +349,12 @@ class HostLaunch:
         self.saves.conclude_saves(view)
         successor = view.successor if self._context.warm_address else None
         news = LaunchNews(view.snapshot_commit, view.commit_failure, successor, str(self.trouble or view.hindrance))
+        news.held_back = view.held_back
         for worker in self.present():
             if worker.news != news:
                 worker.news = news
                 worker.channel.send(news)
-        self.saves.follow(view, self._partner)
+        self.saves.follow(view, self._partners)
 
     def _fail_stranded_saves(self) -> None:
         def reason(attempt: Attempt) -> str:

@@ -73,6 +73,8 @@ class Agent:
         host: str,
         folders: Folders | None = None,
     ) -> None:
+        self.rack = ""
+        """For the workers that name none."""
         self._store, self._token = store, token
         self._is_service = self._is_relieved = False
         self._peer_listener = peer_listener
@@ -117,7 +119,7 @@ class Agent:
         await self._context.room.close()
 
     def listen_later(self, listen: Callable[[], socket.socket]) -> None:
-        """Keep trying to listen for peers. While one host does not, no snapshot of its jobs is held on any host."""
+        """Keep trying to listen for peers. Until then another host must take this one's mirror, if there is one."""
 
         async def run() -> None:
             while not self._peer_listener:
@@ -245,6 +247,7 @@ class Agent:
     async def _converse(self, channel: WorkerChannel, hello: api.Hello, messages: Messages) -> None:
         channel.send(api.Greeting(self._is_service))
         launch = self._launch(hello.launch)
+        hello.member.rack = hello.member.rack or self.rack
         worker = launch.add(hello.member, channel)
         worker.clock_offset = hello.clock_offset
         conversation = Conversation(self._context, self._batches, launch, worker)

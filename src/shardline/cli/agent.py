@@ -22,11 +22,15 @@ from shardline.errors import InvalidInputError, UnavailableError
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import token_from_environment
 from shardline.rpc.host_address import folder_name
+from shardline.rpc.racks import named_rack
 
 
 def agent(
     store: Store,
     host: Annotated[str, typer.Option(help="The `host` of the workers to serve.")] = socket.gethostname(),
+    rack: Annotated[
+        str | None, typer.Option(help="The rack of this host, for workers that name none. By default SHARDLINE_RACK.")
+    ] = None,
     idle_seconds: Annotated[
         float, typer.Option(envvar="SHARDLINE_AGENT_IDLE_SECONDS", help="Exit after this long with no workers.")
     ] = 300,
@@ -70,6 +74,7 @@ def agent(
     """
     begin_logging(log_format)
     token = job_token(token_from_environment())
+    rack = named_rack(rack)
     folders = _folders(folder_name(store, host, token), memory_dir, spill_dir)
     listener, peer_listener = claim_host(store, host, token, is_service=stay), None
     if peer_ports != "off":
@@ -79,6 +84,7 @@ def agent(
             logging.warning("This host cannot mirror snapshots or share blocks yet, and will keep trying. %s", error)
     freeing.start()
     role = Agent(store, token, peer_listener, warm, host, folders)
+    role.rack = rack
 
     async def run() -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)

@@ -198,6 +198,8 @@ class LaunchNews(Message):
     successor: Successor | None = None
     outage: str = ""
     """Why the store does not serve this host, if so."""
+    held_back: str = ""
+    """As in `LaunchView`."""
 
 
 class Fenced(Message):

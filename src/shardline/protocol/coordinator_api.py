@@ -31,6 +31,7 @@ WorldSize = Annotated[int, msgspec.Meta(ge=1, le=WORLD_SIZE_MAX)]
 Seconds = Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)]
 """The bounds also reject NaN, on which no timer would ever fire."""
 PeerAddress = Annotated[str, msgspec.Meta(max_length=300)]
+Name = Annotated[str, msgspec.Meta(max_length=NAME_LENGTH_MAX)]
 
 
 class LaunchId(msgspec.Struct, frozen=True, array_like=True):
@@ -69,6 +70,10 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """It has left only since its connection failed, so it will call again unless it dies first."""
     awaits_rescue: bool = True
     """False for `verify`, which only looks at what is committed, and so need not wait for another launch's work."""
+    rack: Name = ""
+    """As the worker names it, or else its agent."""
+    switch: Name = ""
+    """From the scheduler. It stands in for a rack that nobody has named."""
 
 
 class UploadGrant(msgspec.Struct, frozen=True):
@@ -141,7 +146,8 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     status: SnapshotStatus | None = None
     is_mirror: bool = False
     """Whether the ranks belong to another host, and this host only holds a mirror of their part."""
-    has_mirror_failed: bool = False
+    failed_partners: list[PeerAddress] = []
+    """Those to which this host could not mirror its part."""
     is_urgent: bool = False
     """The agent has been told to stop, and waits for this save or snapshot to be committed."""
     stall_seconds: float = 0
@@ -175,7 +181,7 @@ class HostStatus(Message):
     """The step asked for, by the restore's number."""
     layouts: dict[bytes, bytes] = {}
     asks_who_is_absent: bool = False
-    host: Annotated[str, msgspec.Meta(max_length=NAME_LENGTH_MAX)] = ""
+    host: Name = ""
     """The agent's name, for people to read."""
     rewinds: set[Natural] = set()
     """Those of `restores` that also make their step the latest."""
@@ -330,13 +336,15 @@ class LaunchView(msgspec.Struct):
     """As in the launch's record. It tells a new agent whether the parts that it has found are of this launch."""
     hindrance: str = ""
     """What the restore in `awaits_upload` waits for, unless that is making progress."""
+    held_back: str = ""
+    """A sentence that names the hosts which hold the launch's snapshots back, if any do."""
 
 
 class Watched(Message):
     view: LaunchView | None
     """None if nothing has changed."""
-    partner: str = ""
-    """The address to which this host must send its part of the snapshot named in `view.mirroring`."""
+    partners: list[str] = []
+    """The addresses that this host must try in turn with its part of the snapshot named in `view.mirroring`."""
     answered_at: float = 0
     """By the leader's clock."""
     time_counts: bool = False

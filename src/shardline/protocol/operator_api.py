@@ -35,6 +35,8 @@ ProblemCode = Literal[
     "records_set_aside",
     "large_record",
     "drain_waits",
+    "slow_host",
+    "uneven_racks",
 ]
 """Causes come before their effects. Scripts rely on these names, and docs/operations.md explains each."""
 

@@ -33,6 +33,7 @@ from shardline.protocol.messages import Done
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import parse_store, token_from_environment
+from shardline.rpc.racks import named_rack, slurm_switch
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.choosing import Chooser
 from shardline.worker.continuity import InvalidSaveError
@@ -120,6 +121,8 @@ class Checkpointer:
     launch: a name that is equal on all ranks and new for each start of the job. Once a launch has saved, older launches
         can commit nothing more.
     host: the name under which workers share an agent; by default, the machine's name.
+    rack: what fails together among the hosts. No part of a held snapshot has both copies in one. By default it is
+        `SHARDLINE_RACK`, of the worker or else of its agent, and then the switch in `SLURM_TOPOLOGY_ADDR`.
     read_only: the launch may only restore, and does not disturb a job that is saving the run.
     overwrite: lets the first save do something other than continue the run, such as begin it again.
     keep_last: how many of the newest checkpoints retention keeps. A new run keeps 3.
@@ -143,6 +146,7 @@ class Checkpointer:
         world_size: int,
         launch: str,
         host: str | None = None,
+        rack: str | None = None,
         # This lets a launch read beside a running job, which it can never fence. It is off because a trainer must save.
         # Turn it on in an evaluator. Its gain was not measured. See journal/jobs-and-runs.md.
         read_only: bool = False,
@@ -185,7 +189,7 @@ class Checkpointer:
         member.keep_hourly = _if_named("keep_hourly", keep_hourly, _PERIODS)
         member.keep_daily = _if_named("keep_daily", keep_daily, _PERIODS)
         member.commit_every, member.mirror = _seconds("commit_every", commit_every), bool(mirror)
-        member.save_deadline = self._save_deadline
+        member.save_deadline, member.rack, member.switch = self._save_deadline, named_rack(rack), slurm_switch()
         self._may_differ = patterns = Patterns("may_differ", may_differ)
         token = job_token(token_from_environment())
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start

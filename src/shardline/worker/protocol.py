@@ -165,6 +165,8 @@ class WorkerProtocol:
             case api.Uploading(attempt) if flight := self.flights.find(attempt):
                 flight.has_all_ranks = True
             case api.LaunchNews():
+                if news.held_back not in ("", self._news.held_back):
+                    log.warning("%s A lost host would cost the steps since the last one that is held.", news.held_back)
                 unheard, self._news = self.unheard_commits(news), news
                 for outcome in unheard:
                     self._hear_background_commit(outcome, wall_time)

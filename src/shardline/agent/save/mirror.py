@@ -10,7 +10,9 @@ from shardline.agent.save.room import Room
 from shardline.agent.save.sealed import InMemory, SealedPart
 from shardline.agent.save.state import HostSaveState, StateOnHost
 from shardline.errors import DataLossError, NotFoundError, UnavailableError
+from shardline.format.records import Attempt
 from shardline.limits import ARENAS, BLOCK_BYTES, MIB, QUEUED_SECONDS
+from shardline.plan.partners import MIRRORS_MAX
 from shardline.protocol.coordinator_api import LaunchId, SnapshotStatus
 from shardline.protocol.messages import Done
 from shardline.protocol.peer_api import BeginMirror, PutMirror
@@ -47,7 +49,7 @@ async def send(client: Client, launch: LaunchId, status: SnapshotStatus, part: S
 
 
 class Mirrors:
-    """The parts that this host holds for others. They take at most as many arenas as a worker has."""
+    """The parts that this host holds for others. They are of at most as many snapshots as a worker has arenas."""
 
     def __init__(self, room: Room) -> None:
         self.parts: list[HostSaveState] = []
@@ -58,7 +60,7 @@ class Mirrors:
         """How many pieces have yet to arrive intact."""
         self._landing = Counter[Arena]()
         """How many pieces are being received into each arena, whose part may have been dropped meanwhile."""
-        self._needless = deque[int](maxlen=ARENAS)
+        self._needless = deque[int](maxlen=ARENAS * MIRRORS_MAX)
         """The seals of parts that were here already when a new leader had them sent again."""
         self._allocated = WeakKeyDictionary[Arena, int]()
         """How much of each arena a complete part has filled. Allocating that again would still visit every page."""
@@ -82,14 +84,14 @@ class Mirrors:
         if self._keep_or_drop_rivals(request):
             self._needless.append(seal.id)
             return True
-        if not await self._dropped.until(lambda: len(self.parts) < ARENAS, _ROOM_SECONDS):
-            raise UnavailableError(f"The partner holds {ARENAS} mirrors already.")
+        if not await self._dropped.until(lambda: len(self._per_snapshot().keys() - {attempt}) < ARENAS, _ROOM_SECONDS):
+            raise UnavailableError(f"The partner holds mirrors of {ARENAS} snapshots already.")
         part, arena = HostSaveState(attempt, is_mirror=True), self._take_arena(seal.size, len(seal.summary.ranks))
         arena.begin_overwriting()
         checksums = np.zeros(-(-seal.size // BLOCK_BYTES), np.uint64)
         part.sealed, part.status = SealedPart(seal, InMemory.end_to_end(arena, seal.size), checksums), request.status
         self.parts.append(part)
-        self._needless = deque((each for each in self._needless if each != seal.id), ARENAS)
+        self._needless = deque((each for each in self._needless if each != seal.id), self._needless.maxlen)
         self._unsent[part] = set(_pieces(seal.size))
         self._lacking[part] = len(self._unsent[part])
         return self._finish_if_complete(part)
@@ -126,7 +128,7 @@ class Mirrors:
         """Take a complete part that an earlier agent has left, unless this one has a mirror of those ranks by now."""
         if is_new := not any(each.attempt == part.attempt and each.ranks == part.ranks for each in self.parts):
             self.parts.append(part)
-            del self._spare[max(ARENAS - len(self.parts), 0) :]
+            del self._spare[max(self._arenas_max() - len(self.parts), 0) :]
         return is_new
 
     def drop(self, part: HostSaveState) -> None:
@@ -161,8 +163,16 @@ class Mirrors:
 
         A first mirror can run out of time because of its page faults. In a new arena, each retry would do so too.
         """
-        if arena not in self._landing and len(self.parts) + len(self._spare) < ARENAS and self._room.may_reuse(arena):
+        if arena not in self._landing and self._room.may_reuse(arena):
             self._spare.append(arena)
+        del self._spare[max(self._arenas_max() - len(self.parts), 0) :]
+
+    def _per_snapshot(self) -> Counter[Attempt]:
+        return Counter(each.attempt for each in self.parts)
+
+    def _arenas_max(self) -> int:
+        """A host has several parts of one snapshot if the racks are uneven, or if another host takes none."""
+        return ARENAS * max(self._per_snapshot().values(), default=1)
 
     def _finish_if_complete(self, part: HostSaveState) -> bool:
         if is_complete := part.state is StateOnHost.STAGING and not self._lacking[part]:

@@ -68,7 +68,7 @@ class HostSaves:
         self._members = members
         self._report_status = report_status
         self._view: LaunchView | None = None
-        self._partner = ""
+        self._partners: list[str] = []
         self._uploader = Uploader(context, launch, lambda: self._view.nodes if self._view else NodeSet({}, 0))
         self._background = TaskScope()
         self._layout: HostLayout | None = None
@@ -192,8 +192,8 @@ class HostSaves:
         """Call this before sending the news of a snapshot's commit, so that the workers hear of commits in order."""
         self._conclude_decided(view, snapshots=False)
 
-    def follow(self, view: LaunchView, partner: str) -> None:
-        self._view, self._partner = view, partner
+    def follow(self, view: LaunchView, partners: list[str]) -> None:
+        self._view, self._partners = view, partners
         for found in self.keeper.take_found(view.roster):
             self._adopt(found)
         # Return old arenas before announcing outcomes, so that a rank which waits for an outcome then has a free arena.
@@ -326,14 +326,17 @@ class HostSaves:
                 await mirror.send(self._context.client, self._launch, part.status, part.sealed, partner)
             except Exception as error:
                 log.warning("Step %d was not mirrored to %s. %s", part.attempt.step, partner, _explain(error))
-                part.has_mirror_failed = True
+                part.failed_partners.append(partner)
+                part.partner, part.mirroring = "", None
                 self._report_status(True)
+                self._follow_mirror(part, self._view or view)
 
-        partner = self._partner
+        untried = [each for each in self._partners if each and each not in part.failed_partners]
         if view.mirroring != part.attempt or part.is_mirror or not part.status:
             if part.status and part.status.outcome:  # otherwise a new leader may yet count it
                 part.stop_mirroring()
-        elif partner and partner != part.partner and part.sealed:
+        elif untried and part.partner not in untried and part.sealed:
+            partner = untried[0]
             self.keeper.keep([part])
             part.stop_mirroring()
             part.partner, part.mirroring = partner, self._background.spawn(run())

@@ -90,7 +90,7 @@ class HostSaveState:
         self.spilling: asyncio.Task[None] | None = None
         self.partner = ""
         self.mirroring: asyncio.Task[None] | None = None
-        self.has_mirror_failed = False
+        self.failed_partners: list[str] = []
 
     @property
     def deadline(self) -> float:
@@ -172,7 +172,6 @@ class HostSaveState:
     def let_go_of_arenas(self, instead: OnDisk | Lost) -> None:
         """Its workers have gone, and its bytes are elsewhere or of no more use."""
         self.stagings = {rank: each._replace(arena=None) for rank, each in self.stagings.items()}
-        self.has_mirror_failed |= bool(self.mirroring and not self.mirroring.done())
         self.stop_mirroring()
         self._remove_files()
         if self.sealed:
@@ -258,7 +257,7 @@ class HostSaveState:
             failure=self.failure,
             status=self.status,
             is_mirror=self.is_mirror,
-            has_mirror_failed=self.has_mirror_failed,
+            failed_partners=list(self.failed_partners),
             is_urgent=is_urgent,
             fingerprints=None if self.status else self.fingerprints,
             sealed_for=self.sealed_for,

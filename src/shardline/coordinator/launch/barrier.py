@@ -45,6 +45,13 @@ class Part:
     """Each holder's last. A partner keeps repeating that of an earlier upload, which must not hide the owner's."""
     fingerprints: Fingerprints | None = None
     sealed_for: dict[PartHolder, bytes] = field(default_factory=dict)
+    failed_partners: dict[int, list[str]] = field(default_factory=dict)
+    """By agent, the addresses to which it could not mirror the part."""
+
+    @property
+    def owners(self) -> list[int]:
+        """The agents of the part's own host. There are several if one has replaced another."""
+        return [each.agent for each in self.holders if not each.is_mirror]
 
     def report_of(self, upload: UploadGrant | None) -> UploadResult | None:
         return next((each for each in self.reports.values() if each.upload == upload), None)
@@ -97,6 +104,8 @@ class SaveBarrier:
         if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
             part.holders.add(holder)
             part.fingerprints, part.sealed_for[holder] = save.fingerprints, save.sealed_for
+            if save.failed_partners:
+                part.failed_partners[agent] = save.failed_partners
             if save.report:
                 part.reports[holder] = save.report
 
@@ -161,16 +170,15 @@ class SaveBarrier:
 
     def is_sealed(self, with_mirrors: bool) -> bool:
         """Whether every part has a sealed copy. A host mirrors only what it has sealed, so a mirror speaks for both."""
+        return all(map(self.has_mirror if with_mirrors else self._sealed_holders, self.parts.values()))
 
-        def is_ready(part: Part) -> bool:
-            holders = self.able_holders(part)
-            sealed = [each for each in holders if part.sealed_for[each] == self.plan_digest()]
-            if not with_mirrors:
-                return bool(sealed)
-            # An agent that has replaced a dead one holds the same arenas, so two holders need not be two copies.
-            return any(each.is_mirror for each in sealed) and not all(each.is_mirror for each in holders)
+    def has_mirror(self, part: Part) -> bool:
+        """An agent that has replaced a dead one holds the same arenas, so two holders need not be two copies."""
+        is_on_own_host = not all(each.is_mirror for each in self.able_holders(part))
+        return is_on_own_host and any(each.is_mirror for each in self._sealed_holders(part))
 
-        return all(map(is_ready, self.parts.values()))
+    def _sealed_holders(self, part: Part) -> list[PartHolder]:
+        return [each for each in self.able_holders(part) if part.sealed_for[each] == self.plan_digest()]
 
     def seconds_awaited(self, now: float) -> float:
         """How long the leader has waited for this save, leaving out the time for which it was stalled itself."""

@@ -11,7 +11,7 @@ from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.snapshots import Schedule
 from shardline.coordinator.records import rules
-from shardline.format.records import SaveOutcome
+from shardline.format.records import Attempt, SaveOutcome
 from shardline.protocol.coordinator_api import (
     HostSave,
     HostStatus,
@@ -54,6 +54,8 @@ class Intake:
         for number, refusal in enumerate(map(SaveOutcome.abridged, host_status.refusals)):
             if refusal.attempt in decided or refusal.attempt in self._ledger.endings:
                 continue
+            if refusal.status == "skipped" and refusal.attempt.is_snapshot:
+                self._note_skip(refusal.attempt, now)
             if refusal.attempt in self._ledger.live or (
                 refusal.status == "failed" and number >= host_status.old_refusals
             ):
@@ -90,17 +92,22 @@ class Intake:
             return msgspec.structs.replace(outcome, is_invalid=False)
         return outcome
 
+    def _note_skip(self, attempt: Attempt, now: float) -> None:
+        for each in self._ledger.snapshots():
+            if not each.outcome and each.attempt.step < attempt.step:
+                each.is_overtaken = True
+                self._schedule.note_skip(now)
+
     def _add(self, host_save: HostSave, agent: int, now: float) -> None:
         save = self._ledger.enter(host_save.attempt, now, host_save.seconds_left)
         save.barrier.add(host_save, agent, now)
-        save.has_mirror_failed |= host_save.has_mirror_failed
         if save.is_snapshot and host_save.failure and host_save.failure.serial is None:
             self._missing.part_lost_at = now
         if host_save.is_urgent:
             save.stopping_agents.add(agent)
         if host_save.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
             if save.state is StateOnLeader.COLLECTING:
-                save.sequence = host_save.status.sequence
+                save.sequence, save.is_inherited = host_save.status.sequence, True
                 save.move(StateOnLeader.STAGED)
                 self._schedule.note_snapshot(now)
             save.outcome = "held" if host_save.status.outcome == "held" else save.outcome or host_save.status.outcome

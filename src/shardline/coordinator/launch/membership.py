@@ -48,6 +48,8 @@ class Membership:
         self.restores_done = 0
         """The highest that any member has reported."""
         self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
+        self.slow_agents: set[int] = set()
+        """Those that have fallen behind the others in sending their part, and have not kept up with a mirror since."""
         self._agents: dict[int, _Agent] = {}
         self._agent_of: dict[int, int] = {}
         """By rank."""
@@ -167,6 +169,28 @@ class Membership:
 
     def address(self, agent: int) -> str:
         return self._agents[agent].address if agent in self._agents else ""
+
+    def rack_of(self, ranks: Iterable[int]) -> str:
+        """The rack of the host that has these ranks, or "" if nobody has named it."""
+        members = [self.members[rank] for rank in ranks if rank in self.members]
+        return max((each.rack for each in members), default="") or max((each.switch for each in members), default="")
+
+    def racks(self) -> list[tuple[str, str]]:
+        """Each host's name and rack."""
+        return [(self.hosts[ranks[0]], self.rack_of(ranks)) for ranks in self._ranks_by_agent().values()]
+
+    def silent_hosts(self, now: float, seconds: float) -> list[str]:
+        """The names of the hosts that have been silent for that long, while no worker has left and others are heard."""
+        silent = {agent for agent in self._agents if not self.is_replaced(agent) and self.silence(agent, now) > seconds}
+        if not silent or self.departed or not self.hears_a_host(now):
+            return []
+        return [self.hosts[ranks[0]] for agent, ranks in self._ranks_by_agent().items() if agent in silent]
+
+    def _ranks_by_agent(self) -> dict[int, list[int]]:
+        ranks: dict[int, list[int]] = {}
+        for rank in sorted(self._agent_of.keys() & self.members.keys()):
+            ranks.setdefault(self._agent_of[rank], []).append(rank)
+        return ranks
 
     def heard_ranks(self, since: float) -> set[int]:
         """The ranks whose workers have shown since then that they are alive."""

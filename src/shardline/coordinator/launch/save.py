@@ -90,7 +90,10 @@ class LeaderSave:
     refusal: SaveOutcome | None = None
     """A host or a worker has given it up for good."""
     outcome: SnapshotOutcome | None = None
-    has_mirror_failed: bool = False
+    is_inherited: bool = False
+    """An earlier leader has found it whole."""
+    is_overtaken: bool = False
+    """The job has skipped a later snapshot while this one had no outcome."""
     stopping_agents: set[int] = field(default_factory=set)
     """The agents that hold a part of it, and have been told to stop."""
     holds_up_since: float = math.inf
@@ -151,8 +154,7 @@ class LeaderSave:
         """Whether the upload of this part, which is not reported yet, has fallen behind the others."""
         if not (self.pace and self.plan and (share := self.plan.assignments.get(digest))):
             return False
-        owners = (each.agent for each in self.barrier.parts[digest].holders if not each.is_mirror)
-        sent = max((self.bytes_uploaded.get(each, 0) for each in owners), default=0)
+        sent = max((self.bytes_uploaded.get(each, 0) for each in self.barrier.parts[digest].owners), default=0)
         return now - self.upload_began > self.pace.seconds_allowed(share.size, sent)
 
     def lost_ranks(self, now: float, seconds: float = LOST_HOST_SECONDS) -> set[int]:

@@ -11,6 +11,7 @@ from shardline.coordinator.launch.commit import compare_copies
 from shardline.coordinator.launch.intake import Intake
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.mirroring import Mirroring
 from shardline.coordinator.launch.missing import Missing
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader, failure_of
@@ -36,7 +37,7 @@ class Saves:
         """`wake` has `advance` called soon."""
         self.membership = membership
         self.wake = wake
-        self.mirroring = snapshots.Mirroring(membership)
+        self.mirroring = Mirroring(membership)
         self.schedule = schedule = snapshots.Schedule(membership, clock.now())
         self._planner = planner = Planner()
         self.ledger = ledger = Ledger(launch, membership, context)
@@ -70,6 +71,12 @@ class Saves:
             )
             for each in self.ledger.snapshots()
         ]
+
+    def laggards(self, now: float) -> dict[str, str]:
+        """By name, the hosts that hold the snapshots of a running job back, and how."""
+        record, membership = self.ledger.record, self.membership
+        is_running = not (membership.departed or rules.why_fenced(self.ledger.run, record))
+        return self.mirroring.laggards(now) if record.takes_snapshots and is_running else {}
 
     async def advance(self, fenced: str) -> None:
         for save in list(self.ledger.live.values()):

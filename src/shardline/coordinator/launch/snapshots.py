@@ -1,4 +1,4 @@
-"""Decides what becomes of a launch's snapshots: which is mirrored, which are kept, and which is committed when.
+"""Decides what becomes of a launch's snapshots: which are kept, and which is committed when.
 
 Nothing here does I/O, and the time is passed in. Lists of snapshots hold only fully staged ones, oldest first.
 """
@@ -8,79 +8,13 @@ from collections.abc import Sequence
 
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
-from shardline.format.records import Attempt
-from shardline.limits import FALLBACK_SECONDS, LOST_HOST_SECONDS, SILENT_MIRROR_SECONDS
-from shardline.protocol.coordinator_api import SnapshotOutcome
+from shardline.limits import FALLBACK_SECONDS
 
-_MIRROR_SECONDS = 60.0
-"""A snapshot that is not mirrored by then is only staged. A mirror takes about 10 s at 25 Gbit/s."""
 _HUNG_SECONDS_MIN, _HUNG_GAPS = 30.0, 4
 """A job counts as hung after no snapshot for that many seconds, and for that many times its longest recent gap."""
 _RETRY_SECONDS_MAX = 300.0
 _REQUESTED_RETRY_SECONDS_MAX = 30.0
 """A commit that somebody needs is tried at least this often, so that it follows soon after the end of any trouble."""
-
-
-class Mirroring:
-    """Has one snapshot at a time copied around a ring of the hosts, so that each holds exactly one other's part."""
-
-    def __init__(self, membership: Membership) -> None:
-        self.attempt: Attempt | None = None
-        self.partners: dict[int, str] = {}
-        """For each agent that must mirror its part of that snapshot, the address to send it to."""
-        self._membership = membership
-        self._failures = 0
-
-    def advance(self, snapshots: Sequence[LeaderSave], now: float) -> list[LeaderSave]:
-        """Give the snapshots their outcomes, and return those that have just got one."""
-        pending = [each for each in snapshots if each.outcome is None]
-        # A deposed leader may have decided a later snapshot, and let the hosts drop those before it. We would wait in
-        # vain for the mirrors of those.
-        decided = max((each.sequence for each in snapshots if each.outcome and each.is_sound), default=0)
-        for snapshot in pending:
-            snapshot.outcome = self._outcome(snapshot, now) or ("staged" if snapshot.sequence < decided else None)
-            self._failures += snapshot.outcome == "staged" and snapshot.attempt == self.attempt
-        undecided = (each for each in pending if not each.outcome and each.barrier.is_complete)
-        following = next(filter(self._needs_mirrors, undecided), None)
-        if following is None:
-            self.attempt, self.partners = None, {}
-        elif following.attempt != self.attempt:
-            self.attempt, self.partners = following.attempt, self._ring(following, now)
-        return [each for each in pending if each.outcome]
-
-    def _outcome(self, snapshot: LeaderSave, now: float) -> SnapshotOutcome | None:
-        barrier, membership = snapshot.barrier, self._membership
-        if barrier.why_withdrawn:
-            return "staged"
-        if not barrier.is_complete:  # the hosts have yet to tell a new leader of it
-            return "staged" if barrier.seconds_awaited(now) > LOST_HOST_SECONDS else None
-        if barrier.is_sealed(self._needs_mirrors(snapshot)):
-            return "held" if membership.wants_mirror else "staged"
-        if self._needs_mirrors(snapshot):
-            is_silent = any(membership.silence(agent, now) > SILENT_MIRROR_SECONDS for agent in self.partners)
-            is_stuck = snapshot.attempt == self.attempt and (is_silent or not self.partners)
-        else:
-            is_stuck = bool(barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
-        is_late = now - barrier.began > _MIRROR_SECONDS
-        return "staged" if snapshot.has_mirror_failed or barrier.failures or is_stuck or is_late else None
-
-    def _needs_mirrors(self, snapshot: LeaderSave) -> bool:
-        return self._membership.wants_mirror and len(snapshot.barrier.parts) > 1
-
-    def _ring(self, snapshot: LeaderSave, now: float) -> dict[int, str]:
-        """Partners are half the job apart, and so seldom in one rack. After a failure, every host gets another.
-
-        There is no ring if some part is only on a mirror, or if some agent takes no connections from its peers.
-        """
-        barrier, membership, senders = snapshot.barrier, self._membership, []
-        for digest in barrier.layout_digests():
-            agents = [each.agent for each in barrier.parts[digest].holders if not each.is_mirror]
-            if not (agents := [agent for agent in agents if membership.address(agent)]):
-                return {}
-            senders.append(min(agents, key=lambda agent: (membership.silence(agent, now), agent)))
-        count = len(senders)
-        shift = 1 + (count // 2 - 1 + self._failures % max(3, count // 4)) % max(count - 1, 1)
-        return {agent: membership.address(senders[(at + shift) % count]) for at, agent in enumerate(senders)}
 
 
 class Schedule:
@@ -113,6 +47,10 @@ class Schedule:
     def note_snapshot(self, now: float) -> None:
         if self._last_snapshot is not None:
             self._gaps.append(now - self._last_snapshot)
+        self._last_snapshot = now
+
+    def note_skip(self, now: float) -> None:
+        """A job that skips snapshots while it waits for a mirror does not hang."""
         self._last_snapshot = now
 
     def note_commit(self, sequence: int, began: float) -> None:

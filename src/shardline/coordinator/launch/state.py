@@ -10,6 +10,7 @@ import msgspec
 
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.mirroring import describe_laggards
 from shardline.coordinator.launch.owners import OwnerAssignment, linger_seconds
 from shardline.coordinator.launch.rescue import Launches, Rescue
 from shardline.coordinator.launch.saves import Saves
@@ -80,7 +81,7 @@ class LaunchState:
         self._is_known_to_hosts = self._has_had_workers = self._is_watched = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
-        self._partners: dict[int, str] = {}
+        self._partners: dict[int, list[str]] = {}
         if self._launch:
             self.saves.resume()
         self._view = self._look(clock.new_id(), 0)
@@ -165,9 +166,9 @@ class LaunchState:
 
         has_changed = await self._changed.until(differs, hold)
         self._membership.hear_agent(watch.agent, clock.now())
-        partner = self._partners.get(watch.agent, "")
+        partners = self._partners.get(watch.agent, [])
         view = self._view if has_changed else None
-        return Watched(view, partner, clock.now(), self.saves.timekeeper.time_counts)
+        return Watched(view, partners, clock.now(), self.saves.timekeeper.time_counts)
 
     async def demand(self, demand: Demand) -> Owners:
         owner_assignment = self._owner_assignment(demand.restore.number)
@@ -359,6 +360,7 @@ class LaunchState:
             awaits_upload=self._awaits_rescue or bool(self._why_restores_wait()),
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
+            held_back=describe_laggards(self.saves.laggards(clock.now())),
             fallbacks=parts_for_partners(opened, self._membership, clock.now())
             if opened and upload and opened.is_snapshot
             else [],
