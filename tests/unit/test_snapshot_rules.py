@@ -4,8 +4,8 @@ import pytest
 
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
-from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.mirroring import Mirroring
+from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.snapshots import needless
 from shardline.format.records import Attempt, SaveOutcome
 from shardline.protocol.coordinator_api import HostSave, SnapshotOutcome, UploadGrant, UploadResult

@@ -10,7 +10,14 @@ from shardline.agent.save.keeping import FoundPart
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import WorkerChannel
-from shardline.errors import AuthenticationError, CatalogLostError, InternalError, LaunchError, ShardlineError, VersionError
+from shardline.errors import (
+    AuthenticationError,
+    CatalogLostError,
+    InternalError,
+    LaunchError,
+    ShardlineError,
+    VersionError,
+)
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS

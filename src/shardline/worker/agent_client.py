@@ -294,6 +294,8 @@ class AgentClient:
         elif isinstance(message, api.LaunchNews):
             for outcome in self.protocol.unheard_commits(message):
                 self.trouble_log.write(outcome, "background commit")
+            if trouble := self.protocol.unheard_trouble(message):
+                log.warning("%s A lost host would cost the steps since the last one that is held.", trouble)
         with self.lock:
             if isinstance(message, api.Greeting):
                 self.protocol.no_agent = ""

@@ -152,6 +152,10 @@ class WorkerProtocol:
         unheard = [commit] if commit and commit != self._news.snapshot_commit else []
         return unheard + ([failure.outcome] if failure and failure != self._news.commit_failure else [])
 
+    def unheard_trouble(self, news: api.LaunchNews) -> str:
+        """Return what `news` says of hosts that hold snapshots back, unless this rank has heard that last."""
+        return news.held_back if news.held_back != self._news.held_back else ""
+
     def hear(self, news: api.News, wall_time: float) -> None:
         match news:
             case api.NoRoom(reason):
@@ -165,8 +169,6 @@ class WorkerProtocol:
             case api.Uploading(attempt) if flight := self.flights.find(attempt):
                 flight.has_all_ranks = True
             case api.LaunchNews():
-                if news.held_back not in ("", self._news.held_back):
-                    log.warning("%s A lost host would cost the steps since the last one that is held.", news.held_back)
                 unheard, self._news = self.unheard_commits(news), news
                 for outcome in unheard:
                     self._hear_background_commit(outcome, wall_time)

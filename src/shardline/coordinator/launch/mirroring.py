@@ -19,7 +19,7 @@ from shardline.plan.partners import choose_partners
 from shardline.protocol.coordinator_api import SnapshotOutcome
 
 _HOSTS_FOR_A_MAJORITY = 4
-"""One sick host spoils two mirrors. With fewer hosts than this, only earlier snapshots show how long one should take."""
+"""One sick host spoils two mirrors. With fewer hosts, only earlier snapshots show how long a mirror should take."""
 _HOSTS_NAMED = 8
 
 
@@ -108,7 +108,8 @@ class Mirroring:
             is_stuck = bool(barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
         elif is_stuck := snapshot.attempt == self.attempt:
             is_stuck = not self._transfers or any(
-                not (each.partners or each.is_done) or membership.silence(each.sender.agent, now) > SILENT_MIRROR_SECONDS
+                not (each.partners or each.is_done)
+                or membership.silence(each.sender.agent, now) > SILENT_MIRROR_SECONDS
                 for each in self._transfers
             )
         is_overdue = now - barrier.began > membership.save_deadline
@@ -178,7 +179,7 @@ def _blame(transfers: Sequence[_Transfer], known: Collection[str]) -> dict[str, 
         elif len(tried) > 1 and (each.is_late or not each.partners):
             certain[each.sender.name] = "sends its part too slowly" if each.is_late else "gets its part to no partner"
         else:
-            ends = {name: f"has trouble with the mirror from {each.sender.name!r}" for name in tried}
+            ends = dict.fromkeys(tried, f"has trouble with the mirror from {each.sender.name!r}")
             doubtful.append(ends | {each.sender.name: f"has trouble with its mirror to {next(iter(tried))!r}"})
     named = dict(certain)
     for ends in doubtful:

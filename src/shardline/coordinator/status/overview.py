@@ -7,7 +7,7 @@ from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.nodes.context import NodeContext
 from shardline.coordinator.nodes.health import NodeHealth, NodeState, count_domains
 from shardline.coordinator.records.store import Records
-from shardline.coordinator.status import problems
+from shardline.coordinator.status import hosts, problems
 from shardline.coordinator.status.activity import Activity
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.limits import MIB, RESERVED_BYTES
@@ -63,6 +63,7 @@ class Overview(Activity):
         if holders := [node for node, _ in health if self._unissued_bytes(node)]:
             sick.append(self._describe_unissued(holders))
         sick += self._large_records()
+        sick += hosts.warnings(self._launch_states)
         sick += map(problems.drain_waits, self._repair.drain_blocked_by())
         sick += voters.why_drains_wait(self._records.store)
         reports = (node.node_report for node, _ in health if node.node_report)
@@ -105,6 +106,7 @@ class Overview(Activity):
             yield Metric(name, text, known, "run")
         yield Metric("saves_in_flight", "Saves that have no outcome yet.", in_flight)
         yield Metric("writers", "Ranks that may save.", writers, "run")
+        yield from hosts.metrics(self._launch_states)
         yield Metric("checkpoints", "Kept.", {name: len(run.checkpoints) for name, run in runs.items()}, "run")
         yield Metric("last_commit_timestamp_seconds", "By the clock of the leader then.", committed_at, "run")
         yield Metric("last_commit_step", "The latest step.", {run: each.step for run, each in latest.items()}, "run")
