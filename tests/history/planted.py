@@ -112,7 +112,7 @@ BUGS = {
         "rescue", "coordinator/launch/rescue.py", {"or not wanted or len(": "or True or len("}
     ),
     "held-without-a-mirror": Bug(
-        "rescue", "coordinator/launch/snapshots.py", {"is_sealed(self._needs_mirrors(snapshot))": "is_sealed(False)"}
+        "rescue", "coordinator/launch/mirroring.py", {"is_sealed(self._has_mirrors(snapshot))": "is_sealed(False)"}
     ),
     "restore-discards-snapshots": Bug(
         "rescue", "coordinator/records/rules.py", {"pin.is_rewind and not pin.is_f": "not pin.is_f"}

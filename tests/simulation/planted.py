@@ -71,8 +71,8 @@ _SNAPSHOT_BUGS = {
     ),
     "held-without-a-mirror": Bug(
         "held too soon",
-        "coordinator/launch/snapshots.py",
-        {"is_sealed(self._needs_mirrors(snapshot))": "is_sealed(False)"},
+        "coordinator/launch/mirroring.py",
+        {"is_sealed(self._has_mirrors(snapshot))": "is_sealed(False)"},
     ),
     "mirror-not-checked-at-upload": Bug(
         "bytes|one step",

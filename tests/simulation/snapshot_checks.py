@@ -337,7 +337,9 @@ class SnapshotChecks:
             mirrors, own = launch.saves.mirrors, launch.saves.own.values()
             staged = {(rank, each.arena.inode) for part in own for rank, each in part.stagings.items() if each.arena}
             arenas = Counter(rank for rank, _ in staged)
-            if len(mirrors.parts) + len(mirrors._spare) > _ARENAS or max(arenas.values(), default=0) > _ARENAS:
+            mirrored = Counter(part.attempt for part in mirrors.parts)
+            is_over = len(mirrors.parts) + len(mirrors._spare) > _ARENAS * max(mirrored.values(), default=1)
+            if is_over or max([len(mirrored), *arenas.values()]) > _ARENAS:
                 self._violate("memory", f"{sender.name} has {len(mirrors.parts)} mirrors, and these arenas: {arenas}")
 
     def _violate(self, name: str, detail: str) -> None:

@@ -67,7 +67,7 @@ def test_a_partner_that_cannot_be_reached_is_replaced() -> None:
         source, partner = await next_message(cluster, "BeginMirror", 5)
         await outcomes(job, 1)
         cluster.network.cuts.append(({source}, {partner}))
-        assert await outcomes(job, 4) == ["held", "staged", "held", "held"]
+        assert await outcomes(job, 4) == ["held"] * 4
 
     play(script, Shape(domains=3, hosts=4))
 

@@ -54,6 +54,8 @@ class Mirroring:
         self.attempt: Attempt | None = None
         self.partners: dict[int, list[str]] = {}
         """For each agent that must mirror its part of that snapshot, the addresses that it should try in turn."""
+        self.newest_held = 0
+        """The sequence of the newest snapshot that this leader has known to be held."""
         self._membership = membership
         self._transfers: list[_Transfer] = []
         self._began = 0.0
@@ -78,6 +80,7 @@ class Mirroring:
             if snapshot.attempt == self.attempt:
                 self._follow(snapshot, now)
             snapshot.outcome = self._outcome(snapshot, now) or ("staged" if snapshot.sequence < decided else None)
+        self.newest_held = max([self.newest_held, *(each.sequence for each in snapshots if each.outcome == "held")])
         following = next(self._to_mirror(pending), None)
         if self.attempt and not (following and following.attempt == self.attempt):
             self._finish()

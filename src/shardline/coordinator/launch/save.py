@@ -13,7 +13,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from shardline.coordinator.launch import patience
-from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch.barrier import Part, SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.pace import Pace
 from shardline.coordinator.records import rules
@@ -156,6 +156,12 @@ class LeaderSave:
             return False
         sent = max((self.bytes_uploaded.get(each, 0) for each in self.barrier.parts[digest].owners), default=0)
         return now - self.upload_began > self.pace.seconds_allowed(share.size, sent)
+
+    def parts_on_slow_hosts(self, membership: Membership) -> list[Part]:
+        """Those that have yet to be uploaded, and that only a host which has fallen behind the others can supply."""
+        slow, barrier = membership.slow_agents, self.barrier
+        parts = barrier.unreported(self.upload).values() if slow and self.outcome != "held" else ()
+        return [part for part in parts if all(each.agent in slow for each in barrier.able_holders(part))]
 
     def lost_ranks(self, now: float, seconds: float = LOST_HOST_SECONDS) -> set[int]:
         """The ranks that are not uploaded yet and whose hosts are silent. A host whose upload failed can try again."""

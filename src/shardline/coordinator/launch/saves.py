@@ -1,7 +1,7 @@
 """Takes the saves and snapshots of one launch through their states, from the first staged rank to the end."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Sequence
 
 import msgspec
 
@@ -77,6 +77,21 @@ class Saves:
         record, membership = self.ledger.record, self.membership
         is_running = not (membership.departed or rules.why_fenced(self.ledger.run, record))
         return self.mirroring.laggards(now) if record.takes_snapshots and is_running else {}
+
+    def why_too_slow(self, wanted: Sequence[LeaderSave], hosts: Collection[str]) -> str:
+        """Say why a restart on these hosts should not wait for those snapshots, if so.
+
+        Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost.
+        """
+        if not (hosts and 0 < self.mirroring.newest_held <= self.ledger.record.committed_sequence):
+            return ""
+        names, why = self.membership.hosts, ""
+        for snapshot in wanted:
+            needed = (names.get(part.ranks[0], "") for part in snapshot.parts_on_slow_hosts(self.membership))
+            if not (host := next((each for each in needed if each not in hosts), "")):
+                return ""
+            why = f"It is not held, and needs host {host!r}, which is slow and is not among the restart's hosts."
+        return why
 
     async def advance(self, fenced: str) -> None:
         for save in list(self.ledger.live.values()):

@@ -84,13 +84,25 @@ class Schedule:
             uncommitted = [each for each in uncommitted if each.attempt.restores >= self.restores]
         if opened:
             is_awaited = self._requested and opened.state is StateOnLeader.UPLOADING
-            return _surer_than(opened, uncommitted, now) if is_awaited else None
+            return self._surer_than(opened, uncommitted, now) if is_awaited else None
         is_due = self._requested or now >= self.last_commit + self._membership.commit_every
         if now < self._retry_at or not (is_due or is_exposed):
             return None
         # When they are the last, they take turns, so that one which cannot commit does not cost the one before it.
         at_hand = [each for each in reversed(uncommitted) if is_at_hand(each, now)]
-        return min(at_hand, key=lambda each: each.failed_uploads if self._requested else 0, default=None)
+        chosen = min(at_hand, key=lambda each: each.failed_uploads if self._requested else 0, default=None)
+        surer = self._surer_than(chosen, uncommitted, now) if chosen and self._requested else None
+        return surer if surer and chosen and surer.failed_uploads <= chosen.failed_uploads else chosen
+
+    def _surer_than(self, snapshot: LeaderSave, uncommitted: Sequence[LeaderSave], now: float) -> LeaderSave | None:
+        """Return a snapshot that can do without the host which holds this one up, if there is such a host."""
+        if snapshot.lost_ranks(now, FALLBACK_SECONDS):
+            others = [each for each in uncommitted if each is not snapshot]
+        elif snapshot.parts_on_slow_hosts(self._membership):
+            others = [each for each in uncommitted if each.outcome == "held"]
+        else:
+            return None
+        return next((each for each in reversed(others) if is_at_hand(each, now)), None)
 
     def _notice_trouble(self, uncommitted: Sequence[LeaderSave], now: float) -> None:
         has_restored_since = bool(uncommitted) and uncommitted[-1].attempt.restores < self.restores
@@ -109,19 +121,6 @@ class Schedule:
         self._is_only_hung = self.is_requested and not is_wanted
 
 
-def _surer_than(opened: LeaderSave, uncommitted: Sequence[LeaderSave], now: float) -> LeaderSave | None:
-    """Return a snapshot that can do without the host which holds the open one up, if there is such a host."""
-    if opened.lost_ranks(now, FALLBACK_SECONDS):
-        others = [each for each in uncommitted if each is not opened]
-    elif opened.outcome != "held" and any(
-        opened.is_late(each, now) for each in opened.barrier.unreported(opened.upload)
-    ):
-        others = [each for each in uncommitted if each.outcome == "held"]
-    else:
-        return None
-    return next((each for each in reversed(others) if is_at_hand(each, now)), None)
-
-
 def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, now: float) -> list[LeaderSave]:
     """Return the snapshots whose arenas the workers can have back, unless they are being committed.
 
@@ -137,14 +136,16 @@ def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, now: floa
 
 
 def parts_for_partners(snapshot: LeaderSave, membership: Membership, now: float) -> list[bytes]:
-    """Return the digests of the parts that a partner uploads too: their own host is late, silent or has failed."""
+    """Return the digests of the parts that a partner uploads too: their own host is slow, silent or has failed."""
     barrier, upload = snapshot.barrier, snapshot.upload
     return [
         digest
         for digest, part in barrier.unreported(upload).items()
         if snapshot.is_late(digest, now)
         or all(
-            each.is_mirror or membership.silence(each.agent, now) > FALLBACK_SECONDS
+            each.is_mirror
+            or each.agent in membership.slow_agents
+            or membership.silence(each.agent, now) > FALLBACK_SECONDS
             for each in barrier.able_holders(part, upload)
         )
     ]

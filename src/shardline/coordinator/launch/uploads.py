@@ -99,7 +99,10 @@ class Uploads:
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
             self._begin_commit(save, reports)
             return None
-        save.note_pace(clock.now())
+        save.note_pace(now := clock.now())
+        for digest, part in save.barrier.unreported(save.upload).items() if save.is_snapshot else ():
+            if save.outcome != "held" and save.is_late(digest, now):
+                self._membership.slow_agents.update(part.owners)
         return self.why_it_fails(save)
 
     def why_it_fails(self, save: LeaderSave) -> SaveOutcome | None:
