@@ -116,6 +116,9 @@ class FakeObjects:
             some, names = names[len(names) // 2 :], names[: len(names) // 2]
             await self._ask("delete", lambda some=some: self._bucket.remove(some), self.write_error)
 
+    async def abort_uploads(self, folder, is_dead):
+        pass
+
     async def _ask(self, verb, effect, error=None):
         bucket, answers = self._bucket, []
         weather, random = bucket.weather, bucket.random

@@ -4,18 +4,22 @@ import asyncio
 import contextlib
 import os
 import re
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from datetime import timedelta
+from http.client import HTTPException
 from typing import Any, Self
+from xml.etree.ElementTree import ParseError
 
 import numpy as np
 import obstore
 from obstore import exceptions
-from obstore.store import from_url
+from obstore.store import S3Store, from_url
 
 from shardline.errors import AuthenticationError, InvalidInputError, ShardlineError, StorageError, UnavailableError
 from shardline.limits import KIB
+from shardline.objects import multipart
 from shardline.objects.interface import Fill, Listing
+from shardline.runtime.tasks import in_thread, run_all
 
 _SILENCE = timedelta(seconds=20)
 _REQUEST_TIME = timedelta(seconds=240)
@@ -23,14 +27,17 @@ _REQUEST_TIME = timedelta(seconds=240)
 _PART_RETRIES: Any = {"max_retries": 6, "backoff": {"max_backoff": timedelta(seconds=1)}}
 _PARTS_AT_ONCE = 2
 """Of each object. A host writes ten objects side by side."""
+_ABORTS_AT_ONCE = 8
 _GAP_BYTES_MAX = 256 * KIB
 """Reading through a smaller gap costs less than another request does."""
-_NO_BUCKET = re.compile("NoSuchBucket|ContainerNotFound|InvalidBucketName")
-_NO_ROOM = re.compile("Quota|StorageFull|507 Insufficient Storage")
+_NO_BUCKET = re.compile("<Code>(NoSuchBucket|ContainerNotFound|InvalidBucketName)")
+_NO_ROOM = re.compile(r"<Code>\w*(Quota|StorageFull)|507 Insufficient Storage")
 _BAD_RANGE = re.compile("416 Range Not Satisfiable|InvalidRange")
-_BAD_KEY = re.compile("401 Unauthorized|403 Forbidden|ExpiredToken|InvalidToken")
-_REFUSED = re.compile("400 Bad Request|404 Not Found|405 Method|501 Not Implemented|redirect without LOCATION")
-_PASSING = re.compile("RequestTimeout|IncompleteBody|OperationTimedOut")
+_BAD_KEY = re.compile("401:? Unauthorized|403:? Forbidden|<Code>(Expired|Invalid)Token|code: AccessDenied")
+_NO_KEY = re.compile("/latest/api/token|/computeMetadata/|/metadata/identity/")
+"""With no credentials in the environment, obstore asks the cloud's machine for its own."""
+_REFUSED = re.compile("400:? Bad Request|404:? Not Found|405:? Method|501:? Not Implemented|redirect without LOCATION")
+_PASSING = re.compile("<Code>(RequestTimeout|IncompleteBody|OperationTimedOut)")
 """These come with a status that otherwise means that the request is wrong."""
 
 
@@ -40,6 +47,7 @@ class Bucket:
         scheme, _, rest = address.partition("://")
         bucket, _, prefix = rest.partition("/")
         self._prefix = prefix and prefix + "/"
+        self._has_answered = False
         url = f"{scheme}://{bucket}"
         # Our own checksums cover the bytes, and SHA-256 would take more time than all else.
         config: Any = {"unsigned_payload": True} if scheme == "s3" and "AWS_UNSIGNED_PAYLOAD" not in os.environ else {}
@@ -118,6 +126,20 @@ class Bucket:
             found = await obstore.list(self._store, self._prefix + folder).collect_async()
         await self._delete([each["path"] for each in found])
 
+    async def abort_uploads(self, folder: str, is_dead: Callable[[str], bool]) -> None:
+        """Azure drops them by itself after a week, and on GCS that takes a lifecycle rule."""
+        store, prefix = self._store, f"{self._prefix}{folder}/"
+        if not isinstance(store, S3Store):
+            return
+        with self._asking("remove the unfinished uploads in"):
+            aborted = set[multipart.Upload]()
+            while True:
+                found = set(await in_thread(multipart.list_uploads, store, prefix)) - aborted
+                if not (dead := {each for each in found if is_dead(each.key.removeprefix(self._prefix))}):
+                    return
+                await run_all((in_thread(multipart.abort, store, each) for each in dead), _ABORTS_AT_ONCE)
+                aborted |= dead
+
     async def _delete(self, paths: Sequence[str]) -> None:
         """Some providers report an object that is already gone, and obstore then leaves the rest."""
         if not paths:
@@ -134,7 +156,8 @@ class Bucket:
     def _asking(self, verb: str) -> Iterator[None]:
         try:
             yield
-        except (exceptions.BaseError, OSError, ValueError) as error:
+            self._has_answered = True
+        except (exceptions.BaseError, OSError, ValueError, HTTPException, ParseError) as error:
             raise self._explain(verb, error) from error
 
     def _explain(self, verb: str, error: Exception) -> ShardlineError:
@@ -144,6 +167,11 @@ class Bucket:
             return StorageError(f"The bucket of {self.address} does not exist. Create it, or check the endpoint.")
         if _NO_ROOM.search(words):
             return StorageError(f"{text} Free some space, or raise the quota.")
+        if _NO_KEY.search(words) and not self._has_answered:
+            return AuthenticationError(
+                f"There are no credentials for {self.address}. Set the provider's variables, such as AWS_ACCESS_KEY_ID "
+                "and AWS_SECRET_ACCESS_KEY. Profiles in ~/.aws are not read."
+            )
         if _BAD_KEY.search(words):
             return AuthenticationError(f"{text} Check the credentials, and what they allow.")
         if _REFUSED.search(words) and not _PASSING.search(words):
@@ -190,7 +218,7 @@ def _unless_absent() -> Iterator[None]:
     try:
         yield
     except FileNotFoundError as error:
-        if _NO_BUCKET.search(str(error)):
+        if _NO_BUCKET.search(str(error)) or _NO_KEY.search(str(error)):
             raise
     except exceptions.GenericError as error:
         if not _BAD_RANGE.search(str(error)):
@@ -198,9 +226,12 @@ def _unless_absent() -> Iterator[None]:
 
 
 def _gist(error: Exception) -> str:
-    """The provider's own code and message if there are any, and otherwise obstore's first line."""
-    said = re.search("<Code>(.*?)</Code>.*?<Message>(.*?)</Message>", str(error), re.DOTALL)
-    return (f"{said[2].rstrip('.')} ({said[1]})" if said else str(error).partition("\n")[0].rstrip("."))[:400]
+    """The provider's own message and code if there are any, and otherwise obstore's first line and the last cause."""
+    words = str(error)
+    if said := re.search("<Code>(.*?)</Code>.*?<Message>(.*?)</Message>", words, re.DOTALL):
+        return f"{said[2].rstrip('.')[:400]} ({said[1]})"
+    causes = re.findall('(?:message|error): "(.*)"', words)[-1:]
+    return ": ".join([words.partition("\n")[0].rstrip(".")[:400], *causes])
 
 
 def _last_part(path: str) -> str:

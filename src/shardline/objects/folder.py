@@ -78,6 +78,9 @@ class Folder:
     async def delete_folder(self, folder: str) -> None:
         await self._do("delete from", self._look, folder, _remove)
 
+    async def abort_uploads(self, folder: str, is_dead: Callable[[str], bool]) -> None:
+        """An unfinished file lies in its folder, and goes with it."""
+
     async def _do(self, verb: str, function: Callable[..., T], *arguments: object) -> T:
         def run() -> T:
             try:

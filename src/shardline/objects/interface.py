@@ -61,3 +61,6 @@ class Objects(Protocol):
 
     async def delete_folder(self, folder: str) -> None:
         """Remove all that is in it, at any depth, with what cut-off writes have left."""
+
+    async def abort_uploads(self, folder: str, is_dead: Callable[[str], bool]) -> None:
+        """Remove what cut-off puts of dead names have left below `folder`, out of sight of `list` and the deletions."""

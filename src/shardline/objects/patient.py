@@ -49,6 +49,9 @@ class Patient:
     async def delete_folder(self, folder: str) -> None:
         await self._repeat(lambda: self._objects.delete_folder(folder))
 
+    async def abort_uploads(self, folder: str, is_dead: Callable[[str], bool]) -> None:
+        await self._repeat(lambda: self._objects.abort_uploads(folder, is_dead))
+
     async def _repeat(self, call: Callable[[], Awaitable[T]]) -> T:
         pause, give_up = _PAUSE_SECONDS_MIN, None
         while True:

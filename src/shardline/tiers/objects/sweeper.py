@@ -5,7 +5,7 @@ import logging
 from collections import defaultdict
 from itertools import chain
 
-from shardline.errors import ShardlineError
+from shardline.errors import AuthenticationError, ShardlineError, StorageError
 from shardline.format.store import Serials
 from shardline.objects import layout
 from shardline.objects.interface import Objects
@@ -33,7 +33,7 @@ class Sweeper:
         self._sweeping = asyncio.Lock()
         self._changed = Notifier()
         self._look_seconds = _LOOK_SECONDS_MIN
-        self._has_failed = False
+        self._has_failed = self._has_warned_of_uploads = False
 
     @property
     def is_idle(self) -> bool:
@@ -90,9 +90,27 @@ class Sweeper:
             if folders := [layout.save(run, serial) for run in sorted(doomed) for serial in sorted(doomed[run])]:
                 self._look_seconds = _LOOK_SECONDS_MIN
                 await run_all(map(self._objects.delete_folder, folders), _SAVES_AT_ONCE)
+            for run in sorted(unlisted):
+                await self._abort_uploads(run)
 
     async def _list_dead(self, run: str) -> set[int]:
         names = (await self._objects.list(layout.saves(run))).folders
         serials = self._serials[run]
-        found = {int(name) for name in names if name.isdecimal() and str(int(name)) == name}
-        return set(filter(serials.declares_dead, found.difference(serials.live)))
+        return set(filter(serials.declares_dead, _as_serials(names).difference(serials.live)))
+
+    async def _abort_uploads(self, run: str) -> None:
+        """A key that may not do this is still good for a store."""
+
+        def is_dead(name: str) -> bool:
+            return any(map(self._serials[run].declares_dead, _as_serials(name.split("/")[-2:-1])))
+
+        try:
+            await self._objects.abort_uploads(layout.saves(run), is_dead)
+        except (AuthenticationError, StorageError) as error:
+            if not self._has_warned_of_uploads:
+                log.warning("%s Or else give the bucket a lifecycle rule that aborts them.", error)
+            self._has_warned_of_uploads = True
+
+
+def _as_serials(names: list[str]) -> set[int]:
+    return {int(name) for name in names if name.isdecimal() and str(int(name)) == name}
