@@ -10,8 +10,9 @@ from collections import deque
 from collections.abc import Callable, Iterator
 
 from shardline.agent import calls, handover
-from shardline.agent.context import AgentContext
+from shardline.agent.context import AgentContext, HostContext
 from shardline.agent.launch import HostLaunch, Worker
+from shardline.agent.leaders import HostedLeaders, Leaders, StoresLeader
 from shardline.agent.restore.host_restore import Reader
 from shardline.agent.save import freeing
 from shardline.agent.save.blanks import Blanks
@@ -21,6 +22,7 @@ from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import Call, Messages, WorkerChannel
 from shardline.errors import AuthenticationError, NotFoundError, StagingError, UnavailableError
 from shardline.format.records import SaveId
+from shardline.hosting.offices import Offices
 from shardline.limits import ARENAS, KIB, RETRY_SECONDS
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, RestoreId
@@ -28,7 +30,7 @@ from shardline.protocol.messages import Done, Failure, Message, as_shardline_err
 from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsWarm, PutMirror, Warm
 from shardline.rpc import host_proof
 from shardline.rpc.auth.names import AgentKey
-from shardline.rpc.config import named
+from shardline.rpc.config import address_of, named
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_address import service_address
 from shardline.rpc.host_channel import LISTENER_VARIABLE, Arena, SharedMemory, agent_address, unix_socket
@@ -72,15 +74,19 @@ class Agent:
         is_warm: bool,
         host: str,
         folders: Folders | None = None,
+        offices: Offices | None = None,
     ) -> None:
+        """`offices` is for a folder or a bucket."""
         self.rack = ""
         """For the workers that name none."""
         self._store, self._token = store, token
         self._is_service = self._is_relieved = False
         self._peer_listener = peer_listener
         self._key = AgentKey()
-        self._context = AgentContext(store, token, self._address_of(peer_listener), is_warm, host, folders)
-        self._batches = calls.Batches(self._context)
+        objects = offices.objects if offices else None
+        self._context = context = HostContext(token, self._address_of(peer_listener), is_warm, host, folders, objects)
+        self._leaders: Leaders = HostedLeaders(offices, context) if offices else StoresLeader(store, token, context)
+        self._batches: dict[LaunchId, calls.Batches] = {}
         self._launches: dict[LaunchId, HostLaunch] = {}
         self._background = TaskScope()
         self._last_busy = clock.now()
@@ -111,11 +117,12 @@ class Agent:
             self._background.keep_running(self._take_host if stays else self._yield_to_service)
         if peer_listener := self._peer_listener:
             self._background.keep_running(lambda: self._serve_peers(peer_listener))
-        while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
+        while stays or self._is_needed() or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._news_for_a_stop().until(self._may_stop, 1):
                 break
             await self._tidy(idle_seconds)
         await self._background.close()
+        await self._leaders.close()
         await self._context.room.close()
 
     def listen_later(self, listen: Callable[[], socket.socket]) -> None:
@@ -126,7 +133,9 @@ class Agent:
                 await asyncio.sleep(_LISTEN_AGAIN_SECONDS)
                 with contextlib.suppress(UnavailableError, OSError):
                     self._peer_listener = await asyncio.to_thread(listen)
-            self._context.set_peer_address(self._address_of(self._peer_listener))
+            self._context.peer_address = self._address_of(self._peer_listener)
+            for context in self._leaders.contexts():
+                context.peer_server.address = context.peer_address
             log.info("Listening for the other hosts now, as %s", self._context.peer_address)
             for launch in self._launches.values():
                 launch.report_status(urgently=True)
@@ -148,13 +157,18 @@ class Agent:
             for folder in filter(None, context.room.folders):
                 for found in find_parts(folder):
                     self._launch(found.description.standing.launch).add_found(found)
-            context.peer_server.forget_idle()
-            context.client.close_unused()
+            for each in self._leaders.contexts():
+                each.peer_server.forget_idle()
+                each.client.close_unused()
+            self._leaders.forget_idle(idle_seconds)
             context.warm_cache.forget_spent(idle_seconds)
             workers = ((name.run, each) for name, launch in self._launches.items() for each in launch.present())
             await context.room.tidy({run for run, worker in workers if not worker.member.read_only})
         except Exception as error:  # this process may hold the only copy of a snapshot
             log.warning("The agent could not tidy up, and will try again: %r", error)
+
+    def _is_needed(self) -> bool:
+        return bool(self._launches) or self._leaders.hosts_a_coordinator()
 
     def _news_for_a_stop(self) -> Notifier:
         """A job that saves without a pause leaves only the moment after each outcome in which to stop."""
@@ -202,17 +216,18 @@ class Agent:
                 await asyncio.sleep(1)
 
     def _address_of(self, peer_listener: socket.socket | None) -> str:
-        return named(self._key.name, "{}:{}".format(*peer_listener.getsockname())) if peer_listener else ""
+        return named(self._key.name, address_of(peer_listener)) if peer_listener else ""
 
     async def _serve_peers(self, listener: socket.socket) -> None:
-        key = self._key
-        await serve(listener, self._token, Request, self._serve_peer, Request, role="agent", name=key.name, key=key)
+        key, tokens = self._key, self._leaders.peer_tokens
+        await serve(listener, tokens, Request, self._serve_peer, Request, role="agent", name=key.name, key=key)
 
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
+        context = self._leaders.context_for_peer(connection.token, *_subject_of(request))
         if isinstance(request, IsWarm):
             return Warm(self._context.warm_cache.has(request.save))
         if isinstance(request, GetBlocks):
-            await self._context.peer_server.serve(request, connection)
+            await context.peer_server.serve(request, connection)
             return None
         if (launch := self._launches.get(request.launch)) is None:
             raise NotFoundError("The partner has no workers of this launch.")
@@ -250,7 +265,7 @@ class Agent:
         hello.member.rack = hello.member.rack or self.rack
         worker = launch.add(hello.member, channel)
         worker.clock_offset = hello.clock_offset
-        conversation = Conversation(self._context, self._batches, launch, worker)
+        conversation = Conversation(self._leaders.context_of(launch.id), self._batches[hello.launch], launch, worker)
         with contextlib.closing(conversation):
             async for message, memory in messages:
                 conversation.hear(message, memory)
@@ -260,16 +275,25 @@ class Agent:
             try:
                 await launch.run()
             finally:
-                del self._launches[name]
+                del self._launches[name], self._batches[name]
+                self._leaders.end(name)
                 self._context.warm_cache.mark_launch_ended(name)
                 self._last_busy = clock.now()
                 await launch.close()
 
         if name not in self._launches:
-            self._launches[name] = HostLaunch(name, self._context)
+            self._launches[name] = self._leaders.begin(name)
+            self._batches[name] = calls.Batches(self._leaders.context_of(name))
             self._background.spawn(run(self._launches[name]))
             self._drain_if_leaving()
         return self._launches[name]
+
+
+def _subject_of(request: Request) -> tuple[str, LaunchId | None]:
+    if isinstance(request, BeginMirror | PutMirror):
+        return request.launch.run, request.launch
+    restore = request.partition.restore if isinstance(request, GetBlocks) else None
+    return request.save.run, restore.launch if restore else None
 
 
 class Conversation:

@@ -19,10 +19,15 @@ from shardline.agent.server import Agent, claim_host
 from shardline.cli.options import Store
 from shardline.cli.serving import LogFormat, Logs, Metrics, begin_logging, run_server
 from shardline.errors import InvalidInputError, UnavailableError
-from shardline.rpc.auth.tokens import job_token
-from shardline.rpc.config import token_from_environment
+from shardline.hosting.network import LOOPBACK
+from shardline.hosting.offices import Offices
+from shardline.objects.address import has_servers
+from shardline.objects.opening import open_objects
+from shardline.rpc.config import check_store
 from shardline.rpc.host_address import folder_name
+from shardline.rpc.host_token import host_token
 from shardline.rpc.racks import named_rack
+from shardline.rpc.server import listen
 
 
 def agent(
@@ -73,7 +78,7 @@ def agent(
     On SIGTERM it first has the newest snapshot committed, and finishes any upload.
     """
     begin_logging(log_format)
-    token = job_token(token_from_environment())
+    token = host_token(store := check_store(store))
     rack = named_rack(rack)
     folders = _folders(folder_name(store, host, token), memory_dir, spill_dir)
     listener, peer_listener = claim_host(store, host, token, is_service=stay), None
@@ -83,7 +88,7 @@ def agent(
         except UnavailableError as error:  # saves and restores work without peers
             logging.warning("This host cannot mirror snapshots or share blocks yet, and will keep trying. %s", error)
     freeing.start()
-    role = Agent(store, token, peer_listener, warm, host, folders)
+    role = Agent(store, token, peer_listener, warm, host, folders, _offices(store, host, peer_ports))
     role.rack = rack
 
     async def run() -> None:
@@ -94,6 +99,17 @@ def agent(
         await role.run(listener, idle_seconds, stay)
 
     run_server(run, metrics, role.metrics)
+
+
+def _offices(store: str, host: str, peer_ports: str) -> Offices | None:
+    if has_servers(store):
+        return None
+    from shardline.coordinator.run.coordinator import RunCoordinator  # an agent of servers starts sooner without it
+
+    def listen_for(is_private: bool) -> socket.socket:
+        return listen(f"{LOOPBACK}:0") if is_private or peer_ports == "off" else listen_for_peers(store, peer_ports)
+
+    return Offices(open_objects(store), host, listen_for, RunCoordinator)
 
 
 def _folders(name: str, memory_dir: Path | None, spill_dir: Path | None) -> Folders:

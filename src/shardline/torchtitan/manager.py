@@ -47,7 +47,7 @@ class CheckpointManager(stock.CheckpointManager):
         """The run's name in the store. It must be given, and stay the same when the job restarts."""
 
         store: str = ""
-        """A folder, a bucket such as s3://bucket/prefix, or shardline://host:port,... The default is $SHARDLINE_STORE."""
+        """A folder, s3://bucket/prefix or shardline://host:port,... The default is $SHARDLINE_STORE."""
 
         # With snapshots a failure costs a step or two, and not all the steps since the last save. They are off because
         # each host then needs memory for six times its share. Turn them on if it has that, and its agent is a service.

@@ -31,8 +31,8 @@ from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, Steps
 from shardline.protocol.messages import Done
 from shardline.rpc.auth.tls import tls_from_environment
-from shardline.rpc.auth.tokens import job_token
-from shardline.rpc.config import parse_store, token_from_environment
+from shardline.rpc.config import StoreAddress, check_store
+from shardline.rpc.host_token import host_token
 from shardline.rpc.racks import named_rack, slurm_switch
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.choosing import Chooser
@@ -116,7 +116,8 @@ class Checkpointer:
 
     The constructor returns when all ranks have joined. All times are in seconds.
 
-    store: the coordinators, as `shardline://host:port,...`. The token comes from `SHARDLINE_TOKEN`.
+    store: a folder that all hosts share, a bucket such as `s3://bucket/prefix`, or Shardline's own servers, as
+        `shardline://host:port,...`. Only those need a token, which comes from `SHARDLINE_TOKEN`.
     run: the name of the training run, which stays the same when the job restarts.
     launch: a name that is equal on all ranks and new for each start of the job. Once a launch has saved, older launches
         can commit nothing more.
@@ -139,7 +140,7 @@ class Checkpointer:
 
     def __init__(
         self,
-        store: str,
+        store: StoreAddress,
         run: str,
         *,
         rank: int,
@@ -171,7 +172,7 @@ class Checkpointer:
         save_deadline: float = 600,
         timeout: float = 600,
     ) -> None:
-        parse_store(store)
+        store = check_store(store)
         self.run = check_run_name(run)
         self.world_size = _integer("world_size", world_size, range(1, WORLD_SIZE_MAX + 1))
         self.rank = _integer("rank", rank, range(self.world_size))
@@ -191,7 +192,7 @@ class Checkpointer:
         member.commit_every, member.mirror = _seconds("commit_every", commit_every), bool(mirror)
         member.save_deadline, member.rack, member.switch = self._save_deadline, named_rack(rack), slurm_switch()
         self._may_differ = patterns = Patterns("may_differ", may_differ)
-        token = job_token(token_from_environment())
+        token = host_token(store)
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
         self._copy_thread = CopyThread()
         self._stager = Stager(

@@ -8,6 +8,7 @@ import numpy as np
 from shardline.errors import InvalidInputError, NotSavedError
 from shardline.format.records import ResumePoint, SaveOutcome
 from shardline.format.resuming import RESUME_POINTS_MAX, why_not_continuing
+from shardline.objects.address import has_servers
 from shardline.rpc.config import parse_store
 
 
@@ -104,7 +105,9 @@ _memories: dict[tuple[frozenset[str], str], ProcessMemory] = {}
 
 
 def memory_of(store: str, run: str) -> ProcessMemory:
-    return _memories.setdefault((frozenset(parse_store(store)), run), ProcessMemory())
+    return _memories.setdefault(
+        (frozenset(parse_store(store) if has_servers(store) else [store]), run), ProcessMemory()
+    )
 
 
 os.register_at_fork(after_in_child=_memories.clear)

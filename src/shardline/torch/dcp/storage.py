@@ -27,16 +27,16 @@ from torch.futures import Future
 from shardline import Admin, Checkpointer, InvalidInputError, NotFoundError, RefusedError, Shard, UnavailableError
 from shardline.adapter import (
     PER_RANK,
+    StoreAddress,
     Tensor,
     Whole,
     check_run_name,
+    check_store,
     gains_keys,
     is_hidden,
     is_outline,
     keep_from_saves,
     numpy_dtype,
-    check_store,
-    StoreAddress,
     renamed,
     require_saved_keys,
 )
