@@ -1,6 +1,7 @@
 """The `Checkpointer` for a JAX training loop."""
 
 import secrets
+import struct
 from typing import TYPE_CHECKING, Any, TypeVar, Unpack
 
 import jax
@@ -37,7 +38,7 @@ class Checkpointer(shardline.Checkpointer):
     def __init__(self, store: StoreAddress, run: str, **options: Any) -> None:
         self._stored_tree = StoredTree()
         if "launch" not in options:
-            options["launch"] = _new_launch()
+            options["launch"] = _from_rank_0(secrets.token_bytes(8)).hex()
         super().__init__(store, run, rank=jax.process_index(), world_size=jax.process_count(), **options)
 
     # `rewind` is off for the reasons that `shardline.Checkpointer.restore` gives.
@@ -80,6 +81,10 @@ class Checkpointer(shardline.Checkpointer):
                 leaves[name] = leaf.copy()
         return leaves | stored_tree
 
+    def choice_of_rank_0(self, own: tuple[int, int]) -> tuple[int, int] | None:
+        step, number = struct.unpack("2q", _from_rank_0(struct.pack("2q", *own)))
+        return step, number
+
     if TYPE_CHECKING:  # The base class takes only a mapping.
 
         def prepare(self, state: Any) -> None: ...
@@ -88,6 +93,6 @@ class Checkpointer(shardline.Checkpointer):
         def snapshot(self, step: int, state: Any, *, overlap: bool = False, generation: int = 0) -> Save: ...
 
 
-def _new_launch() -> str:
-    drawn = np.frombuffer(secrets.token_bytes(8), np.uint8)
-    return bytes(multihost_utils.broadcast_one_to_all(drawn) if jax.process_count() > 1 else drawn).hex()
+def _from_rank_0(data: bytes) -> bytes:
+    own = np.frombuffer(data, np.uint8)
+    return bytes(multihost_utils.broadcast_one_to_all(own) if jax.process_count() > 1 else own)

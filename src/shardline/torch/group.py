@@ -2,6 +2,7 @@
 
 import os
 import secrets
+from collections.abc import Sequence
 from typing import Any
 
 import torch
@@ -17,9 +18,14 @@ def identity(group: dist.ProcessGroup | None) -> dict[str, Any]:
             raise InvalidInputError("Call `torch.distributed.init_process_group` first, or give rank and launch.")
         return {"rank": 0, "world_size": 1, "launch": secrets.token_hex(8)}
     # Rank 0 draws the name. Torchrun's restart count would not do, since it differs between hosts.
-    launch = torch.tensor([secrets.randbits(63)], device=_device_of(group))
-    dist.broadcast(launch, group_src=0, group=group)
-    return {"rank": dist.get_rank(group), "world_size": dist.get_world_size(group), "launch": f"{int(launch):016x}"}
+    (launch,) = from_rank_0([secrets.randbits(63)], group)
+    return {"rank": dist.get_rank(group), "world_size": dist.get_world_size(group), "launch": f"{launch:016x}"}
+
+
+def from_rank_0(numbers: Sequence[int], group: dist.ProcessGroup | None) -> list[int]:
+    tensor = torch.tensor(numbers, device=_device_of(group))
+    dist.broadcast(tensor, group_src=0, group=group)
+    return tensor.tolist()
 
 
 def _device_of(group: dist.ProcessGroup | None) -> str:

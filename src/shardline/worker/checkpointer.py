@@ -16,16 +16,19 @@ from functools import partial
 from typing import NamedTuple, Self, TypeVar, Unpack
 
 from shardline.errors import (
+    AuthenticationError,
     InvalidInputError,
     LaunchError,
     NotSavedError,
     ShardlineError,
     StagingError,
+    StorageError,
     UnavailableError,
 )
 from shardline.format.records import SaveOutcome, check_run_name, describer_of
 from shardline.format.values import check_time
 from shardline.limits import ARENAS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
+from shardline.objects.address import has_servers
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, Steps
@@ -35,6 +38,7 @@ from shardline.rpc.config import StoreAddress, check_store
 from shardline.rpc.host_token import host_token
 from shardline.rpc.racks import named_rack, slurm_switch
 from shardline.worker.agent_client import AgentClient
+from shardline.worker.alone import LoneClient
 from shardline.worker.choosing import Chooser
 from shardline.worker.continuity import InvalidSaveError
 from shardline.worker.copy_thread import CopyThread
@@ -211,15 +215,17 @@ class Checkpointer:
         """Set once `close` has stopped waiting. Until then a signal handler may still save."""
         self._has_closed = False
         self._pid = os.getpid()
-        self._link = AgentClient(
-            store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager
-        )
-        self._protocol = self._link.protocol
-        self._chooser = Chooser(run, self._link, timeout)
+        place = store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager
+        self._link = AgentClient(*place)
         try:
-            if read_only and self.world_size > 1:  # No other rank can then restore first, since all must join.
-                settle_other_saves(self._link, timeout)
-            self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
+            try:
+                self._join()
+            except (AuthenticationError, StorageError):
+                if has_servers(store) or not read_only or self.world_size == 1:
+                    raise
+                self._link.close()
+                self._link = LoneClient(*place, self.choice_of_rank_0)
+                self._join()
         except BaseException:
             self.close()
             raise
@@ -417,6 +423,13 @@ class Checkpointer:
         """Treat these tensors as if `may_differ` named them, in place of those of the last call."""
         self._stager.let_differ(names)
 
+    def choice_of_rank_0(self, own: tuple[int, int]) -> tuple[int, int] | None:
+        """Return what rank 0 passes, or None if there is no way to learn that. Both numbers fit in 64 bits.
+
+        All ranks call this once for each restore, but only if they may not write their folder or bucket.
+        """
+        return None
+
     def error_for(self, outcome: Outcome) -> ShardlineError:
         """Return the error to raise for a save that did not commit, for a trainer whose saves return no outcome."""
         if self._protocol.fenced:
@@ -429,6 +442,13 @@ class Checkpointer:
     def epoch(self) -> int:
         """The number that the store has given this launch. A later launch of the run has a higher one."""
         return self._protocol.member.epoch
+
+    def _join(self) -> None:
+        self._protocol, timeout = self._link.protocol, self._timeout
+        self._chooser = Chooser(self.run, self._link, timeout)
+        if self._protocol.member.read_only and self.world_size > 1:
+            settle_other_saves(self._link, timeout)  # No other rank can then restore first, since all must join.
+        self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
 
     def _before_choosing(self, step: int | None, rewind: bool) -> None:
         if rewind:

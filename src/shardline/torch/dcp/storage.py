@@ -180,6 +180,14 @@ class StorageWriter(dcp.StorageWriter):
         job_of(self._store, self._run).share_memory(state[1])
 
 
+class _PlannedLoad(Checkpointer):
+    planned_by: tuple[int, int] | None = None
+    """The checkpoint by which DCP's coordinator has planned."""
+
+    def choice_of_rank_0(self, own: tuple[int, int]) -> tuple[int, int] | None:
+        return self.planned_by
+
+
 class StorageReader(dcp.StorageReader):
     """Pass this as the `storage_reader` of `dcp.load`. It loads `step`, or else the latest, and then sets `step`."""
 
@@ -223,14 +231,18 @@ class StorageReader(dcp.StorageReader):
         return plan
 
     def prepare_global_plan(self, plans: list[dcp.LoadPlan]) -> list[dcp.LoadPlan]:
-        return _seated(plans, secrets.token_hex(8))
+        choice = self._planned_by.step, self._planned_by.serial
+        return [
+            replace(plan, storage_data=(plan.storage_data, choice)) for plan in _seated(plans, secrets.token_hex(8))
+        ]
 
     def read_data(self, plan: dcp.LoadPlan, planner: dcp.LoadPlanner) -> Future[None]:
-        rank_info: RankInfo = plan.storage_data
+        rank_info, choice = plan.storage_data
         this_load = Load(self._store, self._run)
-        with Checkpointer(
+        with _PlannedLoad(
             self._store, self._run, read_only=True, **rank_info._asdict(), **self._options
         ) as checkpointer:
+            checkpointer.planned_by = choice
             refuse_misplaced(planner)
             branches = list(_branches_of("", getattr(planner, "original_state_dict", {})))
             for name, branch in branches:
