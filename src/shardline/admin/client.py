@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any, Literal, TypeVar
 
 from shardline.admin import description, diagnosis, verification
+from shardline.admin.access import open_access
 from shardline.admin.arguments import (
     check_consent,
     check_flags,
@@ -75,14 +76,16 @@ def _ignore(*_: int) -> None:
 class Admin:
     """Looks at a store and changes it, as the verbs of `shardline` do.
 
-    Every method blocks, and holds no connection once it has returned. `token` is by default `SHARDLINE_TOKEN`. Each
-    request waits up to `timeout` seconds for a leader, so a method that makes many, such as `drain`, can take longer.
+    Every method blocks, and holds no connection once it has returned. `token` is by default `SHARDLINE_TOKEN`, and a
+    folder or a bucket needs none. Each request waits up to `timeout` seconds for the store, so a method that makes
+    many, such as `drain`, can take longer.
     """
 
     def __init__(self, store: str, token: str | None = None, timeout: float = 30) -> None:
         if not isinstance(token, str | None):
             refuse("token", "a string", type(token))  # the value may be the secret
         self._store, self._token, self._timeout = store, token, check_timeout(timeout)
+        self._access = open_access(self._store, token, self._timeout)
         self._held_seconds = 0.75 * min(self._timeout, TRANSFER_SECONDS)
         """How much longer a change waits for its answer than a question does, which waits a quarter of the timeout.
 
@@ -95,16 +98,12 @@ class Admin:
 
     def diagnose(self) -> diagnosis.StoreDiagnosis:
         """Find out whether the store serves, and if not, why. Unlike `status`, this needs no leader."""
-        try:
-            client = self._new_client()
-        except AuthenticationError as error:
-            return diagnosis.StoreDiagnosis([], [diagnosis.wrong_token(error)])
-        return _run(client, diagnosis.diagnose(client, self._store, self._timeout))
+        return _run(self._access.diagnose())
 
     def checkpoints(self, run: str | None = None) -> list[CheckpointInfo]:
         """Return the committed checkpoints of one run or of all, each run's latest last."""
         run = None if run is None else check_run_name(run)
-        return [each for each in self._ask(ListCheckpoints(), Checkpoints).checkpoints if run in (None, each.run)]
+        return _run(self._access.checkpoints(run))
 
     def find(self, run: str, step: int | None = None) -> Checkpoint:
         """Return a step's record, or by default the latest's, or raise `NotFoundError`."""
@@ -153,9 +152,9 @@ class Admin:
     def verify(
         self, run: str, step: int | None = None, progress: Callable[[int, int], None] = _ignore
     ) -> verification.Verification:
-        """Have the nodes check every stored byte. `progress` is called with the bytes done and the total."""
-        step = check_step_if_named(step)
-        return self.converse(lambda leader: verification.verify(leader, check_run_name(run), step, progress))
+        """Check every stored byte. `progress` is called with the bytes done and the total."""
+        run, step, check = check_run_name(run), check_step_if_named(step), self._access.check_bytes
+        return self.converse(lambda leader: verification.verify(leader, run, step, progress, check))
 
     # `undo` is off for the reasons that cli/keep.py gives.
     def keep(self, run: str, step: int, *, undo: bool = False) -> None:
@@ -222,13 +221,22 @@ class Admin:
             await leader.call(request, Done, self._held_seconds)
             return found
 
-        return self.converse(remove)
+        if dry_run:
+            return self.converse(remove)
+        try:
+            removed = self.converse(remove)
+        except NotFoundError:  # an earlier command may have been cut off as it deleted
+            _run(self._access.clear(run))
+            raise
+        _run(self._access.clear(run))
+        return removed
 
     # `undo` is off for the reasons that cli/drain.py gives.
     def drain(
         self, node: str, *, undo: bool = False, wait: bool = True, progress: Callable[[int], object] = _ignore
     ) -> None:
         """Move a node's data to the others, and take it out of the store. `progress` gets the fragments left."""
+        self._access.require_nodes("drain")
         if not isinstance(node, str):
             refuse("node", "the name of one node", node)
         check_flags(undo=undo, wait=wait)
@@ -239,6 +247,7 @@ class Admin:
     # `undo` is off for the reasons that cli/maintenance.py gives.
     def maintenance(self, domain: str, *, seconds: float | None = None, undo: bool = False) -> None:
         """Announce that a failure domain will be away for this long. Only what has no margin left is then rebuilt."""
+        self._access.require_nodes("maintenance")
         if not isinstance(domain, str):
             refuse("domain", "the name of one failure domain", domain)
         check_flags(undo=undo)
@@ -256,20 +265,21 @@ class Admin:
         move_catalog: bool = False,
     ) -> Recovered:
         """Rebuild a lost catalog. If that would delete a checkpoint that `consent` lacks, only return the plan."""
+        self._access.require_nodes("recover")
         check_flags(force=force, dry_run=dry_run, move_catalog=move_catalog)
         deletions = check_consent(consent)
         # While the store serves, `move_catalog` could only turn a misconfigured standby into a second leader.
         moves = move_catalog and not Admin(self._store, self._token, _FAILOVER_SECONDS).diagnose().status
         return self._ask(Recover(force, dry_run, consent=deletions, moves_catalog=moves), Recovered)
 
-    def converse(self, job: Callable[[LeaderClient], Awaitable[T]]) -> T:
+    def converse(self, job: Callable[[LeaderClient], Awaitable[T]], makes_store: bool = False) -> T:
         """Run a job that makes its own requests. This is for Shardline's own modules, and may change."""
-        client, silence = self._new_client(), min(max(self._timeout / 4, 1), TRANSFER_SECONDS)
 
         async def run() -> T:
-            return await job(LeaderClient(client, self._store, patience=self._timeout, silence_seconds=silence))
+            async with self._access.connect(makes_store) as leader:
+                return await job(leader)
 
-        return _run(client, run())
+        return _run(run())
 
     def _ask(self, request: Message, reply_type: type[R]) -> R:
         return self.converse(lambda leader: leader.call(request, reply_type))
@@ -277,25 +287,17 @@ class Admin:
     def _change(self, request: Message) -> None:
         self.converse(lambda leader: leader.call(request, Done, self._held_seconds))
 
-    def _new_client(self) -> Client:
-        return Client(token_from_environment() if self._token is None else self._token)
 
-
-def _run(client: Client, job: Coroutine[Any, Any, T]) -> T:
-    """Run the job on an event loop of its own, and close the client there."""
-
-    async def run() -> T:
-        with contextlib.closing(client):
-            return await job
-
+def _run(job: Coroutine[Any, Any, T]) -> T:
+    """Run the job on an event loop of its own."""
     try:
         asyncio.get_running_loop()
     except RuntimeError:
         pass
     else:  # this thread already runs a loop, as in a notebook, so use another thread
         with ThreadPoolExecutor(1) as thread:
-            return thread.submit(run_on_new_loop, run()).result()
-    return run_on_new_loop(run())
+            return thread.submit(run_on_new_loop, job).result()
+    return run_on_new_loop(job)
 
 
 async def until_committed(leader: LeaderClient, run: str) -> Flushed:

@@ -7,11 +7,12 @@ import msgspec
 
 from shardline.errors import AuthenticationError, CatalogLostError, ShardlineError, UnavailableError, VersionError
 from shardline.limits import TRANSFER_SECONDS
-from shardline.protocol.operator_api import Diagnose, Diagnosis, GetStatus, Problem, ProblemCode, RefusedInfo, Status
+from shardline.protocol.operator_api import Diagnose, Diagnosis, GetStatus, Problem, ProblemCode, RefusedInfo, RepairInfo, Status
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import format_store, parse_store
 from shardline.runtime import clock
 
+NO_STATUS = Status("", [], 0, [], [], RepairInfo(0, 0, 0, None), [], [], [])
 _SILENCE_SECONDS = 2.0
 _AGAIN_SECONDS = 0.25
 _FINAL: set[ProblemCode] = {"wrong_token", "wrong_version", "catalog_lost"}

@@ -1,14 +1,16 @@
-"""Has the nodes read and check every stored byte of one checkpoint."""
+"""Checks every stored byte of one checkpoint. Nodes read their own, and a folder or a bucket is read from here."""
 
 import asyncio
+import contextlib
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from itertools import starmap
+from typing import Any
 
 import msgspec
 
 from shardline.admin.agentless import AgentlessLaunch
-from shardline.errors import NotFoundError, UnavailableError
+from shardline.errors import DataLossError, NotFoundError, PinExpiredError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.limits import NODE_POLL_SECONDS, TRANSFER_SECONDS
@@ -19,9 +21,14 @@ from shardline.rpc.client import LeaderClient
 from shardline.rpc.config import named, split_named
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
+from shardline.objects import layout
+from shardline.objects.interface import Objects
+from shardline.tiers.checking import read_through
+from shardline.tiers.objects.tier import ObjectTier
 from shardline.tiers.nodes.redundancy import tolerance_of
 
 _SEGMENTS_AT_ONCE = 32
+_OBJECTS_AT_ONCE = 8
 _LOOKS = 4
 
 
@@ -30,15 +37,57 @@ class Verification(msgspec.Struct):
     step: int
     bytes_read: int = 0
     damaged: Counter[str] = msgspec.field(default_factory=Counter)
-    """Fragments, by their node's address."""
+    """Fragments, by their node's address. In a folder or a bucket, each is an object, and is listed by its name."""
     silent: set[str] = set()
     lacking: int = 0
     """Fragments of which no intact copy was found."""
     tolerates: int = 1 << 30
 
 
+Progress = Callable[[int, int], None]
+Check = Callable[[LeaderClient, SaveId, Verification, Progress], Coroutine[Any, Any, None]]
+
+
+async def ask_nodes(leader: LeaderClient, save: SaveId, findings: Verification, progress: Progress) -> None:
+    await _Verifier(leader, save, findings, progress).run()
+
+
+def reading_from(objects: Objects) -> Check:
+    async def check(leader: LeaderClient, save: SaveId, findings: Verification, progress: Progress) -> None:
+        def advance(size: int) -> None:
+            findings.bytes_read += size
+            progress(findings.bytes_read, total)
+
+        async def read(placement: Placement) -> None:
+            try:
+                await read_through(reader, save, placement, advance)
+            except DataLossError:
+                findings.damaged[f"{objects.address}/{layout.segment(save.run, save.serial, placement.segment.id)}"] = 1
+
+        try:
+            reader, located = ObjectTier(objects).reader, await leader.call(LocateAll(save), Placements)
+            total = sum(each.segment.size for each in located.placements)
+            await run_all(map(read, located.placements), _OBJECTS_AT_ONCE)
+        except DataLossError:  # of the manifest
+            await _require_listed(leader, save, findings.step)
+            raise
+        if findings.damaged:
+            await _require_listed(leader, save, findings.step)
+        findings.lacking, findings.tolerates = len(findings.damaged), -bool(findings.damaged)
+
+    return check
+
+
+async def _require_listed(leader: LeaderClient, save: SaveId, step: int) -> None:
+    """With read-only access there is no pin, and what has been deleted is no damage."""
+    with contextlib.suppress(NotFoundError):
+        if (await leader.call(Find(save.run, step), Found)).checkpoint.serial == save.serial:
+            return
+    raise PinExpiredError(f"Step {step} of run {save.run!r} was retired while it was being read. Try a newer one.")
+
+
 async def verify(
-    leader: LeaderClient, run: str, step: int | None, progress: Callable[[int, int], None]
+    leader: LeaderClient, run: str, step: int | None, progress: Progress, check: Check = ask_nodes
 ) -> Verification:
     await leader.call(Find(run, step), Found)  # fail now, or joining would create a run with a mistyped name
     agentless = AgentlessLaunch(leader, run, read_only=True)
@@ -51,7 +100,7 @@ async def verify(
         if (checkpoint := pins[0].checkpoint) is None:
             raise NotFoundError(f"Step {step} of run {run!r} has just been retired.")
         save, findings = SaveId(run, checkpoint.serial), Verification(run, checkpoint.step)
-        await agentless.during(_Verifier(leader, save, findings, progress).run())
+        await agentless.during(check(leader, save, findings, progress))
     return findings
 
 

@@ -10,13 +10,11 @@ from rich.table import Table
 from rich.text import Text
 
 from shardline.admin.client import Admin
-from shardline.admin.diagnosis import StoreDiagnosis
+from shardline.admin.diagnosis import NO_STATUS, StoreDiagnosis
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
 from shardline.protocol.operator_api import ProblemCode, RepairInfo, RunInfo, Status
 
-_NO_STATUS = Status("", [], 0, [], [], RepairInfo(0, 0, 0, None), [], [], [])
-"""So that the JSON has the same keys whatever the state."""
 _EXITS_WITHOUT_STATUS: dict[ProblemCode, int] = {"wrong_version": 1, "wrong_token": 4, "catalog_lost": 8}
 _FAULTS_OF_THE_CALLER: set[ProblemCode] = {"wrong_version", "wrong_token"}
 _HEADLINES = {
@@ -33,7 +31,8 @@ def status(store: Store, json: Json = False, timeout: Timeout = 5) -> None:
     found = Admin(store, timeout=timeout).diagnose()
     state, exit_code = _judge(found)
     summary = {"state": state, "problems": found.problems, "coordinators": found.coordinators}
-    say(json, msgspec.structs.asdict(found.status or _NO_STATUS) | summary, _HEADLINES[state], *_explain(found))
+    # The JSON has the same keys whatever the state.
+    say(json, msgspec.structs.asdict(found.status or NO_STATUS) | summary, _HEADLINES[state], *_explain(found))
     if exit_code:
         typer.echo(f"shardline: {found.problems[0].cause}", err=True)
         raise typer.Exit(exit_code)
@@ -61,22 +60,9 @@ def _explain(found: StoreDiagnosis) -> Iterator[RenderableType]:
 
 
 def _describe(status: Status) -> Iterator[RenderableType]:
-    free, total = sum(node.free_bytes for node in status.nodes), sum(node.total_bytes for node in status.nodes)
-    up = sum(node.up for node in status.nodes)
-    yield f"Leader: {status.leader}."
-    yield f"{up} of {len(status.nodes)} nodes are up, with {decimal(free)} free of {decimal(total)}."
-    table = Table("node", "domain", "address", "state", "free", "used", box=None)
-    for node in status.nodes:
-        state = ("up" if node.up else "DOWN") + ", draining" * node.draining
-        state += f", disk {node.disk_fault.kind.upper()}" if node.disk_fault else ""
-        used = f"{1 - node.free_bytes / node.total_bytes:.0%}" if node.total_bytes else ""
-        table.add_row(node.name, node.domain, node.address, state, decimal(node.free_bytes), used)
-    yield table
-    for node in status.nodes:
-        if node.health in ("suspect", "late"):  # the table shows the other states
-            yield f"{node.health.upper()}: {node.health_reason}"
-    for each in status.refused:
-        yield f"REFUSED: {each.name} at {each.address}: {each.reason}"
+    """A folder or a bucket has no leader of its own, no nodes and no repair."""
+    if status.leader:
+        yield from _describe_nodes(status)
     if status.runs:
         yield _describe_runs(status.runs)
     for run in status.runs:
@@ -93,7 +79,27 @@ def _describe(status: Status) -> Iterator[RenderableType]:
             f"Maintenance: domain {status.maintenance.domain}, for {_duration(status.maintenance.seconds_left)} more. "
             "While a node of it is down, only what has no margin left is rebuilt."
         )
-    yield f"Repair: {_describe_repair(status.repair)}"
+    if status.leader:
+        yield f"Repair: {_describe_repair(status.repair)}"
+
+
+def _describe_nodes(status: Status) -> Iterator[RenderableType]:
+    free, total = sum(node.free_bytes for node in status.nodes), sum(node.total_bytes for node in status.nodes)
+    up = sum(node.up for node in status.nodes)
+    yield f"Leader: {status.leader}."
+    yield f"{up} of {len(status.nodes)} nodes are up, with {decimal(free)} free of {decimal(total)}."
+    table = Table("node", "domain", "address", "state", "free", "used", box=None)
+    for node in status.nodes:
+        state = ("up" if node.up else "DOWN") + ", draining" * node.draining
+        state += f", disk {node.disk_fault.kind.upper()}" if node.disk_fault else ""
+        used = f"{1 - node.free_bytes / node.total_bytes:.0%}" if node.total_bytes else ""
+        table.add_row(node.name, node.domain, node.address, state, decimal(node.free_bytes), used)
+    yield table
+    for node in status.nodes:
+        if node.health in ("suspect", "late"):  # the table shows the other states
+            yield f"{node.health.upper()}: {node.health_reason}"
+    for each in status.refused:
+        yield f"REFUSED: {each.name} at {each.address}: {each.reason}"
 
 
 def _describe_runs(runs: list[RunInfo]) -> Table:

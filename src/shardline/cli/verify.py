@@ -6,16 +6,22 @@ from shardline.admin.client import Admin
 from shardline.cli.options import Json, Run, Step, Store, Timeout
 from shardline.cli.output import progress_bar, say
 from shardline.errors import DataLossError
+from shardline.objects.address import canonical, has_servers
 
 
 def verify(run: Run, store: Store, step: Step = None, json: Json = False, timeout: Timeout = 10) -> None:
-    """Have the nodes read every stored byte of a checkpoint from their disks, parity included, and check it.
+    """Read every stored byte of a checkpoint, and check it.
 
-    What is found damaged is handed to repair.
+    Storage nodes read their own disks, parity included, and what they find damaged is handed to repair.
     """
     with progress_bar("Verifying") as bar:
         found = Admin(store, timeout=timeout).verify(run, step, bar.show)
     lines = [f"Read {decimal(found.bytes_read)} of step {found.step} of {run}."]
+    if not has_servers(canonical(store)):
+        say(json, found, *lines, *([f"{name} is damaged or missing." for name in found.damaged] or ["All is intact."]))
+        if found.damaged:
+            raise DataLossError("This step cannot be restored whole. Put those files back, or use another step.")
+        return None
     lines += [f"{count} fragments are damaged on {node}." for node, count in sorted(found.damaged.items())]
     lines += [f"{node} did not answer." for node in sorted(found.silent)]
     if not found.lacking and not found.damaged:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import Self
 
 import msgspec
@@ -77,14 +77,22 @@ class RunCoordinator:
 
     def is_idle(self) -> bool:
         """Whether it has no launch to serve, and nothing left to record or to delete."""
-        serves = (
-            bool(self._handlers and self._handlers.tokens) or self._records.id in self._records.entry.guests.values()
-        )
-        return not serves and self._tidying.is_idle and self._keeper.is_idle()
+        is_named = self._records.id in self._records.entry.guests.values()
+        return not (is_named or (self._handlers and self._handlers.tokens)) and self.is_tidy()
 
-    async def until_idle(self) -> None:
-        while not (self.is_idle() or self.failure):
+    def is_tidy(self) -> bool:
+        return self._tidying.is_idle and self._keeper.is_idle()
+
+    async def until(self, condition: Callable[[], bool]) -> None:
+        while not (condition() or self.failure):
             await asyncio.sleep(_IDLE_LOOK_SECONDS)
+
+    async def sweep(self) -> None:
+        """Delete all dead saves now, or raise."""
+        if self._records.entry.number:
+            await self._records.change(lambda _: None, writes_anyway=True)
+            await self._keeper.delete_dead([_serials_in(self._records.entry)])
+            await self._keeper.until_swept()
 
     async def serve(self, listener: socket.socket, token: str) -> None:
         """Return when it is deposed, when the run's folder has been deleted, or when it cannot use the storage."""

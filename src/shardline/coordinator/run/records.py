@@ -76,7 +76,7 @@ class LogRecords:
         self.run(name)
         return await self.change(lambda entry: change(entry.run), caller_repeats)
 
-    async def change(self, rule: Callable[[Entry], T], caller_repeats: bool = False) -> T:
+    async def change(self, rule: Callable[[Entry], T], caller_repeats: bool = False, writes_anyway: bool = False) -> T:
         """Like `update`, for the whole record."""
         async with self._turn(CALLER_SECONDS if caller_repeats else None):
             while True:
@@ -89,7 +89,8 @@ class LogRecords:
                         raise
                     continue
                 self._sign(before, draft)
-                if await (self._is_newest(before) if draft == before else self._append(before, draft)):
+                writes = writes_anyway or draft != before
+                if await (self._append(before, draft) if writes else self._is_newest(before)):
                     return result
 
     def _sign(self, before: Entry, draft: Entry) -> None:

@@ -1,0 +1,160 @@
+"""Answers a verb's requests on a folder or a bucket, where each run has its own coordinator, or none.
+
+What only a running job knows is asked of its leader. For all else, and if no leader answers, the verb is itself a
+coordinator beside it.
+"""
+
+import asyncio
+import contextlib
+from typing import cast
+
+import msgspec
+
+from shardline.admin.diagnosis import NO_STATUS
+from shardline.coordinator.run.coordinator import RunCoordinator
+from shardline.coordinator.run.handlers import Request
+from shardline.errors import AuthenticationError, InvalidInputError, StorageError, UnavailableError
+from shardline.format.records import check_run_name
+from shardline.hosting.visiting import reach_leader
+from shardline.limits import RETRY_SECONDS
+from shardline.objects.interface import Objects
+from shardline.protocol import coordinator_api as api
+from shardline.protocol import operator_api
+from shardline.protocol.messages import Message
+from shardline.rpc.client import Client, LeaderClient, R
+from shardline.runtime import clock
+from shardline.runtime.tasks import run_all
+
+_RUNS_AT_ONCE = 16
+_LEAVING_SECONDS = 5.0
+"""How long a verb waits to record that its launch has ended. Otherwise the run's next leader finds that out."""
+_IN_THE_RECORDS = api.ListCheckpoints | api.ListSteps | api.Find
+
+
+class Router(LeaderClient):
+    def __init__(self, objects: Objects, patience: float) -> None:
+        self.client, self.store, self.patience = Client(""), objects.address, patience
+        self.objects = objects
+        self._routes: dict[str, _Route] = {}
+
+    async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
+        if isinstance(request, operator_api.GetStatus):
+            return cast(R, _joined(await self._ask_all_runs(request, operator_api.Status)))
+        return await self._ask(_run_of(request), request, reply_type, held_seconds)
+
+    async def checkpoints(self, run: str | None) -> list[api.CheckpointInfo]:
+        if run is not None:
+            return (await self._ask(run, api.ListCheckpoints(), api.Checkpoints, 0)).checkpoints
+        listings = await self._ask_all_runs(api.ListCheckpoints(), api.Checkpoints)
+        return [each for listing in listings for each in listing.checkpoints]
+
+    async def sweep(self, run: str) -> None:
+        """Return when the run's dead saves are deleted, whoever has left them."""
+        await (await self._route(run).own()).sweep()
+
+    async def close(self, is_patient: bool) -> None:
+        """If it `is_patient`, it first finishes what the requests have set off, such as deletions."""
+        async with contextlib.AsyncExitStack() as stack:
+            for route in self._routes.values():
+                stack.push_async_callback(route.close, is_patient)
+
+    async def _ask_all_runs(self, request: Message, reply_type: type[R]) -> list[R]:
+        runs = filter(_may_be_a_run, (await self.objects.list()).folders)
+        return await run_all((self._ask(run, request, reply_type, 0) for run in runs), _RUNS_AT_ONCE)
+
+    async def _ask(self, run: str, request: Message, reply_type: type[R], held_seconds: float) -> R:
+        deadline = clock.now() + self.patience
+        while True:
+            try:
+                return await self._route(run).call(request, reply_type, held_seconds)
+            except UnavailableError:
+                if clock.now() >= deadline:
+                    raise
+            await asyncio.sleep(5 * RETRY_SECONDS)
+
+    def _route(self, run: str) -> "_Route":
+        return self._routes.setdefault(run, _Route(self.objects, run, self.client))
+
+
+class _Route:
+    def __init__(self, objects: Objects, run: str, client: Client) -> None:
+        self._objects, self._run, self._client = objects, run, client
+        self._leader: LeaderClient | None = None
+        self._own: RunCoordinator | None = None
+        self._running = contextlib.AsyncExitStack()
+        self._starting = asyncio.Lock()
+        self._may_write, self._looks_for_leader, self._has_a_launch = True, True, False
+
+    async def call(self, request: Message, reply_type: type[R], held_seconds: float) -> R:
+        # The verb's own launch must outlive any job. And to find a step lost, one may have to read all of it.
+        self._has_a_launch |= isinstance(request, api.HostStatus)
+        is_long = isinstance(request, operator_api.Remove) and request.gives_up == "lost"
+        if not (self._has_a_launch or is_long or isinstance(request, _IN_THE_RECORDS)) and await self._find_leader():
+            assert self._leader
+            with contextlib.suppress(UnavailableError):
+                return await self._leader.call(request, reply_type, held_seconds)
+            self._hang_up()
+        own = await self.own()
+        try:
+            return cast(R, await own.handle(cast(Request, request)))
+        except UnavailableError:
+            self._looks_for_leader = True
+            is_reader = isinstance(request, api.HostStatus) and all(each.read_only for each in request.members)
+            if is_reader and self._may_write and isinstance(own.failure, AuthenticationError | StorageError):
+                self._may_write = False
+                return await self.call(request, reply_type, held_seconds)
+            if own.failure:
+                raise own.failure from None
+            raise
+
+    async def own(self) -> RunCoordinator:
+        async with self._starting:
+            if self._own is None or self._own.failure:
+                await self._running.aclose()
+                self._own = await RunCoordinator.beside(self._objects, self._run, self._may_write)
+                await self._running.enter_async_context(self._own.running(self._client))
+            return self._own
+
+    async def close(self, is_patient: bool) -> None:
+        self._hang_up()
+        async with self._running:
+            if self._own:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_LEAVING_SECONDS):
+                        await self._own.until(self._own.is_idle)
+                if is_patient:
+                    await self._own.until(self._own.is_tidy)
+
+    async def _find_leader(self) -> bool:
+        if self._looks_for_leader and not self._leader:
+            self._looks_for_leader = False
+            self._leader = await reach_leader(self._objects, self._run)
+        return self._leader is not None
+
+    def _hang_up(self) -> None:
+        if self._leader:
+            self._leader.client.close()
+        self._leader = None
+
+
+def _run_of(request: Message) -> str:
+    """A request names its run, or a save or a launch of it."""
+    named = getattr(request, "save", None) or getattr(request, "launch", request)
+    return str(cast(api.LaunchId, named).run)
+
+
+def _may_be_a_run(name: str) -> bool:
+    with contextlib.suppress(InvalidInputError):
+        return check_run_name(name) != "lost+found"
+    return False
+
+
+def _joined(statuses: list[operator_api.Status]) -> operator_api.Status:
+    return msgspec.structs.replace(
+        NO_STATUS,
+        catalog_writes=sum(each.catalog_writes for each in statuses),
+        saves=[save for each in statuses for save in each.saves],
+        pins=[pin for each in statuses for pin in each.pins],
+        runs=[run for each in statuses for run in each.runs],
+        warnings=[warning for each in statuses for warning in each.warnings],
+    )

@@ -1,0 +1,80 @@
+"""Hosts around one bucket. Some train, some cannot reach those that do, and one may only read."""
+
+from shardline.agent.server import Agent
+from shardline.coordinator.run.coordinator import RunCoordinator
+from shardline.errors import AuthenticationError
+from shardline.hosting.offices import Offices
+from shardline.objects.patient import PATIENCE_SECONDS, Patient
+from shardline.rpc.auth.tokens import job_token
+from simulation.cluster import TOKEN, Cluster, Shape
+from simulation.network import Listener
+from simulation.objects import FakeBucket, FakeObjects
+
+FAR_HOSTS = ["far0", "far1"]
+"""They reach each other and the bucket, but no training host."""
+READ_ONLY_HOST = "guest"
+NEAR_DESK, FAR_DESK = "laptop", "desk"
+
+
+class _Connection(FakeObjects):
+    def __init__(self, cluster, process):
+        super().__init__(cluster.bucket)
+        self._cluster, self._process = cluster, process
+        if process.machine == READ_ONLY_HOST:
+            self.write_error = AuthenticationError("This key may only read.")
+
+    async def create(self, name, data):
+        self._tell("create", name)
+        return await super().create(name, data)
+
+    async def put(self, name, content):
+        self._tell("put", name)
+        await super().put(name, content)
+
+    async def get(self, name):
+        self._tell("get", name)
+        return await super().get(name)
+
+    async def read(self, name, ranges, buffer):
+        self._tell("read", name)
+        return await super().read(name, ranges, buffer)
+
+    async def _ask(self, verb, effect, error=None):
+        cluster = self._cluster
+        self.is_cut_off = self._process.machine in cluster.cut_from_storage
+        cluster.network.digest.update(f"{cluster.loop.now} {verb}".encode())
+        return await super()._ask(verb, effect, error)
+
+    def _tell(self, verb, name):
+        for tap in list(self._cluster.storage_taps):
+            tap(self._process, verb, name)
+
+
+class BucketCluster(Cluster):
+    def __init__(self, loop, hosts, **shape):
+        super().__init__(loop, Shape(domains=0, coordinators=0, hosts=hosts, **shape))
+        self.bucket = FakeBucket(self.random)
+        self.store = self.bucket.address
+        self.training_hosts = list(self.hosts)
+        self.cut_from_storage = []
+        self.storage_taps = []
+        """Each is told of the process, the verb and the name of most requests to the bucket, as they are sent."""
+        self.excuse = lambda name, detail: False
+        outside, inside = {*FAR_HOSTS, FAR_DESK}, {*self.hosts, NEAR_DESK}
+        self.firewall = [(outside, inside), (inside, outside)]
+        self.network.cuts += self.firewall
+
+    def objects_of(self, process, patience_seconds=PATIENCE_SECONDS):
+        return Patient(_Connection(self, process), patience_seconds)
+
+    def violate(self, kind, name, detail):
+        if not self.excuse(name, detail):
+            super().violate(kind, name, detail)
+
+    def _new_agent(self, process, host):
+        def listen(_=False):
+            return Listener(f"{host}:{self.random.randrange(1024, 65536)}")
+
+        offices = Offices(self.objects_of(process), host, listen, RunCoordinator)
+        folders = self.host_folders.of(process)
+        return Agent(self.store, job_token(TOKEN), listen(), self.shape.is_warm, host, folders, offices)

@@ -1,0 +1,92 @@
+"""What must work once a storm is over. A failed assertion is a violation of progress."""
+
+import asyncio
+
+from shardline.errors import RefusedError
+from simulation.programs import Action
+from simulation.serverless.cluster import FAR_DESK, FAR_HOSTS
+from simulation.serverless.faults import next_request
+from simulation.serverless.story import RUN
+
+_RECORDS_MAX = 12
+
+
+async def resumes(story):
+    """A new job restores and commits, and what dead jobs have left goes."""
+    await story.commit(2, seconds=120, ranks=3, keep_last=1, overwrite=True)
+    await story.until(lambda: not story.auditor.garbage(), 10, "deleting the garbage")
+    await story.commit(2, keep_last=1, overwrite=True)
+    records = story.cluster.bucket.under(f"{RUN}/records")
+    assert len(records) <= _RECORDS_MAX + 1, f"the run has {len(records)} records"
+
+
+async def _stalled_reader(story):
+    """Return a reader out of reach that has pinned the latest step, and its workers, who are paused."""
+    reader = story.job(Action("restore"), ranks=2, hosts=FAR_HOSTS, read_only=True)
+    assert await next_request(story.cluster, "read", "/saves/", 30), "a reader out of reach does not begin to read"
+    workers = [each for each in story.processes_on(*FAR_HOSTS) if each.name.startswith(reader.launch.name + "/")]
+    for worker in workers:
+        worker.pause()
+    return reader, workers
+
+
+async def reader_out_of_reach(story):
+    """It keeps its step through retention and an operator's `rm`, and the job keeps its leader."""
+    step, (reader, workers) = story.steps()[-1], await _stalled_reader(story)
+    job = story.job(Action("restore"), *(Action("save", 0.5) for _ in range(6)), keep_last=1, overwrite=True)
+    await story.until(lambda: job.outcomes, 30, "a commit beside a reader")
+    term = story.entry.term
+    assert set(await story.finish(job)) == {"committed"}, job.outcomes
+    assert story.entry.term == term, "the job has lost its leader"
+    try:
+        await story.remove_run(desk=FAR_DESK)
+    except RefusedError:
+        pass
+    else:
+        raise AssertionError("`rm --all` takes a step from a reader that lives")
+    for worker in workers:
+        worker.resume()
+    await story.finish(reader)
+    assert story.restored(reader) == [step, step], story.restored(reader)
+
+
+async def dead_reader(story):
+    await _stalled_reader(story)
+    for host in FAR_HOSTS:
+        story.cluster.power_off(host)
+    story.job(Action("restore"), Action("save"), Action("save", 800), keep_last=1, overwrite=True)
+    await story.until(lambda: not any(each.pins for each in story.entry.run.launches), 750, "a dead reader's pin")
+
+
+async def removal_beside_a_paused_job(story):
+    """The old job wakes in a commit, when a new one has the run's name. It must neither commit nor delete."""
+    cluster, (first, *others) = story.cluster, story.cluster.training_hosts
+    await story.until(lambda: not any(each.pins for each in story.entry.run.launches), 750, "a dead reader's pin")
+    for host in cluster.training_hosts:  # or an agent that lingers would lead, and answer the roll call
+        cluster.kill(f"agent@{host}")
+    old = story.job(Action("restore"), *(Action("save") for _ in range(9)), hosts=[first], overwrite=True)
+    await story.until(lambda: old.outcomes, 60, "a commit")
+    await next_request(cluster, cluster.random.choice(["create", "put"]), RUN, 5)
+    for process in (paused := story.processes_on(first)):
+        process.pause()
+    await asyncio.sleep(1)
+    await story.remove_run(by_hand=cluster.random.random() < 0.5)
+    assert not story.auditor.garbage(), "`rm --all` leaves bytes"
+    new = await story.commit(count := cluster.random.choice([1, 8]), seconds=60, hosts=others, keep_last=2)
+    assert story.restored(new) == [None]
+    for process in paused:
+        process.resume()
+    await old.changed.until(lambda: old.is_over, 60)
+    old.kill()
+    last = await story.commit(seconds=120, hosts=others)
+    assert story.restored(last) == [count], story.restored(last)
+
+
+async def removal_after_dead_jobs(story):
+    for host in (*story.cluster.training_hosts, *FAR_HOSTS):
+        story.cluster.power_off(host)
+    await story.remove_run()
+    assert not (left := story.cluster.bucket.under(f"{RUN}/saves")), f"`rm --all` leaves {left}"
+
+
+ENDINGS = {reader_out_of_reach: 3, dead_reader: 0.5, removal_beside_a_paused_job: 3, removal_after_dead_jobs: 1}
