@@ -1,7 +1,7 @@
 """Takes the saves and snapshots of one launch through their states, from the first staged rank to the end."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Sequence
 
 import msgspec
 
@@ -11,6 +11,7 @@ from shardline.coordinator.launch.commit import compare_copies
 from shardline.coordinator.launch.intake import Intake
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.mirroring import Mirroring
 from shardline.coordinator.launch.missing import Missing
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader, failure_of
@@ -36,7 +37,7 @@ class Saves:
         """`wake` has `advance` called soon."""
         self.membership = membership
         self.wake = wake
-        self.mirroring = snapshots.Mirroring(membership)
+        self.mirroring = Mirroring(membership)
         self.schedule = schedule = snapshots.Schedule(membership, clock.now())
         self._planner = planner = Planner()
         self.ledger = ledger = Ledger(launch, membership, context)
@@ -70,6 +71,27 @@ class Saves:
             )
             for each in self.ledger.snapshots()
         ]
+
+    def laggards(self, now: float) -> dict[str, str]:
+        """By name, the hosts that hold the snapshots of a running job back, and how."""
+        record, membership = self.ledger.record, self.membership
+        is_running = not (membership.departed or rules.why_fenced(self.ledger.run, record))
+        return self.mirroring.laggards(now) if record.takes_snapshots and is_running else {}
+
+    def why_too_slow(self, wanted: Sequence[LeaderSave], hosts: Collection[str]) -> str:
+        """Say why a restart on these hosts should not wait for those snapshots, if so.
+
+        Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost.
+        """
+        if not (hosts and 0 < self.mirroring.newest_held <= self.ledger.record.committed_sequence):
+            return ""
+        names, why = self.membership.hosts, ""
+        for snapshot in wanted:
+            needed = (names.get(part.ranks[0], "") for part in snapshot.parts_on_slow_hosts(self.membership))
+            if not (host := next((each for each in needed if each not in hosts), "")):
+                return ""
+            why = f"It is not held, and needs host {host!r}, which is slow and is not among the restart's hosts."
+        return why
 
     async def advance(self, fenced: str) -> None:
         for save in list(self.ledger.live.values()):
