@@ -50,6 +50,8 @@ class Copy(NamedTuple):
 
 
 class Auditor:
+    snapshot_checks = SnapshotChecks
+
     def __init__(self, cluster: Cluster, history: History) -> None:
         self.store = Store()
         self.runs: dict[str, Run] = {}
@@ -64,7 +66,7 @@ class Auditor:
         self.durability = Durability(cluster, history)
         self.majorities = Majorities(cluster, self.durability.note_stored)
         self.doubts = Doubts(cluster, self.majorities, lambda: self.store.voters)
-        self.snapshots = SnapshotChecks(cluster, history)
+        self.snapshots = self.snapshot_checks(cluster, history)
         self.blocks_read = 0.0
         """How many blocks the agents have asked the nodes for. One fragment's record is 1/k of a block."""
         self._cluster, self._history = cluster, history
@@ -245,7 +247,10 @@ class Auditor:
         if note.key == STORE_KEY:
             self.store = msgspec.msgpack.decode(note.body, type=Store)
             return
-        run = msgspec.msgpack.decode(note.body, type=Run)
+        self.follow(msgspec.msgpack.decode(note.body, type=Run), is_recovered)
+
+    def follow(self, run: Run, is_recovered: bool = False) -> None:
+        """Check a change of a run's record, whichever kind of catalog has made it."""
         before, self.runs[run.name] = self.runs.get(run.name, Run(run.name)), run
         for detail in self._succession.follow(before, run):
             self._cluster.violate("safety", "first save", detail)

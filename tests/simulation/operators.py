@@ -56,9 +56,12 @@ class Operator:
         self._random = cluster.random
         self._commands: list[asyncio.Task[object]] = []
         self._process = cluster.new_process("operator", "laptop")
-        self._leader = LeaderClient(Client(TOKEN), cluster.store, _TIMEOUT_SECONDS, _TIMEOUT_SECONDS / 2)
+        self._connect()
 
-    async def meddle(self) -> None:
+    def _connect(self) -> None:
+        self._leader = LeaderClient(Client(TOKEN), self._cluster.store, _TIMEOUT_SECONDS, _TIMEOUT_SECONDS / 2)
+
+    def _verbs(self) -> dict[Callable[[], Awaitable[object]], float]:
         verbs: dict[Callable[[], Awaitable[object]], float] = {
             self._ls: 3,
             self._status: 2,
@@ -74,6 +77,10 @@ class Operator:
         }
         if self.flushes:
             verbs[self._flush] = 3
+        return verbs
+
+    async def meddle(self) -> None:
+        verbs = self._verbs()
         while True:
             await asyncio.sleep(self._random.expovariate(1 / 1.5))
             (verb,) = self._random.choices(list(verbs), list(verbs.values()))

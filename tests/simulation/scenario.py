@@ -24,6 +24,9 @@ from simulation.programs import Action, Job, Model, Program, Scheduler
 from simulation.progress import AFTERMATHS, Aftermath
 from simulation.rivals import RIVALS, SHAPES, Rivals
 from simulation.scale import RESERVED_BYTES
+from simulation.serverless import scenario as serverless
+from simulation.serverless.cluster import BucketCluster
+from simulation.serverless.scenario import NO_SERVERS
 from simulation.stories import Story
 from simulation.tracing import traced
 
@@ -61,6 +64,10 @@ class Result:
 
 def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> Result:
     """`aftermath` overrides the one that the seed would choose."""
+    if aftermath == NO_SERVERS:
+        cluster = serverless.draw_cluster(Loop(seed))
+        with traced(cluster, traces_messages):
+            return cluster.loop.run(_around_a_bucket(cluster, seed))
     if aftermath == RIVALS or (not aftermath and seed % _RIVALS_EVERY == _RIVALS_EVERY - 1):
         loop = Loop(seed)
         cluster = Cluster(loop, replace(loop.random.choice(SHAPES), sync_seconds=loop.random.choice([0, 0.02])))
@@ -132,6 +139,13 @@ async def _fight(cluster: Cluster, seed: int) -> Result:
     cluster.note(f"seed {seed}: {cluster.shape}")
     await rivals.fight()
     return _result(cluster, history, seed, RIVALS, rivals.counts, [RIVALS])
+
+
+async def _around_a_bucket(cluster: BucketCluster, seed: int) -> Result:
+    cluster.note(f"seed {seed}: {cluster.shape}")
+    story, faults, ending = await serverless.storm_and_check(cluster, has_snapshots=seed % 2 == 1)
+    result = _result(cluster, story.history, seed, NO_SERVERS, faults, [NO_SERVERS, ending])
+    return replace(result, snapshots=story.auditor.snapshots.checked)
 
 
 def _result(

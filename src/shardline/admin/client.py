@@ -19,20 +19,18 @@ from shardline.admin.arguments import (
     check_timeout,
     refuse,
 )
-from shardline.errors import AuthenticationError, NotFoundError, RefusedError, UnavailableError
+from shardline.errors import NotFoundError, RefusedError, UnavailableError
 from shardline.format.records import Checkpoint, SaveId, check_run_name
 from shardline.format.timeline import Timeline, unpack_timeline
 from shardline.limits import RETRY_SECONDS, TRANSFER_SECONDS
 from shardline.plan.boxes import Tensor
 from shardline.protocol.coordinator_api import (
     CheckpointInfo,
-    Checkpoints,
     Describe,
     Described,
     Find,
     Found,
     GetTrace,
-    ListCheckpoints,
     ListSteps,
     Steps,
     TraceReply,
@@ -53,8 +51,7 @@ from shardline.protocol.operator_api import (
     Rewind,
     Status,
 )
-from shardline.rpc.client import Client, LeaderClient, R
-from shardline.rpc.config import token_from_environment
+from shardline.rpc.client import LeaderClient, R
 from shardline.rpc.manifests import list_tensors, look_at
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_on_new_loop
@@ -208,19 +205,7 @@ class Admin:
         check_run_name(run)
         check_flags(dry_run=dry_run)
 
-        async def remove(leader: LeaderClient) -> list[Checkpoint]:
-            try:
-                await leader.call(Find(run, None), Found)
-            except NotFoundError:  # the dry run raises that too, unless a dead job has left a snapshot
-                await leader.call(Remove(run, [], True, "run", id=clock.new_id()), Done, self._held_seconds)
-                steps = []
-            else:
-                steps = (await leader.call(ListSteps(run), Steps)).steps
-            found = [(await leader.call(Find(run, step), Found)).checkpoint for step in steps]
-            request = Remove(run, [each.serial for each in found], dry_run, "run", id=clock.new_id())
-            await leader.call(request, Done, self._held_seconds)
-            return found
-
+        remove = partial(remove_whole_run, run=run, dry_run=dry_run, held_seconds=self._held_seconds)
         if dry_run:
             return self.converse(remove)
         try:
@@ -298,6 +283,20 @@ def _run(job: Coroutine[Any, Any, T]) -> T:
         with ThreadPoolExecutor(1) as thread:
             return thread.submit(run_on_new_loop, job).result()
     return run_on_new_loop(job)
+
+
+async def remove_whole_run(leader: LeaderClient, run: str, dry_run: bool, held_seconds: float) -> list[Checkpoint]:
+    try:
+        await leader.call(Find(run, None), Found)
+    except NotFoundError:  # the dry run raises that too, unless a dead job has left a snapshot
+        await leader.call(Remove(run, [], True, "run", id=clock.new_id()), Done, held_seconds)
+        steps = []
+    else:
+        steps = (await leader.call(ListSteps(run), Steps)).steps
+    found = [(await leader.call(Find(run, step), Found)).checkpoint for step in steps]
+    request = Remove(run, [each.serial for each in found], dry_run, "run", id=clock.new_id())
+    await leader.call(request, Done, held_seconds)
+    return found
 
 
 async def until_committed(leader: LeaderClient, run: str) -> Flushed:

@@ -7,7 +7,16 @@ import msgspec
 
 from shardline.errors import AuthenticationError, CatalogLostError, ShardlineError, UnavailableError, VersionError
 from shardline.limits import TRANSFER_SECONDS
-from shardline.protocol.operator_api import Diagnose, Diagnosis, GetStatus, Problem, ProblemCode, RefusedInfo, RepairInfo, Status
+from shardline.protocol.operator_api import (
+    Diagnose,
+    Diagnosis,
+    GetStatus,
+    Problem,
+    ProblemCode,
+    RefusedInfo,
+    RepairInfo,
+    Status,
+)
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import format_store, parse_store
 from shardline.runtime import clock

@@ -14,6 +14,8 @@ from shardline.errors import DataLossError, NotFoundError, PinExpiredError, Unav
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.limits import NODE_POLL_SECONDS, TRANSFER_SECONDS
+from shardline.objects import layout
+from shardline.objects.interface import Objects
 from shardline.protocol.coordinator_api import Find, Found, Placement, Placements
 from shardline.protocol.node_api import Fragment, Inspect, Inspected
 from shardline.protocol.operator_api import GetStatus, LocateAll, Status
@@ -21,11 +23,9 @@ from shardline.rpc.client import LeaderClient
 from shardline.rpc.config import named, split_named
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
-from shardline.objects import layout
-from shardline.objects.interface import Objects
 from shardline.tiers.checking import read_through
-from shardline.tiers.objects.tier import ObjectTier
 from shardline.tiers.nodes.redundancy import tolerance_of
+from shardline.tiers.objects.tier import ObjectTier
 
 _SEGMENTS_AT_ONCE = 32
 _OBJECTS_AT_ONCE = 8

@@ -11,7 +11,9 @@ from shardline.format.records import check_run_name
 STEP_BOUNDS: dict[str, Any] = {"min": -(1 << 63), "max": (1 << 63) - 1, "metavar": "STEP"}
 _UNITS = {"": 1, "KB": 10**3, "MB": 10**6, "GB": 10**9, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30}
 
-Store = Annotated[str, typer.Option(envvar="SHARDLINE_STORE", help="A folder, s3://bucket/prefix or shardline://host:port,...")]
+Store = Annotated[
+    str, typer.Option(envvar="SHARDLINE_STORE", help="A folder, s3://bucket/prefix or shardline://host:port,...")
+]
 Timeout = Annotated[float, typer.Option(min=0, help="Seconds to wait for the store.")]
 # JSON can be parsed. It is off because people read tables more easily. Turn it on in a script. Its gain was not
 # measured, and it has no journal entry.

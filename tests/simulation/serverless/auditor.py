@@ -3,15 +3,16 @@
 import math
 import re
 from collections import defaultdict
+from unittest.mock import patch
 
 import msgspec
+from shardline.hosting.seats import unpack_seat
 
 from shardline.format.manifest import unpack_manifest
 from shardline.format.records import RUN_KEY_PREFIX, Run, SaveId
 from shardline.format.run_log import SILENT, Entry, unpack_entry
 from shardline.format.segments import decode
 from shardline.format.store import RecordCopy
-from shardline.hosting.seats import unpack_seat
 from shardline.objects import layout
 from shardline.runtime import clock
 from simulation.auditor import Auditor
@@ -52,6 +53,11 @@ class BucketAuditor(Auditor):
         """When a roll call last gave up the coordinator of each launch."""
         cluster.bucket.on_change, cluster.excuse = self._check_change, self._excuse
 
+    def expect_removal(self, name):
+        self.removed_runs.add(name)
+        self.removals.update(SaveId(name, each.serial) for each in self.runs[name].checkpoints)
+        self.releases.update((name, step) for step in self.runs[name].kept_steps)
+
     def delete_by_hand(self, run):
         """As `rm -rf` does."""
         bucket = self._cluster.bucket
@@ -67,9 +73,10 @@ class BucketAuditor(Auditor):
         return [each[0] for each in saves if SaveId(each[1], int(each[2])) in self.durability.dead]
 
     def check_outcomes(self):
-        unpinned = [each for each in self._history.restores if READ_ONLY_HOST in each.launch.hosts]
-        self.durability.unpinned.update(each.launch for each in unpinned)
-        super().check_outcomes()
+        self.snapshots.check_record()
+        pinning = [each for each in self._history.restores if READ_ONLY_HOST not in each.launch.hosts]
+        with patch.object(self._history, "restores", pinning):
+            self.durability.check_what_was_heard()
 
     def _excuse(self, name, detail):
         """A reader that has no pin may get an error. It must still get no wrong byte."""

@@ -1,9 +1,10 @@
 """Hosts around one bucket. Some train, some cannot reach those that do, and one may only read."""
 
+from shardline.hosting.offices import Offices
+
 from shardline.agent.server import Agent
 from shardline.coordinator.run.coordinator import RunCoordinator
 from shardline.errors import AuthenticationError
-from shardline.hosting.offices import Offices
 from shardline.objects.patient import PATIENCE_SECONDS, Patient
 from shardline.rpc.auth.tokens import job_token
 from simulation.cluster import TOKEN, Cluster, Shape

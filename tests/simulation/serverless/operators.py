@@ -31,7 +31,9 @@ class BucketOperator(Operator):
     async def run(self, job, desk=None, is_interrupted=False):
         """Run one command, which is given the router. An interrupted one dies as by SIGKILL, in its midst."""
         cluster = self._cluster
-        process = cluster.new_process(f"command{len(self.terminals)}", desk or self._random.choice([NEAR_DESK, FAR_DESK]))
+        process = cluster.new_process(
+            f"command{len(self.terminals)}", desk or self._random.choice([NEAR_DESK, FAR_DESK])
+        )
         self.terminals.append(process)
 
         async def command():

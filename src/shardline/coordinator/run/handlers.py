@@ -12,6 +12,7 @@ from shardline.coordinator.records import retention, rules
 from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.run import roll_call
 from shardline.coordinator.run.records import LogRecords
+from shardline.coordinator.status import hosts
 from shardline.coordinator.status.activity import Activity, describe_checkpoint
 from shardline.errors import DataLossError, NotFoundError, RefusedError, UnavailableError
 from shardline.format.records import Checkpoint, Launch, Run, SaveId
@@ -47,7 +48,8 @@ class RunHandlers(handlers.Handlers):
                 await self._confirm()
                 saves, pins, runs = self._activity.saves(), self._activity.pins(), self._activity.runs()
                 no_repair = operator_api.RepairInfo(0, 0, 0, None)
-                return operator_api.Status("", [], self._records.writes, saves, pins, no_repair, [], [], [], runs=runs)
+                writes, warnings = self._records.writes, list(hosts.warnings(self._launch_states))
+                return operator_api.Status("", [], writes, saves, pins, no_repair, [], [], [], warnings, runs)
             case operator_api.Flush(run) if not self._records.is_leader:
                 await self._confirm()
                 self._require_none_unseen(self._records.run(run), "cannot be flushed from here")
