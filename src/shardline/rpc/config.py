@@ -3,9 +3,14 @@
 import os
 import re
 import socket
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from shardline.errors import AuthenticationError, InvalidInputError
+from shardline.objects.address import canonical, has_servers
+
+StoreAddress = str | os.PathLike[str]
+Tokens = str | Callable[[], Collection[str]]
+"""What a server accepts. An agent of a folder or a bucket has a changing set of job tokens, since each run has one."""
 
 _SCHEME = "shardline://"
 _ADDRESS = re.compile(r"\[?((?:[\w:%-]{1,63}\.){0,16}[\w:%-]{1,63}\.?)\]?:(\d{1,5})", re.ASCII)
@@ -16,6 +21,10 @@ def parse_address(address: str) -> tuple[str, int]:
     if not match or int(match[2]) > 65535:
         raise InvalidInputError(f"{address!r} is not an address. Write it as host:port.")
     return match[1], int(match[2])
+
+
+def address_of(listener: socket.socket) -> str:
+    return "{}:{}".format(*listener.getsockname())
 
 
 def named(name: str, address: str) -> str:
@@ -41,6 +50,13 @@ def parse_store(store: str) -> list[str]:
     for address in addresses:
         parse_address(address)
     return addresses
+
+
+def check_store(store: StoreAddress) -> str:
+    """Return the one form in which all who name this store agree."""
+    if has_servers(address := canonical(store)):
+        parse_store(address)
+    return address
 
 
 def format_store(addresses: Iterable[str]) -> str:
