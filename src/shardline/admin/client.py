@@ -52,6 +52,7 @@ from shardline.protocol.operator_api import (
     Status,
 )
 from shardline.rpc.client import LeaderClient, R
+from shardline.rpc.config import StoreAddress, check_store
 from shardline.rpc.manifests import list_tensors, look_at
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_on_new_loop
@@ -78,10 +79,10 @@ class Admin:
     many, such as `drain`, can take longer.
     """
 
-    def __init__(self, store: str, token: str | None = None, timeout: float = 30) -> None:
+    def __init__(self, store: StoreAddress, token: str | None = None, timeout: float = 30) -> None:
         if not isinstance(token, str | None):
             refuse("token", "a string", type(token))  # the value may be the secret
-        self._store, self._token, self._timeout = store, token, check_timeout(timeout)
+        self._store, self._token, self._timeout = check_store(store), token, check_timeout(timeout)
         self._access = open_access(self._store, token, self._timeout)
         self._held_seconds = 0.75 * min(self._timeout, TRANSFER_SECONDS)
         """How much longer a change waits for its answer than a question does, which waits a quarter of the timeout.

@@ -24,6 +24,8 @@ from shardline.protocol.messages import Message
 from shardline.rpc.client import Client, LeaderClient, R
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
+from shardline.tiers.choice import open_tier
+from shardline.tiers.interface import Tier
 
 _RUNS_AT_ONCE = 16
 _LEAVING_SECONDS = 5.0
@@ -135,6 +137,11 @@ class _Route:
         if self._leader:
             self._leader.client.close()
         self._leader = None
+
+
+def tier_of(leader: LeaderClient) -> Tier:
+    """For a verb that moves bytes itself."""
+    return open_tier(leader.client, leader.objects if isinstance(leader, Router) else None)
 
 
 def _run_of(request: Message) -> str:

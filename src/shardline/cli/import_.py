@@ -40,7 +40,9 @@ def import_(
     importer = Importer(opened.completed(entries))
     number = opened.step if step is None else step
     with progress_bar("Importing", importer.size) as bar:
-        Admin(store, timeout=timeout).converse(lambda leader: importer.run(leader, run, number, bar.advance, overwrite))
+        Admin(store, timeout=timeout).converse(
+            lambda leader: importer.run(leader, run, number, bar.advance, overwrite), makes_store=True
+        )
     count = len({each.box.name for each in entries})
     result = {"run": run, "step": number, "tensors": count, "bytes": importer.size, "left_out": opened.left_out}
     summary = f"Committed {count} tensors and values, {decimal(importer.size)}, as step {number} of {run}."

@@ -6,13 +6,13 @@ from collections import defaultdict
 from unittest.mock import patch
 
 import msgspec
-from shardline.hosting.seats import unpack_seat
 
 from shardline.format.manifest import unpack_manifest
 from shardline.format.records import RUN_KEY_PREFIX, Run, SaveId
 from shardline.format.run_log import SILENT, Entry, unpack_entry
 from shardline.format.segments import decode
 from shardline.format.store import RecordCopy
+from shardline.hosting.seats import unpack_seat
 from shardline.objects import layout
 from shardline.runtime import clock
 from simulation.auditor import Auditor

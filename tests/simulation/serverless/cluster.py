@@ -1,10 +1,9 @@
 """Hosts around one bucket. Some train, some cannot reach those that do, and one may only read."""
 
-from shardline.hosting.offices import Offices
-
 from shardline.agent.server import Agent
 from shardline.coordinator.run.coordinator import RunCoordinator
 from shardline.errors import AuthenticationError
+from shardline.hosting.offices import Offices
 from shardline.objects.patient import PATIENCE_SECONDS, Patient
 from shardline.rpc.auth.tokens import job_token
 from simulation.cluster import TOKEN, Cluster, Shape
@@ -54,7 +53,7 @@ class _Connection(FakeObjects):
 class BucketCluster(Cluster):
     def __init__(self, loop, hosts, **shape):
         super().__init__(loop, Shape(domains=0, coordinators=0, hosts=hosts, **shape))
-        self.bucket = FakeBucket(self.random)
+        self.bucket = loop.outside.context.run(FakeBucket, self.random)
         self.store = self.bucket.address
         self.training_hosts = list(self.hosts)
         self.cut_from_storage = []

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shardline.admin.agentless import AgentlessLaunch
+from shardline.admin.router import tier_of
 from shardline.errors import InvalidInputError, NotSavedError, RefusedError, UnavailableError
 from shardline.format.records import Attempt, SaveId, SaveOutcome
 from shardline.format.segments import Scattered, Segment
@@ -23,7 +24,6 @@ from shardline.protocol.coordinator_api import HostSave, LaunchView, ListSteps, 
 from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
 from shardline.runtime.tasks import in_thread, run_all
-from shardline.tiers.choice import open_tier
 from shardline.tiers.interface import Writer, Written
 from shardline.worker.staging import pack_plain
 from shardline.worker.state import Box, layout_of
@@ -129,7 +129,7 @@ class Importer:
                 upload = (await until(lambda view: view.upload)).upload
                 assert upload is not None
                 save_id = SaveId(run, upload.serial)
-                new_writer = partial(open_tier(leader.client).writer, save_id, agentless.nodes)
+                new_writer = partial(tier_of(leader).writer, save_id, agentless.nodes)
                 segments = await agentless.during(self._upload(new_writer, note_progress))
                 save.report = UploadResult(upload, segments, samples=bytes(8 * len(self._parts)), warm_address="")
                 await until(lambda view: view.outcomes)

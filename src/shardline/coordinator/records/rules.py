@@ -271,14 +271,15 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
         run.retention, run.earlier_retentions, run.rewinds = Retention(), [], {}
         _set_abandoned(run, [])
-    elif not serials and may_have_left_a_snapshot(run, vanished):
+    elif not serials and may_have_left_work(run, vanished):
         _give_up_latest(run, [], vanished)
         run.retention = Retention()
 
 
-def may_have_left_a_snapshot(run: Run, vanished: Collection[str]) -> bool:
-    """Whether hosts may still keep a snapshot of a dead job, which only a fence would let them free."""
-    return any(each.takes_snapshots and each.token in vanished and not why_fenced(run, each) for each in run.launches)
+def may_have_left_work(run: Run, vanished: Collection[str]) -> bool:
+    """Whether a dead job may have left a snapshot in its hosts, or half an upload, which a fence would free."""
+    dead = (each for each in run.launches if each.token in vanished and not why_fenced(run, each))
+    return any(each.takes_snapshots or each.open for each in dead)
 
 
 def is_removed(run: Run) -> bool:
