@@ -5,7 +5,9 @@ import gc
 import logging
 from collections.abc import Iterator
 from functools import partial
+from unittest.mock import patch
 
+from shardline.runtime import clock
 from simulation.cluster import Cluster, TraceHandler
 from simulation.scale import scaled_down
 
@@ -22,6 +24,7 @@ def traced(cluster: Cluster, with_messages: bool = False) -> Iterator[None]:
         undo.callback(logger.removeHandler, handler := TraceHandler(cluster))
         undo.callback(gc.enable)
         undo.enter_context(scaled_down(cluster.shape.section_blocks))
+        undo.enter_context(patch("shardline.hosting.door.new_secret", lambda: clock.random().randbytes(32)))
         logger.propagate = False
         logger.setLevel(logging.INFO)
         logger.addHandler(handler)

@@ -26,6 +26,10 @@ _SEGMENT = re.compile(r"([^/]+)/saves/(\d+)/.*")
 class _SnapshotChecks(SnapshotChecks):
     """Any host may be the coordinator, so a fault of one can keep all others from being heard."""
 
+    def __init__(self, cluster, history):
+        super().__init__(cluster, history)
+        self.guests = set()
+
     def _is_unserved(self, host):
         return False
 
@@ -34,6 +38,12 @@ class _SnapshotChecks(SnapshotChecks):
         cuts = [cut for cut in cluster.network.cuts if cut not in cluster.firewall]
         parted = {machine for these, those in cuts for machine in these | those}
         return super()._faulty_machines() | parted | set(cluster.cut_from_storage)
+
+    def _check_resumption(self, restore, old, calls):
+        """A reader with a coordinator of its own knows only of commits."""
+        is_beside = restore.launch.name in self.guests or READ_ONLY_HOST in restore.launch.hosts
+        if not self._cluster.excuses("reader beside the leader", is_beside):
+            super()._check_resumption(restore, old, calls)
 
     def _sample_storage(self):
         if self._cluster.bucket.write_error:
@@ -118,6 +128,7 @@ class BucketAuditor(Auditor):
             cluster.note(f"{seat.host} leads {run.name} for {seat.launch}, from record {entry.number}", "bucket")
             if seat.host not in cluster.training_hosts:
                 cluster.violate("safety", "deposed by a reader", f"{seat.host} has taken the lead")
+        self.snapshots.guests.update(entry.guests)
         for launch in run.launches:
             if SILENT in (each.called.get(each.coordinator_of(launch.token)) for each in (before, entry)):
                 self._silenced[launch.token] = cluster.loop.now

@@ -27,9 +27,9 @@ class _Connection(FakeObjects):
         self._tell("create", name)
         return await super().create(name, data)
 
-    async def put(self, name, content):
+    async def put(self, name, *content):
         self._tell("put", name)
-        await super().put(name, content)
+        await super().put(name, *content)
 
     async def get(self, name):
         self._tell("get", name)
