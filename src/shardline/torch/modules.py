@@ -20,7 +20,7 @@ _COMPILED, _PARALLEL = "_orig_mod", "module"
 _WRAPPER_ENDS = f".{_COMPILED}", f".{_PARALLEL}"
 _UNNAMED = "_checkpoint_wrapped_module", "_fsdp_wrapped_module"
 """These wrappers keep out of a `state_dict()`'s keys by themselves."""
-_OF_TORCH = "torch.nn.", "torch.distributed.", "torch._dynamo.", "torch.jit."
+_OF_TORCH = "torch.nn.", "torch.distributed.", "torch._dynamo.", "torch.jit.", "torch.optim."
 
 
 def state_of(stateful: Any) -> Any:
@@ -31,7 +31,11 @@ def state_of(stateful: Any) -> Any:
 
 def is_module_state(value: object) -> bool:
     """Torch gives a module's `state_dict()` an attribute with the version of each submodule, by its path."""
-    return isinstance(value, dict) and hasattr(value, "_metadata")
+    return isinstance(value, dict) and "_metadata" in getattr(value, "__dict__", ())
+
+
+def is_torch_s(function: Any) -> bool:
+    return str(getattr(getattr(function, "func", function), "__module__", "")).startswith(_OF_TORCH)
 
 
 def unwrapped_state(name: str, module: Module, state: Any) -> Any:
@@ -122,10 +126,7 @@ class ModuleTarget:
 
 def _has_own_loading(module: Module) -> bool:
     hooks = (getattr(each, "hook", each) for each in module._load_state_dict_pre_hooks.values())
-    functions = module.load_state_dict, module._load_from_state_dict, *hooks
-    return not all(
-        str(getattr(getattr(each, "func", each), "__module__", "")).startswith(_OF_TORCH) for each in functions
-    )
+    return not all(map(is_torch_s, (module.load_state_dict, module._load_from_state_dict, *hooks)))
 
 
 def _unwrapper(module: Module, paths: Iterable[str]) -> Callable[[str], str]:

@@ -1,5 +1,6 @@
 """Restores a PyTorch state. Each object loads the tree that it saved, and only supplies tensors to fill."""
 
+import copy
 import logging
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
@@ -9,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
-from shardline import Keyed, PerRank, Pinned, RestoreOptions, Shard, State
+from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, Shard, State
 from shardline.adapter import (
     ARRAY,
     ITSELF,
@@ -20,16 +21,18 @@ from shardline.adapter import (
     Mode,
     Template,
     Tensor,
+    beginnings,
     items_of,
     prefixes_above,
     renamed,
     shards_in,
 )
 from shardline.torch.blanks import LOW_BIT, Blanks, order_of
+from shardline.torch.devices import has_room
 from shardline.torch.extra_state import is_extra_state, is_no_pickle, names_of_other_modules, require_safe_extra_state
 from shardline.torch.low_bit import blank_low_bit, is_low_bit
 from shardline.torch.matching import OptimizerTarget, is_stored_by_name
-from shardline.torch.modules import ModuleTarget, is_module_state, renames, state_of
+from shardline.torch.modules import ModuleTarget, is_module_state, is_torch_s, renames, state_of
 from shardline.torch.optimizers import (
     is_numbered,
     is_optimizer_state,
@@ -134,6 +137,8 @@ class TorchTemplate(Template):
         self._sharder, self._blanks = sharder, Blanks(held.tensors, self.contents, self.saved.notes)
         self.claimed.update(identity_of(held.tensors[name]) for name in held.fixed)
         self.objects = held.objects
+        self._copies: dict[int, Any] = {}
+        """For `copy.deepcopy`. A tensor that the restore has made stands for itself."""
         self._owners: dict[str, _Owner] = {}
         """For the prefix of each parameter's state in an optimizer."""
         self._never_unpickled = {name for name in held.other_names if is_no_pickle(held.tensors.get(name))}
@@ -181,7 +186,11 @@ class TorchTemplate(Template):
         saved = self.contents.get(name)
         if not saved or saved.is_array or saved.dtype == PER_RANK or name in self.saved.leaves or not _is_plain(held):
             return False
-        return type(self.peek([name])[0]) is type(held)
+        if (kind := type(self.peek([name])[0])) is not type(held) and not self.contents.names_under(f"{name}."):
+            raise InvalidInputError(
+                f"{name!r} was saved as a plain {kind.__name__}, and cannot be restored as a {type(held).__name__}."
+            )
+        return kind is type(held)
 
     def can_make_leaf(self, name: str) -> bool:
         if super().can_make_leaf(name):
@@ -195,7 +204,10 @@ class TorchTemplate(Template):
             held = blank_low_bit(name, *owner, name.rpartition(".")[2])
         if name not in self.contents and any(each in self.contents for each in self.held.ties.get(name, ())):
             return lambda: held
-        return super().leaf(name, held, Mode.CHOSEN if self._is_fixed(name, mode) else mode)
+        restored = super().leaf(name, held, Mode.CHOSEN if self._is_fixed(name, mode) else mode)
+        if mode is Mode.NEW and name in self.contents and self._goes_to_other_code(name):
+            return lambda: self._copy_of(restored())
+        return restored
 
     def is_array(self, held: object) -> bool:
         return isinstance(held, torch.Tensor | np.ndarray)
@@ -217,6 +229,9 @@ class TorchTemplate(Template):
         return not held.is_meta and 0 not in held.stride() and (not note or note.order == order_of(held))
 
     def make_array(self, saved: Tensor, held: Any) -> Any:
+        return self._copies.setdefault(id(made := self._blank(saved, held)), made)
+
+    def _blank(self, saved: Tensor, held: Any) -> Any:
         if self._was_array(saved.name) or (isinstance(held, np.ndarray) and saved.name not in self.saved.notes):
             return super().make_array(saved, held)
         if isinstance(held, torch.Tensor) and self._fits(saved, held, saved.shape):
@@ -338,6 +353,21 @@ class TorchTemplate(Template):
         if (module := self.held.fixed.get(name)) is None:
             return mode is Mode.CHOSEN
         return not module.loads_by_itself(name.removeprefix(f"{module.name}."))
+
+    def _goes_to_other_code(self, name: str) -> bool:
+        """Whether other code than torch's own loads this entry of an object."""
+        owner = next(filter(self.objects.__contains__, beginnings(name)), "")
+        if module := self.held.modules.get(f"{owner}."):
+            return "_extra_state" in name or module.loads_by_itself(name.removeprefix(f"{owner}."))
+        return owner in self.objects and not is_torch_s(self.objects[owner].load_state_dict)
+
+    def _copy_of(self, leaf: Any) -> Any:
+        """Such code may clear or reorder its own tensors, which are filled too, while it copies from the loaded ones."""
+        if isinstance(leaf, torch.Tensor):
+            if type(leaf) not in PLAIN_TYPES or not (leaf.is_cpu or has_room(leaf.device, leaf.nbytes)):
+                return leaf
+            leaf = leaf if leaf.is_leaf else leaf.detach().requires_grad_()
+        return copy.deepcopy(leaf, self._copies)
 
     def _fits(self, saved: Tensor, held: torch.Tensor, shape: Any) -> bool:
         return self.contents.fits(Tensor(saved.name, name_of(held.dtype), tuple(shape)), saved)

@@ -219,7 +219,9 @@ def require_dict(state: object) -> None:
 
 
 def is_stateful(value: object) -> bool:
-    return hasattr(value, "state_dict") and hasattr(value, "load_state_dict")
+    """A dict may answer for any attribute with its items, so its class is asked."""
+    owner = type(value) if isinstance(value, dict | type) else value
+    return hasattr(owner, "state_dict") and hasattr(owner, "load_state_dict")
 
 
 def parts_to_store(name: str, tensor: torch.Tensor) -> dict[str, Any]:

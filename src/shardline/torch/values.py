@@ -26,6 +26,7 @@ _WHOLES = "tuple or a PerRank or Keyed"
 register_type(torch.dtype, "torch.dtype", name_of, lambda name: dtype_named(name, "A dtype"))
 register_type(torch.device, "torch.device", str, torch.device)
 register_type(torch.Size, "torch.Size", tuple, torch.Size)
+register_type(type(torch.__version__), "torch.TorchVersion", str, type(torch.__version__))
 
 
 def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False) -> Any:
@@ -110,7 +111,7 @@ def _tensor(
 ) -> torch.Tensor:
     if not (filled and isinstance(old, torch.Tensor) and (old.dtype, old.shape) == (dtype, shape)):
         tensor = zeros(shape, dtype, order, device_named(device))
-    elif old.is_meta or old.is_conj() or old.is_neg() or old.layout != torch.strided:
+    elif old.is_meta or old.is_conj() or old.is_neg() or old.layout != torch.strided or not old.is_leaf:
         tensor = torch.empty(shape, dtype=dtype, device="cpu" if old.is_meta else old.device)
     elif filled.claim(data_of(name, old)):
         tensor = old

@@ -455,10 +455,74 @@ def test_a_cast_spares_an_optimizer_s_float32_state_and_the_bound_of_its_deque(c
     assert portrait(new.state[after]) == portrait(old.state[before] | {"moment": after * 2})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The object is given its own tensor, filled in place.")
-def test_an_object_may_clear_its_tensors_before_it_loads(ckpt):
+class Ring:
+    """It gives its rows from the oldest on, and loads them from the top."""
+
+    def __init__(self, zeros, kind):
+        self.rows, self.next, self.kind = zeros((3, 2)), 0, kind
+
+    def add(self, number):
+        self.rows[self.next], self.next = number + 1, (self.next + 1) % 3
+
+    def state_dict(self):
+        return self.kind(self.rows[(self.next + each) % 3] for each in range(3))
+
+    def load_state_dict(self, rows):
+        self.rows[:], self.next = 0, 0
+        for number, row in enumerate(rows):
+            self.rows[number] = row
+
+
+class Resetting(nn.Linear):
+    def load_state_dict(self, state):
+        self.reset_parameters()
+        super().load_state_dict(state)
+
+
+class Summing(nn.Identity):
+    def __init__(self):
+        super().__init__()
+        self.total = torch.zeros(2)
+
+    def forward(self, batch):
+        return batch + self.total.add_(batch.detach().sum(0))
+
+    def get_extra_state(self):
+        return {"total": self.total}
+
+    def set_extra_state(self, state):
+        self.total.zero_().add_(state["total"])
+
+
+def test_an_object_may_clear_or_reorder_its_tensors_while_it_loads(ckpt):
+    def ring(*arguments):
+        return {"ring": (ring := Ring(*arguments))}, ring.add
+
+    def with_its_optimizer(model):
+        return job(model, optim.Adam(model.parameters()))
+
+    builds = [partial(ring, zeros, kind) for zeros in (torch.zeros, np.zeros) for kind in (list, tuple)]
+    builds += [lambda: with_its_optimizer(Resetting(4, 2)), lambda: with_its_optimizer(net().append(Summing()))]
+    for number, build in enumerate(builds):
+        resumes_as_in_torch(ckpt, number, build)
+
+
+def test_an_object_that_was_written_for_dcp_need_not_load_its_tensors(ckpt):
     ckpt.commit(1, {"app": Holder({"total": torch.ones(2)})})
-    app = Holder({"total": (total := torch.zeros(2))})
-    app.load_state_dict = lambda state: total.zero_().add_(state["total"])
+    (app := Holder({"total": torch.zeros(2)})).load_state_dict = lambda state: None
     ckpt.restore({"app": app})
-    assert total.tolist() == [1, 1]
+    assert app.state["total"].tolist() == [1, 1]
+
+
+class Dotted(dict):
+    __getattr__ = dict.__getitem__
+
+
+def test_what_programs_often_keep_beside_their_weights(ckpt):
+    def kept(number):
+        loss = nn.Parameter(torch.ones(())) * number
+        return Holder({"options": Dotted(rate=number), "torch": torch.__version__, "loss": loss, "last": (loss * 2,)})
+
+    ckpt.commit(1, {"app": kept(1)})
+    ckpt.restore({"app": (app := kept(2))})
+    assert portrait(app.state) == portrait(kept(1).state)
