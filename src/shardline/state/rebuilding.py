@@ -8,7 +8,7 @@ from collections.abc import Callable, Container, MutableMapping
 from enum import Enum, auto
 from typing import Any
 
-from shardline.errors import InvalidInputError
+from shardline.errors import InvalidInputError, NotFoundError
 from shardline.state.names import gains_keys, items_of, prefixes_above
 from shardline.state.saved import Saved
 from shardline.state.tree import ITSELF, Branch
@@ -71,15 +71,19 @@ class Rebuilder(ABC):
             is_leaf = saved.has_leaf(name) and (name in saved.leaves or not saved.listing.names_under(prefix))
             if forms or not (is_leaf and self.takes_leaf(name, held, mode)):
                 return self.branch(prefix, held, forms, mode)
-        elif forms and not saved.has_leaf(name) and (mode is not Mode.CHOSEN or held is None) and self.can_make(name):
-            return self.branch(prefix, None, forms, Mode.NEW)
+        elif forms and not saved.has_leaf(name) and (mode is not Mode.CHOSEN or held is None):
+            if self.can_make(name):
+                return self.branch(prefix, None, forms, Mode.NEW)
+            if held is None and not self.skips_missing:
+                raise NotFoundError(
+                    f"{name!r} was saved with an object, a Shard or a tensor of another class in it, which a restore "
+                    "cannot make. Give the state one in that place."
+                )
         return self.leaf(name, held, mode)
 
     def can_make(self, name: str) -> bool:
-        if (
-            f"{name}.{ITSELF}" in self.saved.notes and name not in self.objects
-        ):  # Only its state was saved, and not the object.
-            return False
+        if f"{name}.{ITSELF}" in self.saved.notes and name not in self.objects:
+            return False  # Only its state was saved, and not the object.
         if self.saved.has_leaf(name) or not (forms := self.saved.branches(f"{name}.")):
             return self.can_make_leaf(name)
         return all(map(self.can_make, {f"{name}.{key}" for form in forms for key in form.keys}))

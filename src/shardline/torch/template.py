@@ -2,7 +2,7 @@
 
 import copy
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any, NamedTuple
@@ -163,6 +163,11 @@ class TorchTemplate(Template):
             self.needs_all[prefix] = False  # A stage of a pipeline may have no parameters at all.
         return finish if prefix else lambda: require_safe_extra_state("", finish(), self._never_unpickled)
 
+    def passed_over(self, is_unasked: Callable[[str], bool]) -> list[str]:
+        """What a split optimizer passes over is the other ranks' part."""
+        split = tuple(f"{name}." for (name, own), each in self.held.stand_ins.items() if id(each) != own)
+        return super().passed_over(lambda name: is_unasked(name) and not name.startswith(split))
+
     def is_walked(self, items: Any) -> bool:
         return isinstance(items, list) and holds_leaves(items)
 
@@ -303,8 +308,6 @@ class TorchTemplate(Template):
             restored = self._optimizer(name, stand_in, state, Mode.NEW)
         else:
             restored = self.entry(name, state, Mode.NEW)
-        if stand_in is not stateful:  # What a split optimizer passes over is the other ranks' part.
-            self.watched -= {each for each in self.watched if each.startswith(f"{name}.")}
 
         def finish() -> Any:
             require_safe_extra_state(name, state := restored(), self._never_unpickled)
@@ -362,7 +365,7 @@ class TorchTemplate(Template):
         return owner in self.objects and not is_torch_s(self.objects[owner].load_state_dict)
 
     def _copy_of(self, leaf: Any) -> Any:
-        """Such code may clear or reorder its own tensors, which are filled too, while it copies from the loaded ones."""
+        """Such code may clear or reorder its own tensors, which are filled too, while it reads the loaded ones."""
         if isinstance(leaf, torch.Tensor):
             if type(leaf) not in PLAIN_TYPES or not (leaf.is_cpu or has_room(leaf.device, leaf.nbytes)):
                 return leaf

@@ -2,6 +2,7 @@
 
 import secrets
 from functools import partial
+from unittest import mock
 
 import pytest
 import torch
@@ -41,6 +42,10 @@ def zero(model, group):
 
 def unwrapped(model, _):
     return model, torch.optim.AdamW(model.parameters(), 0.05)
+
+
+def unwrapped_in_groups(model, _):
+    return model, torch.optim.AdamW(in_two_groups(model), 0.05)
 
 
 KINDS = {
@@ -98,6 +103,12 @@ def save_and_resume(store, run):
     with Checkpointer(store, f"{run}-alone") as ckpt:
         ckpt.commit(3, {"optimizer": state["optimizer"]})
         ckpt.restore({"optimizer": (alone := build(zero, world, 2)["optimizer"])})
+        train(whole := build(unwrapped_in_groups, world, 1), range(3))
+        ckpt.commit(4, {"model": whole["model"], "optimizers": [whole["optimizer"]]})
+        split = build(zero, world, 2)
+        with mock.patch("shardline.state.rebuilding.log") as log:
+            ckpt.restore({"model": split["model"], "optimizers": [split["optimizer"]]})
+        assert not log.mock_calls, "The other ranks' parts are not lost."
     torch.testing.assert_close(
         *(each.optim.state_dict()["state"] for each in (alone, state["optimizer"])), rtol=0, atol=0
     )
