@@ -1,5 +1,6 @@
-"""Answers the requests that need a leader which is serving."""
+"""Answers the requests of launches and verbs, in the same way for every kind of store."""
 
+import abc
 import asyncio
 import contextlib
 import logging
@@ -16,28 +17,27 @@ from shardline.coordinator.launch.rescue import Readers, flush
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.state import IDLE_SECONDS, LaunchState
 from shardline.coordinator.records import rules
-from shardline.coordinator.records.store import copy_of
-from shardline.coordinator.status.overview import Overview
+from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.status.traces import TraceBuilder
 from shardline.coordinator.tickets import Tickets
-from shardline.coordinator.upkeep.drain import set_draining
-from shardline.coordinator.upkeep.losses import require_lost
-from shardline.coordinator.upkeep.repair import Repair
-from shardline.errors import InvalidInputError, NotFoundError, PinExpiredError, RefusedError, UnavailableError
+from shardline.errors import InvalidInputError, NotFoundError, PinExpiredError, UnavailableError
 from shardline.format.migration import OBSOLETE_KEYS
 from shardline.format.records import (
     RUN_KEY_PREFIX,
     STORE_KEY,
     Attempt,
+    Checkpoint,
     Launch,
     Run,
     SaveId,
     check_run_name,
 )
 from shardline.format.timeline import pack_timeline
+from shardline.limits import RETRY_SECONDS
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
+from shardline.rpc.connection import Connection
 from shardline.runtime import clock
 
 T = TypeVar("T")
@@ -48,43 +48,65 @@ _OfLaunch = api.HostStatus | api.Watch | api.GetUploadAssignment | api.Demand | 
 _OfManifest = api.GetManifestHeader | api.GetPages | api.GetListings | api.Locate | api.Describe
 _Listing = api.ListSteps | api.Find | api.GetTrace | api.ListCheckpoints | operator_api.AwaitRescue
 _OfOperator = (
-    operator_api.GetStatus
-    | operator_api.GetTicket
+    operator_api.GetTicket
     | operator_api.LocateAll
     | operator_api.Remove
     | operator_api.Keep
     | operator_api.Rewind
     | operator_api.Flush
-    | operator_api.Drain
-    | operator_api.AnnounceMaintenance
 )
 
 JobRequest = _OfLaunch | _OfManifest | _Listing
 Request = JobRequest | _OfOperator
 
+PIN_SECONDS = 600.0
+"""How long a silent reader keeps its checkpoint, unless a server is told otherwise."""
 _CRASHED_SECONDS = 3.0
 """After a launch's `LaunchState` crashes, its hosts get the error for this long. Then a new one replaces it."""
 
 
-class Handlers:
-    def __init__(self, context: LeaderContext, repair: Repair, address: str, pin_seconds: float) -> None:
+class Handlers(abc.ABC):
+    def __init__(
+        self, context: LeaderContext, pin_seconds: float, on_launch_end: Callable[[], None] = lambda: None
+    ) -> None:
+        self._on_launch_end = on_launch_end
         self._context = context
-        self._records, self._registry, self._manifest_store = context.records, context.registry, context.manifest_store
+        self._records, self._manifest_store = context.records, context.manifest_store
         self._pin_seconds = pin_seconds
         self._launch_states: dict[api.LaunchId, LaunchState] = {}
+        self._launch_tasks: dict[api.LaunchId, asyncio.Task[None] | None] = {}
         self._crashes: dict[api.LaunchId, Failure] = {}
         self._readers = Readers()
         self._tickets = Tickets()
-        self.overview = Overview(context, repair, self._launch_states, address)
+
+    @abc.abstractmethod
+    async def _describe_all(self) -> list[api.CheckpointInfo]:
+        """Answer `ls`."""
+
+    @abc.abstractmethod
+    async def _require_lost(self, run: str, checkpoint: Checkpoint) -> None:
+        """Raise unless this checkpoint can never be restored."""
 
     def resume_launches(self) -> None:
         self._context.background.spawn(self._forget_inherited_launches())
         for run in self._records.runs.values():
             unended = (each.token for each in run.launches if not each.has_ended)
             self._context.inherited_launches[run.name] = frozenset(unended)
+        self.watch_launches()
+
+    def watch_launches(self) -> None:
+        for run in self._records.runs.values():
             for launch in run.launches:
                 if _needs_watching(run, launch):
-                    self._launch_state(api.LaunchId(run.name, launch.token))
+                    self._take_up(api.LaunchId(run.name, launch.token))
+
+    def _take_up(self, launch: api.LaunchId) -> None:
+        if launch not in self._crashes and self._may_watch(launch):
+            self._launch_state(launch)
+
+    def _may_watch(self, launch: api.LaunchId) -> bool:
+        """Whether no other coordinator serves this launch."""
+        return True
 
     async def _forget_inherited_launches(self) -> None:
         await asyncio.sleep(IDLE_SECONDS)
@@ -101,10 +123,7 @@ class Handlers:
                 raise
         if isinstance(request, operator_api.GetTicket):
             return self._tickets.issue()
-        if isinstance(request, operator_api.GetStatus):  # it must answer at once, whatever the nodes do
-            await self._context.leadership.confirm()
-        else:
-            await self._confirm()
+        await self._confirm()
         return await (self._list(request) if isinstance(request, _Listing) else self._handle_admin(request))
 
     async def _confirm(self) -> None:
@@ -163,25 +182,22 @@ class Handlers:
                 return api.Steps([checkpoint.step for checkpoint in self._records.run(run).checkpoints])
             case api.GetTrace(run, kind):
                 trace_builder = self._context.recent_traces.last(run, kind)
-                return api.TraceReply(pack_timeline(trace_builder.timeline(self._records.store.nodes)))
+                return api.TraceReply(pack_timeline(trace_builder.timeline(self._context.node_addresses())))
             case api.Find(run, step):
                 return api.Found(rules.require_step(self._records.run(run), step))
             case api.ListCheckpoints():
-                return api.Checkpoints(await self._context.tolerances.describe_all())
+                return api.Checkpoints(await self._describe_all())
 
     async def _handle_admin(self, request: _OfOperator) -> Message:
         match request:
-            case operator_api.GetStatus():
-                return self.overview.status()
             case operator_api.LocateAll(save):
                 return api.Placements(
                     await self._context.keeper.locate(save, await self._manifest_store.segments(save))
                 )
             case operator_api.Remove():
                 await self._remove(request)
-            case operator_api.Keep(run, is_kept=True):
-                keeping = Keeping(request, partial(self._launches, run), self._context)
-                await keeping.carry_out(partial(self._guarded, request, run))
+            case operator_api.Keep(is_kept=True):
+                await self._keep(request)
             case operator_api.Keep(run, step):
                 release = self._guarded(request, run, partial(rules.set_kept, step=step, is_kept=False))
                 await self._records.update(run, release, caller_repeats=True)
@@ -195,14 +211,6 @@ class Handlers:
                 launches, now = self._launches(run), clock.now()
                 hears_a_host = any(each.saves.membership.hears_a_host(now) for each in self._launch_states.values())
                 return flush(request, self._records.run(run), launches, hears_a_host, now)
-            case operator_api.Drain(node, is_draining):
-                if is_draining and (reason := self._registry.why_saves_are_refused()):
-                    raise RefusedError(f"No node can be drained yet. {reason}")
-                nodes = self._registry.nodes.values()
-                drain = partial(set_draining, name=node, is_draining=is_draining, nodes=nodes)
-                await self._records.update_store(self._guarded(request, None, drain), caller_repeats=True)
-            case operator_api.AnnounceMaintenance(domain, seconds):
-                await self._context.maintenance.announce(domain, seconds, partial(self._guarded, request, None))
         return Done()
 
     def _guarded(
@@ -222,23 +230,19 @@ class Handlers:
 
         return checked
 
+    async def _keep(self, request: operator_api.Keep) -> None:
+        keeping = Keeping(request, partial(self._launches, request.run), self._context)
+        await keeping.carry_out(partial(self._guarded, request, request.run))
+
     async def _remove(self, request: operator_api.Remove) -> None:
         name, serials = request.run, request.serials
 
         def remove(run: Run) -> None:
-            states = self._launch_states.items()
-            vanished = {launch.token for launch, state in states if launch.run == name and state.is_deserted}
-            if request.gives_up == "run":
-                has_something = serials or run.checkpoints or rules.may_have_left_a_snapshot(run, vanished)
-                if request.is_dry_run and not has_something:
-                    raise NotFoundError(f"Run {name!r} has no checkpoint.")
-                rules.remove_run(run, serials, vanished)
-            else:
-                rules.remove_checkpoints(run, serials, request.gives_up == "lost", vanished)
+            apply_removal(request, run, self._write_off(run))
 
         if request.gives_up == "lost":
             for checkpoint in [each for each in self._records.run(name).checkpoints if each.serial in serials]:
-                await require_lost(self._registry, self._manifest_store, name, checkpoint)
+                await self._require_lost(name, checkpoint)
             # Only the dry run, which `Admin.remove` makes first, can tell a retired step from a repeated request.
             listed = {each.serial for each in self._records.run(name).checkpoints}
             is_gone = any(each not in listed or self._context.keeper.is_dead(SaveId(name, each)) for each in serials)
@@ -250,6 +254,11 @@ class Handlers:
             await self._records.update(name, self._guarded(request, name, remove), caller_repeats=True)
             log.warning("An operator removed saves %s of run %r", serials, name)
 
+    def _write_off(self, run: Run) -> set[str]:
+        """Return the tokens of the launches whose jobs have long been gone, so that they do not hold up a removal."""
+        states = self._launch_states.items()
+        return {launch.token for launch, state in states if launch.run == run.name and state.is_deserted}
+
     def _save_in_flight(self, operation: api.OperationId) -> TraceBuilder | None:
         launch_state = self._launch_states.get(operation.launch)
         attempt = Attempt(operation.step, operation.number, operation.restores)
@@ -260,8 +269,8 @@ class Handlers:
         """For those who wait for a run's snapshots. It takes up again the launches that have ended with one."""
         run = self._records.run(name)
         for record in run.launches:
-            if rules.has_left_unsaved(run, record) and api.LaunchId(name, record.token) not in self._crashes:
-                self._launch_state(api.LaunchId(name, record.token))
+            if rules.has_left_unsaved(run, record):
+                self._take_up(api.LaunchId(name, record.token))
         states = ((each.token, self._launch_states.get(api.LaunchId(name, each.token))) for each in run.launches)
         return {token: state.saves for token, state in states if state}
 
@@ -278,19 +287,41 @@ class Handlers:
         return self._launch_states[launch]
 
     async def _run_launch_state(self, launch: api.LaunchId, launch_state: LaunchState) -> None:
+        self._launch_tasks[launch] = asyncio.current_task()
         try:
             with contextlib.suppress(UnavailableError):  # this coordinator no longer leads, and will soon stop
                 await launch_state.run()
         except Exception as error:
             self._crashes[launch] = Failure.of(as_shardline_error(error, "coordinator"))
         finally:
-            del self._launch_states[launch]
+            del self._launch_states[launch], self._launch_tasks[launch]
+            self._on_launch_end()
         if launch in self._crashes:
             await asyncio.sleep(_CRASHED_SECONDS)
             del self._crashes[launch]
             run = self._records.run(launch.run)
             if (record := rules.find_launch(run, launch.token)) and _needs_watching(run, record):
-                self._launch_state(launch)
+                self._take_up(launch)
+
+
+def require_waiting(request: Message, connection: Connection) -> None:
+    """A client that has timed out hangs up and asks again. Serving both would make a busy leader ever busier."""
+    is_late = connection.has_hung_up() and connection.idle_seconds() > RETRY_SECONDS
+    # Late requests are dropped, with two exceptions. Nobody sends a `PutTrace` again. And a leader whose catalog is
+    # lost stays overloaded with retries until it has served a `Recover`.
+    if is_late and not isinstance(request, api.PutTrace | operator_api.Recover):
+        raise ConnectionResetError("the client has hung up")
+
+
+def apply_removal(request: operator_api.Remove, run: Run, vanished: set[str]) -> None:
+    serials = request.serials
+    if request.gives_up == "run":
+        has_something = serials or run.checkpoints or rules.may_have_left_a_snapshot(run, vanished)
+        if request.is_dry_run and not has_something:
+            raise NotFoundError(f"Run {run.name!r} has no checkpoint.")
+        rules.remove_run(run, serials, vanished)
+    else:
+        rules.remove_checkpoints(run, serials, request.gives_up == "lost", vanished)
 
 
 def _needs_watching(run: Run, launch: Launch) -> bool:
