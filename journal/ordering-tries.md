@@ -50,6 +50,8 @@ A store sees calls, their arguments and their order. If two programs make the sa
 
 A different `generation` makes the calls differ in the first two. In the third, the checkpoint holds exactly what was passed.
 
+A second reader has checked these three. The first two rest on a save using no collective, so that a rank cannot learn what another has left out.
+
 ## What it costs
 
 An evaluator waits for the slowest rank's `save`, though not for the upload. A rank that is over 30 s later than an evaluator loses that save.

@@ -32,6 +32,26 @@ in fresh objects and in ones that have gone further. Real optimizers, schedulers
 - **Naming an object's note by its prefix.** A random tree with the key `""` had a leaf of that very name.
 - **Reading the root's part alone.** It took the other parts' branches for leaves, and so one rank's keys for another's.
 
+## An object's own tensors
+
+At first an object was given its own tensors, filled in place. A ring buffer that loads its rows from the top, and a module that resets itself before it loads, then came back wrong in silence.
+
+| Option | What comes of it |
+|---|---|
+| Read into new tensors, and leave the object's alone | An object that was written for DCP, and loads only its plain values, would lose its tensors in silence. |
+| Notice a write during the load | NumPy and `.data` raise no version, and an ordinary `copy_` raises one. |
+| Copy, except within a module's or an optimizer's `state_dict()` | It was built first. It took 50 lines, and a wrapper that resets its model stayed wrong. |
+| Fill in place, and give other code than torch's own a copy | Chosen. Both kinds of object are right. |
+
+DTensors are not copied, since they are the bulk of a job that has no memory to spare, and wrappers only pass them on to torch. The time for the copies was not measured.
+
+## A trial by a second engineer
+
+About 370 cases went through the oracle: the optimizers of pytorch_optimizer, timm, torch-optimizer, schedulefree, prodigyopt, Opacus and Transformers, several schedulers, averages, metrics, LoRA, parametrizations and 110 odd trees and modules.
+On two ranks, each of 13 ways to wrap one model resumed from each other. The trial found the case above, a dict whose `__getattr__` gives its items, which crashed the save, and a false warning for a `ZeroRedundancyOptimizer` in a list.
+NAdam and ASGD differ from the oracle under bfloat16 and float64, since PyTorch's load casts their float32 scalars. Keeping them is what an unbroken job does, so that stays.
+Conda, Scion and ScalableShampoo keep objects of their own classes in their state, and are refused by name until those are registered.
+
 ## What cannot be known
 
 - An optimizer with no model in the state has no names, so it goes by position, as in PyTorch.

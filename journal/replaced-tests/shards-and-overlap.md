@@ -26,3 +26,12 @@ The rule is that a save holds the state as it was at the call, or fails. Where a
 | `test_watching_never_waits_for_another_python_thread` | **Weaker:** under 20 turns of the other thread for 1,000 ranges, in place of none | The call now includes NumPy's arithmetic, which gives the GIL up a fixed number of times. |
 | `test_torch_resuming.py::test_memory_is_not_freed_under_an_overlapped_copy` | `test_unversioned_writes.py::test_memory_that_is_freed_under_the_copy_fails_the_save_and_not_the_trainer` | Torch's methods are no longer wrapped, so five ways that had waited and committed now fail the save. The sixth had crashed. |
 | `test_torch_kept.py::test_memory_that_is_freed_before_a_copy_by_torch_is_not_read` | The same, but it frees the memory during a blocking save | An overlapped call has copied it by then. |
+
+## The second reader's verdict
+
+Accepted, with one test restored.
+
+- The old test of strided tensors tried every number of rows on every rank, and the random one tries 200 cases. `test_fsdp_over_tensor_parallelism_is_placed_for_every_small_number_of_rows` brings the sweep back, on `fully_shard` itself and on two meshes.
+- Each overlap test that now expects a commit compares the restored bytes, so none passes for a torn save.
+- A save that fails when memory is freed under it keeps the rule, but a program that relied on the wait must now call `wait_staged()`. That is an upgrade step.
+- The test of the GIL has been replaced again since, and [that page](watch-without-the-gil.md) covers it.

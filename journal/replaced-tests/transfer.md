@@ -8,3 +8,8 @@
 | `test_an_async_save_that_python_waits_for_at_exit_reaches_a_store_that_has_a_host_name` | It is the case `async_save` in `test_saves_at_exit.py`, where the host also has no agent yet. |
 | `test_a_tensor_of_an_unknown_type_can_be_excluded` | Its unknown type is now `F6_E2M3`, since `F4` is imported. |
 | `test_the_core_checkpointer_gets_pytorch_s_plain_values_back_from_an_import` | It expects the exported step, 1, where it expected 0. |
+
+## The second reader's verdict
+
+Accepted. Each replacement is as strict. The one process for Lightning's cases must print each case's name and its success in order, so a case that raises or is left out fails the test.
+The case `async_save` asserts the committed step, as before, and `make test-pythons` runs it on the release that had lost it.

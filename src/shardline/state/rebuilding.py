@@ -75,15 +75,14 @@ class Rebuilder(ABC):
             if self.can_make(name):
                 return self.branch(prefix, None, forms, Mode.NEW)
             if held is None and not self.skips_missing:
-                raise NotFoundError(
-                    f"{name!r} was saved with an object, a Shard or a tensor of another class in it, which a restore "
-                    "cannot make. Give the state one in that place."
-                )
+                raise _no_place_error(name)
+        elif held is None and mode is Mode.NEW and self._lacks_object(name):
+            raise _no_place_error(name)
         return self.leaf(name, held, mode)
 
     def can_make(self, name: str) -> bool:
-        if f"{name}.{ITSELF}" in self.saved.notes and name not in self.objects:
-            return False  # Only its state was saved, and not the object.
+        if self._lacks_object(name):
+            return False
         if self.saved.has_leaf(name) or not (forms := self.saved.branches(f"{name}.")):
             return self.can_make_leaf(name)
         return all(map(self.can_make, {f"{name}.{key}" for form in forms for key in form.keys}))
@@ -130,6 +129,10 @@ class Rebuilder(ABC):
                 )
         return lost
 
+    def _lacks_object(self, name: str) -> bool:
+        """Only an object's state is saved, and not the object."""
+        return f"{name}.{ITSELF}" in self.saved.notes and name not in self.objects
+
     def _items(self, prefix: str, held: Any, forms: list[Branch], mode: Mode) -> dict[Any, Any]:
         """Return the keys that the branch gets, each with what it holds there now.
 
@@ -164,6 +167,13 @@ def warn_of_passed_over(names: list[str]) -> None:
             names[0],
             len(names) - 1,
         )
+
+
+def _no_place_error(name: str) -> NotFoundError:
+    return NotFoundError(
+        f"{name!r} was saved with an object, a Shard or a tensor of another class, which a restore cannot make. "
+        "Give the state one in that place."
+    )
 
 
 def _filled(prefix: str, held: Any, items: dict[Any, Any]) -> Any:

@@ -135,6 +135,17 @@ def test_where_a_shape_fits_two_meanings_only_fsdp_s_own_tensors_are_placed():
     assert verdicts[True]["refused"] == 0 < verdicts[False]["refused"] < 3
 
 
+def test_fsdp_over_tensor_parallelism_is_placed_for_every_small_number_of_rows():
+    for dp, tp in (2, 4), (3, 2):
+        for rank in range(dp * tp):
+            with as_rank(rank, dp * tp):
+                names = f"dp {rank} of {dp}", f"tp {rank} of {tp}"
+                mesh = init_device_mesh("cpu", (dp, tp), mesh_dim_names=names)
+                for rows in range(1, 3 * dp * tp + 2):
+                    holder = holder_of(spread(indexes(rows), mesh[names[1]], [Shard(0)]))
+                    assert judge(fully_shard(holder, mesh=mesh[names[0]]).weight) != "refused"
+
+
 def fused(whole, mesh):
     """A gate and an up projection in one weight, each of them split by tensor parallelism."""
     return fully_shard(holder_of(spread(whole, mesh["tp"], [_StridedShard(0, split_factor=2)])), mesh=mesh["dp"])

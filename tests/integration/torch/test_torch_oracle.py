@@ -514,8 +514,9 @@ def test_an_object_that_was_written_for_dcp_need_not_load_its_tensors(ckpt):
     assert app.state["total"].tolist() == [1, 1]
 
 
-def test_an_object_within_another_needs_a_place(ckpt):
-    ckpt.commit(1, {"app": Holder({"inner": Holder(1)})})
+@pytest.mark.parametrize("state", [1, {"a": 1}])
+def test_an_object_within_another_needs_a_place(ckpt, state):
+    ckpt.commit(1, {"app": Holder({"inner": Holder(state)})})
     with pytest.raises(NotFoundError, match=r"'app\.inner' was saved with an object"):
         ckpt.restore({"app": Holder({"inner": None})})
 

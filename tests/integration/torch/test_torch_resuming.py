@@ -328,6 +328,13 @@ def test_a_module_s_own_dict_of_extra_state_is_filled(ckpt: Checkpointer, setter
     assert module.extra is own and repr(own) == repr(saved)
 
 
+def test_a_module_that_ignores_its_extra_state_still_gets_the_tensors(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"m": Logging({"mean": ONES}, copy.copy)})
+    with mock.patch.object(Logging, "set_extra_state"):
+        ckpt.restore({"m": (module := Logging({"mean": torch.zeros(2)}, copy.copy))})
+    assert module.extra["mean"].equal(ONES)
+
+
 def test_what_set_extra_state_puts_in_its_own_dict_stays(ckpt: Checkpointer) -> None:
     ckpt.commit(1, {"m": Logging({"seen": 7, "is_warm": True}, copy.copy)})
     with mock.patch.object(Logging, "set_extra_state", lambda self, state: self.extra.update(state, is_warm=False)):
