@@ -44,7 +44,7 @@ def read_ranges(path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryvie
     try:
         _set_direct(fd, True)
         parts, place = [], 0
-        for group in _neighbours(ranges):
+        for group in neighbours(ranges, _GAP_BYTES_MAX):
             start, stop = group[0][0] // ALIGNMENT * ALIGNMENT, round_up(sum(group[-1]))
             pages = buffer[place : place + stop - start]
             pages = pages[: _read_pages(fd, pages, start)]
@@ -55,10 +55,10 @@ def read_ranges(path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryvie
         os.close(fd)
 
 
-def _neighbours(ranges: Sequence[tuple[int, int]]) -> list[list[tuple[int, int]]]:
+def neighbours(ranges: Sequence[tuple[int, int]], gap_max: int) -> list[list[tuple[int, int]]]:
     groups: list[list[tuple[int, int]]] = []
     for offset, size in ranges:
-        if not groups or offset - sum(groups[-1][-1]) > _GAP_BYTES_MAX:
+        if not groups or offset - sum(groups[-1][-1]) > gap_max:
             groups.append([])
         groups[-1].append((offset, size))
     return groups

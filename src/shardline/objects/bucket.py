@@ -4,9 +4,12 @@ import asyncio
 import contextlib
 import os
 import re
+import threading
+import weakref
 from collections.abc import Callable, Collection, Iterator, Sequence
 from datetime import timedelta
 from http.client import HTTPException
+from itertools import takewhile
 from typing import Any, Self
 from xml.etree.ElementTree import ParseError
 
@@ -17,9 +20,10 @@ from obstore.store import S3Store, from_url
 
 from shardline.errors import AuthenticationError, InvalidInputError, ShardlineError, StorageError, UnavailableError
 from shardline.limits import KIB
+from shardline.native.direct_io import neighbours
 from shardline.objects import multipart
-from shardline.objects.interface import Fill, Listing
-from shardline.runtime.tasks import in_thread, run_all
+from shardline.objects.interface import PIECE_BYTES_MAX, Fill, Listing
+from shardline.runtime.tasks import cancel_all, in_thread, run_all
 
 _SILENCE = timedelta(seconds=20)
 _REQUEST_TIME = timedelta(seconds=240)
@@ -28,6 +32,9 @@ _PART_RETRIES: Any = {"max_retries": 6, "backoff": {"max_backoff": timedelta(sec
 _PARTS_AT_ONCE = 2
 """Of each object. A host writes ten objects side by side."""
 _ABORTS_AT_ONCE = 8
+_RANGES_AT_ONCE = 8
+_CHUNK_BYTES = 256 * KIB
+"""An answer is taken in pieces that the allocator reuses. Fresh memory for all of it would triple a read's CPU."""
 _GAP_BYTES_MAX = 256 * KIB
 """Reading through a smaller gap costs less than another request does."""
 _NO_BUCKET = re.compile("<Code>(NoSuchBucket|ContainerNotFound|InvalidBucketName)")
@@ -48,6 +55,8 @@ class Bucket:
         bucket, _, prefix = rest.partition("/")
         self._prefix = prefix and prefix + "/"
         self._has_answered = False
+        self._spares: Callable[[], _Spares | None] = lambda: None
+        """They last while some object is being put."""
         url = f"{scheme}://{bucket}"
         # Our own checksums cover the bytes, and SHA-256 would take more time than all else.
         config: Any = {"unsigned_payload": True} if scheme == "s3" and "AWS_UNSIGNED_PAYLOAD" not in os.environ else {}
@@ -85,13 +94,14 @@ class Bucket:
             )
         )
         sending.add_done_callback(pieces.end)
+        self._spares = weakref.ref(spares := self._spares() or _Spares())
         try:
             for number, size in enumerate(sizes):
                 if not (wanted := await pieces.wanted.get()):
                     break
-                piece = np.empty(size, np.uint8).data  # obstore does not say when it is done with one
-                await fill(number, piece)
+                await fill(number, piece := spares.take(size))
                 wanted.set_result(piece)
+                del piece, wanted
             with self._asking("write to"):
                 await asyncio.shield(sending)
         finally:
@@ -103,13 +113,26 @@ class Bucket:
         return None
 
     async def read(self, name: str, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview] | None:
-        starts, sizes = zip(*ranges, strict=True)
-        with self._asking("read"), _unless_absent():
-            parts = await obstore.get_ranges_async(
-                self._store, self._prefix + name, starts=starts, lengths=sizes, coalesce=_GAP_BYTES_MAX
-            )
-            return [memoryview(part) for part in parts] if tuple(map(len, parts)) == sizes else None
-        return None
+        first, is_over = ranges[0][0], threading.Event()
+
+        def fetch(start: int, stop: int) -> bool:
+            room = np.asarray(buffer[start - first : stop - first])
+            with self._asking("read"), _unless_absent():
+                answer = obstore.get(self._store, self._prefix + name, options={"range": (start, stop)})
+                for chunk in takewhile(lambda _: not is_over.is_set(), answer.stream(_CHUNK_BYTES)):
+                    room[: len(chunk)] = np.frombuffer(chunk, np.uint8)
+                    room = room[len(chunk) :]
+            return not len(room)
+
+        groups = neighbours(ranges, _GAP_BYTES_MAX)
+        fetches = (in_thread(fetch, group[0][0], sum(group[-1])) for group in groups)
+        fetching = asyncio.create_task(run_all(fetches, min(len(groups), _RANGES_AT_ONCE)))
+        try:
+            is_whole = all(await asyncio.shield(fetching))
+        finally:
+            is_over.set()
+            await cancel_all([fetching])
+        return [buffer[offset - first :][:size] for offset, size in ranges] if is_whole else None
 
     async def list(self, folder: str = "") -> Listing:
         path = (self._prefix + folder).rstrip("/")
@@ -179,6 +202,18 @@ class Bucket:
         return UnavailableError(text)
 
 
+class _Spares:
+    """obstore sends from our buffers, and does not say when it has. So one is reused when nothing refers to it."""
+
+    def __init__(self) -> None:
+        self._free: list[memoryview] = []
+
+    def take(self, size: int) -> memoryview:
+        buffer = self._free.pop() if self._free else np.empty(PIECE_BYTES_MAX, np.uint8).data
+        weakref.finalize(lent := np.frombuffer(buffer, np.uint8, size), self._free.append, buffer)
+        return lent.data
+
+
 class _Pieces:
     """Lets `put` make each piece in its caller's task, when obstore asks for it from another."""
 
@@ -200,7 +235,10 @@ class _Pieces:
         self._left -= 1
         self._asked = asyncio.get_running_loop().create_future()
         self.wanted.put_nowait(self._asked)
-        return await self._asked
+        try:
+            return await self._asked
+        finally:
+            self._asked = None
 
     def end(self, sending: asyncio.Future[Any]) -> None:
         self.wanted.put_nowait(None)
