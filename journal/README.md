@@ -1,0 +1,139 @@
+# The journal
+
+Each page records one design decision: the problem, the options that were tried with their numbers, and what failed. A page describes its own day, and a later one may have replaced its design. [The manual](../README.md#where-to-read-on) describes today's product.
+
+[bugs/](bugs/) has a page for each bug, [checks/](checks/) has the checks of the promises, and [replaced-tests/](replaced-tests/) says why tests changed with the rules.
+
+## The store and its catalog
+
+- [Fixed voters](voters.md)
+- [As little durable state as will do](coordinator-state.md)
+- [Losing the leader costs seconds, and not the save](failover.md)
+- [A leader that is cut off: giving way, and relaying](giving-way.md)
+- [Starting an etcd member on a disk that may be empty or old](etcd-members.md)
+- [An etcd that is correct but slow](slow-etcd.md)
+- [Telling the store from a copy of it, and a node's folder from somebody else's](identities.md)
+- [Keeping one misconfigured process from upsetting a healthy store](strangers.md)
+- [Whom a recovery believes](whom-a-recovery-believes.md)
+- [A catalog that may be a copy, and one that only seems to be](a-catalog-that-may-be-a-copy.md)
+- [Dead nodes and full disks must not stop a new leader](witnesses.md)
+- [`status` when the store does not serve](status.md)
+- [The leader at 16,384 writers, and at 5 TB](leader-at-size.md)
+
+## Folders and buckets
+
+- [One interface for where bytes live](tiers.md)
+
+## Bytes on the nodes
+
+- [Small blocks, each striped over all nodes, with checksums inline](stripes-and-checksums.md)
+- [Two copies, k+1 or k+2](choice-of-code.md)
+- [Streamed segments](streamed-segments.md)
+- [Failure domains](failure-domains.md)
+- [Placement, and nodes that only the hosts can see to be bad](placement.md)
+- [A node's health is concluded once](node-health.md)
+- [Disks that are sick but not dead](sick-disks.md)
+- [A node that restarts during a save](nodes-that-restart-in-a-save.md)
+- [Saves onto nearly full disks](nearly-full-disks.md)
+- [Level disks](level-disks.md)
+- [Where the fragments are, with 500 checkpoints kept](where-fragments-are.md)
+- [Repair, scrub, and a catalog that is lost](repair-and-recovery.md)
+- [Repair beside jobs, and announced maintenance](repair-beside-jobs.md)
+- [Repair that leaves room, and one fragment on each disk](room-and-spread.md)
+- [Repair, scrub and garbage at the real size](upkeep.md)
+- [One reconciler for `ls`, repair, collection and drain: tried, and not taken](one-reconciler.md)
+- [Dead connections after a power cut](power-cuts.md)
+
+## Saves and snapshots
+
+- [Snapshots are saves that stop early](snapshots.md)
+- [The tiling check and the order of the manifest](tiling-and-manifest.md)
+- [Comparing copies](comparing-copies.md)
+- [Comparing a snapshot's copies](comparing-snapshots.md)
+- [Tries are ordered, and not inferred](ordering-tries.md)
+- [Staying within a host's memory](staging-memory.md)
+- [Overlap without guesses](overlap-without-guesses.md)
+- [Guarding overlapped saves](guarding-overlapped-saves.md)
+- [Not waiting at all: overlapped copies and warm restores](overlap-and-warm-restores.md)
+- [Copies from devices](copies-from-devices.md)
+- [Any holder supplies a part, and a running upload is not dropped](sick-hosts.md)
+- [A stranded snapshot is no longer parked](no-parking.md)
+- [Where a rescue ends](limits-of-a-rescue.md)
+- [`keep` waits for a held snapshot of its step](keep-and-snapshots.md)
+- [Giving a host back to its service agent](service-agent.md)
+- [Preemption under Slurm, and watching snapshots](preemption-and-watching-snapshots.md)
+- [Saves at exit, and other versions](saves-at-exit.md)
+- [What handles a failure, and how a program ends](handling-failures.md)
+
+## Restores
+
+- [A restore only reads](a-restore-only-reads.md)
+- [A restore that raises](restores-that-raise.md)
+- [Who reads a block from storage](homes.md)
+- [One failing agent in a restore of shared blocks](one-failing-agent.md)
+- [When rows become columns](rows-as-columns.md)
+- [Rows become columns at 5 TB](lots.md)
+- [Restoring into a state that has changed](changed-states.md)
+
+## Runs and operators
+
+- [A first save continues the run, and retention belongs to it](continuing-a-run.md)
+- [What a job may do to a run](jobs-and-runs.md)
+- [A checkpoint keeps the retention that it was committed under](earlier-retention.md)
+- [Verbs that delete: drain, rm and kept steps](operators-verbs.md)
+- [Removing a run, and giving up a lost step](removing-runs.md)
+- [Timelines of saves and restores](timelines.md)
+- [Following the deployment page](deployment.md)
+- [Tokens, hostile input and TLS](security.md)
+- [TLS on threads](tls-on-threads.md)
+- [What a review of TLS on threads found](tls-review.md)
+
+## The state and the adapters
+
+- [The stored tree](the-stored-tree.md)
+- [The places of shards](places-of-shards.md)
+- [Values come back as they were, or are refused](values-as-they-were.md)
+- [Keyed values, registered types and low-bit optimizers](keyed-values.md)
+- [The PyTorch layer](pytorch.md)
+- [Optimizers by name, DDP's buffers, and lists of dicts](optimizers-by-name.md)
+- [The adapter for torchtitan](torchtitan.md)
+- [The adapter for Megatron Core](megatron.md)
+- [JAX: a save that survives donation](jax.md)
+- [Numbering Lightning's saves](numbering-lightning-s-saves.md)
+- [What an import keeps](what-an-import-keeps.md)
+- [Large segments for an import, and the scrub of a large disk](import-segments.md)
+
+## Speed
+
+- [Committing more often, snapshots with no mirror, or the mirror](lost-time.md)
+- [The cost of one overlapped call](cost-of-a-call.md)
+- [A call with 14,400 names](a-call-with-many-names.md)
+- [Many names](many-names.md)
+- [The cost of a byte](cost-of-a-byte.md)
+- [What limited saves and restores, in the order found](requests-and-links.md)
+- [How fast a snapshot is held](mirror-speed.md)
+- [Slow and lossy links: why work was repeated](slow-links.md)
+- [Short queues: one cause for nodes marked down and for slow dense restores](short-queues.md)
+- [Snapshots on separate machines](snapshots-on-machines.md)
+- [The benchmark's workload](benchmark-workload.md)
+- [The baseline](baseline.md)
+- [Measurements until 2346c71](earlier-measurements.md)
+
+## Testing and the tree
+
+- [The simulator](simulator.md)
+- [Sharpening the simulator](sharper-simulator.md)
+- [The history checker](history-checker.md)
+- [Checking snapshots on real processes](checking-snapshots.md)
+- [Why the history checker missed the silent losses](why-the-checker-missed.md)
+- [Narrower excuses](narrower-excuses.md)
+- [The kinds of fault that the checkers never made](kinds-of-fault.md)
+- [Careless programs against the rules and the snapshots](careless-programs.md)
+- [Attacking the adapters](attacking-the-adapters.md)
+- [The suspicions that nobody had tried](suspects.md)
+- [Leads that have no test](last-leads.md)
+- [Bugs found by the fault tests](bugs-found.md)
+- [A thousand saves in a row](soak.md)
+- [Three sizes of test run](quick-tests.md)
+- [Tests that changed with the rules](replaced-tests.md)
+- [Folders that show the design, and the field's own words](regrouping.md)
