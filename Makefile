@@ -1,4 +1,8 @@
 PYTHON ?= python3
+
+# Container images often set this. The tests start thousands of processes, and each would compile the source again.
+unexport PYTHONDONTWRITEBYTECODE
+
 BIN := .venv/bin
 PIP := $(BIN)/pip install -qq --disable-pip-version-check
 TRAINERS_BIN := .venv-trainers/bin
