@@ -31,8 +31,9 @@ from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, Steps
 from shardline.protocol.messages import Done
 from shardline.rpc.auth.tls import tls_from_environment
-from shardline.rpc.auth.tokens import job_token
-from shardline.rpc.config import parse_store, token_from_environment
+from shardline.rpc.config import StoreAddress, check_store
+from shardline.rpc.host_token import host_token
+from shardline.rpc.racks import named_rack, slurm_switch
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.choosing import Chooser
 from shardline.worker.continuity import InvalidSaveError
@@ -115,11 +116,14 @@ class Checkpointer:
 
     The constructor returns when all ranks have joined. All times are in seconds.
 
-    store: the coordinators, as `shardline://host:port,...`. The token comes from `SHARDLINE_TOKEN`.
+    store: a folder that all hosts share, a bucket such as `s3://bucket/prefix`, or Shardline's own servers, as
+        `shardline://host:port,...`. Only those need a token, which comes from `SHARDLINE_TOKEN`.
     run: the name of the training run, which stays the same when the job restarts.
     launch: a name that is equal on all ranks and new for each start of the job. Once a launch has saved, older launches
         can commit nothing more.
     host: the name under which workers share an agent; by default, the machine's name.
+    rack: what fails together among the hosts. No part of a held snapshot has both copies in one. By default it is
+        `SHARDLINE_RACK`, of the worker or else of its agent, and then the switch in `SLURM_TOPOLOGY_ADDR`.
     read_only: the launch may only restore, and does not disturb a job that is saving the run.
     overwrite: lets the first save do something other than continue the run, such as begin it again.
     keep_last: how many of the newest checkpoints retention keeps. A new run keeps 3.
@@ -136,13 +140,14 @@ class Checkpointer:
 
     def __init__(
         self,
-        store: str,
+        store: StoreAddress,
         run: str,
         *,
         rank: int,
         world_size: int,
         launch: str,
         host: str | None = None,
+        rack: str | None = None,
         # This lets a launch read beside a running job, which it can never fence. It is off because a trainer must save.
         # Turn it on in an evaluator. Its gain was not measured. See journal/jobs-and-runs.md.
         read_only: bool = False,
@@ -167,7 +172,7 @@ class Checkpointer:
         save_deadline: float = 600,
         timeout: float = 600,
     ) -> None:
-        parse_store(store)
+        store = check_store(store)
         self.run = check_run_name(run)
         self.world_size = _integer("world_size", world_size, range(1, WORLD_SIZE_MAX + 1))
         self.rank = _integer("rank", rank, range(self.world_size))
@@ -185,9 +190,9 @@ class Checkpointer:
         member.keep_hourly = _if_named("keep_hourly", keep_hourly, _PERIODS)
         member.keep_daily = _if_named("keep_daily", keep_daily, _PERIODS)
         member.commit_every, member.mirror = _seconds("commit_every", commit_every), bool(mirror)
-        member.save_deadline = self._save_deadline
+        member.save_deadline, member.rack, member.switch = self._save_deadline, named_rack(rack), slurm_switch()
         self._may_differ = patterns = Patterns("may_differ", may_differ)
-        token = job_token(token_from_environment())
+        token = host_token(store)
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
         self._copy_thread = CopyThread()
         self._stager = Stager(
