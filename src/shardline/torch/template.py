@@ -362,7 +362,7 @@ class TorchTemplate(Template):
         owner = next(filter(self.objects.__contains__, beginnings(name)), "")
         if module := self.held.modules.get(f"{owner}."):
             return "_extra_state" in name or module.loads_by_itself(name.removeprefix(f"{owner}."))
-        return owner in self.objects and not is_torch_s(self.objects[owner].load_state_dict)
+        return owner in self.objects and not is_torch_s(self.held.objects[owner].load_state_dict)
 
     def _copy_of(self, leaf: Any) -> Any:
         """Such code may clear or reorder its own tensors, which are filled too, while it reads the loaded ones."""
