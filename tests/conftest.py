@@ -1,3 +1,4 @@
+import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,6 +11,8 @@ from tiers import SLOWEST_FIRST, is_quick, position
 
 settings.register_profile("shardline", deadline=None, suppress_health_check=list(HealthCheck), database=None)
 settings.load_profile("shardline")
+
+os.environ["SHARDLINE_ADDRESS"] = "127.0.0.1"  # Agents of a folder or a bucket would listen beyond loopback.
 
 collect_ignore = ["trainers"]  # They run only when the folder is named, as `make test-trainers` does.
 

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 from commands import shardline, shardline_json
 from harness import PATIENCE, Cluster, State, eventually, split, tensor_of
+from hosted import Hosted
 from hypothesis import given, settings
 from layouts import Case, cases
 
@@ -177,8 +178,12 @@ def test_ls_lists_what_is_committed(healthy: Cluster) -> None:
     assert "listed" in shardline(healthy, "ls")
 
 
-def test_the_example_in_the_readme_runs(healthy: Cluster) -> None:
-    example = (Path(__file__).parents[3] / "README.md").read_text().split("```python\n")[1].split("```")[0]
-    for launch, printed in [("first", "None"), ("second", "1000")]:
-        job = {"STORE": healthy.store, "RANK": "0", "WORLD_SIZE": "1", "LAUNCH": launch}
-        assert printed in subprocess.check_output([sys.executable, "-c", example], env=os.environ | job, text=True)
+def test_the_example_in_the_readme_runs(tmp_path: Path) -> None:
+    example = (Path(__file__).parents[3] / "README.md").read_text().split("```python\n")[2].split("```")[0]
+    with Hosted(tmp_path / "checkpoints", tmp_path):
+        for launch, printed in [("first", "None"), ("second", "1000")]:
+            job = os.environ | {"RANK": "0", "WORLD_SIZE": "1", "LAUNCH": launch}
+            command = [sys.executable, "-c", example]
+            ended = subprocess.run(command, env=job, cwd=tmp_path, text=True, capture_output=True, check=True)
+            assert ended.stdout == f"resuming after step {printed}\n"
+            assert len(ended.stderr.splitlines()) <= 1

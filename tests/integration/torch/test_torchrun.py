@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from harness import PATIENCE, Cluster, eventually
+from hosted import Hosted
 from proxy import PUT, before_nodes, holding
 from recorded_training import FATAL_STEP
 
@@ -124,10 +125,11 @@ def test_the_example_learns_and_resumes(cluster: Cluster) -> None:
     assert cluster.steps("named")[-1] == 60
 
 
-def test_the_pytorch_example_in_the_readme_runs(cluster: Cluster, tmp_path: Path) -> None:
+def test_the_pytorch_example_in_the_readme_runs(tmp_path: Path) -> None:
     (script := tmp_path / "readme.py").write_text(
-        (ROOT / "README.md").read_text().split("```python\n")[2].split("```")[0]
+        (ROOT / "README.md").read_text().split("```python\n")[1].split("```")[0]
     )
-    for ranks, printed in [(2, "None"), (3, "100")]:
-        with torchrun(cluster, ranks, script) as launcher:
-            assert output_of(launcher).count(f"resuming after step {printed}") == ranks
+    with contextlib.chdir(tmp_path), Hosted("checkpoints", tmp_path) as store:
+        for ranks, printed in [(2, "None"), (3, "100")]:
+            with torchrun(store, ranks, script) as launcher:
+                assert output_of(launcher).count(f"resuming after step {printed}") == ranks
