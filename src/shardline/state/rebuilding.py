@@ -8,7 +8,7 @@ from collections.abc import Callable, Container, MutableMapping
 from enum import Enum, auto
 from typing import Any
 
-from shardline.errors import InvalidInputError
+from shardline.errors import InvalidInputError, NotFoundError
 from shardline.state.names import gains_keys, items_of, prefixes_above
 from shardline.state.saved import Saved
 from shardline.state.tree import ITSELF, Branch
@@ -71,14 +71,17 @@ class Rebuilder(ABC):
             is_leaf = saved.has_leaf(name) and (name in saved.leaves or not saved.listing.names_under(prefix))
             if forms or not (is_leaf and self.takes_leaf(name, held, mode)):
                 return self.branch(prefix, held, forms, mode)
-        elif forms and not saved.has_leaf(name) and (mode is not Mode.CHOSEN or held is None) and self.can_make(name):
-            return self.branch(prefix, None, forms, Mode.NEW)
+        elif forms and not saved.has_leaf(name) and (mode is not Mode.CHOSEN or held is None):
+            if self.can_make(name):
+                return self.branch(prefix, None, forms, Mode.NEW)
+            if held is None and not self.skips_missing:
+                raise _no_place_error(name)
+        elif held is None and mode is Mode.NEW and self._lacks_object(name):
+            raise _no_place_error(name)
         return self.leaf(name, held, mode)
 
     def can_make(self, name: str) -> bool:
-        if (
-            f"{name}.{ITSELF}" in self.saved.notes and name not in self.objects
-        ):  # Only its state was saved, and not the object.
+        if self._lacks_object(name):
             return False
         if self.saved.has_leaf(name) or not (forms := self.saved.branches(f"{name}.")):
             return self.can_make_leaf(name)
@@ -126,6 +129,10 @@ class Rebuilder(ABC):
                 )
         return lost
 
+    def _lacks_object(self, name: str) -> bool:
+        """Only an object's state is saved, and not the object."""
+        return f"{name}.{ITSELF}" in self.saved.notes and name not in self.objects
+
     def _items(self, prefix: str, held: Any, forms: list[Branch], mode: Mode) -> dict[Any, Any]:
         """Return the keys that the branch gets, each with what it holds there now.
 
@@ -160,6 +167,13 @@ def warn_of_passed_over(names: list[str]) -> None:
             names[0],
             len(names) - 1,
         )
+
+
+def _no_place_error(name: str) -> NotFoundError:
+    return NotFoundError(
+        f"{name!r} was saved with an object, a Shard or a tensor of another class, which a restore cannot make. "
+        "Give the state one in that place."
+    )
 
 
 def _filled(prefix: str, held: Any, items: dict[Any, Any]) -> Any:
