@@ -4,18 +4,26 @@ import asyncio
 import contextlib
 import os
 import re
-from collections.abc import Collection, Iterator, Sequence
+import threading
+import weakref
+from collections.abc import Callable, Collection, Iterator, Sequence
 from datetime import timedelta
+from http.client import HTTPException
+from itertools import takewhile
 from typing import Any, Self
+from xml.etree.ElementTree import ParseError
 
 import numpy as np
 import obstore
 from obstore import exceptions
-from obstore.store import from_url
+from obstore.store import S3Store, from_url
 
 from shardline.errors import AuthenticationError, InvalidInputError, ShardlineError, StorageError, UnavailableError
 from shardline.limits import KIB
-from shardline.objects.interface import Fill, Listing
+from shardline.native.direct_io import neighbours
+from shardline.objects import multipart
+from shardline.objects.interface import PIECE_BYTES_MAX, Fill, Listing
+from shardline.runtime.tasks import cancel_all, in_thread, run_all
 
 _SILENCE = timedelta(seconds=20)
 _REQUEST_TIME = timedelta(seconds=240)
@@ -23,14 +31,20 @@ _REQUEST_TIME = timedelta(seconds=240)
 _PART_RETRIES: Any = {"max_retries": 6, "backoff": {"max_backoff": timedelta(seconds=1)}}
 _PARTS_AT_ONCE = 2
 """Of each object. A host writes ten objects side by side."""
+_ABORTS_AT_ONCE = 8
+_RANGES_AT_ONCE = 8
+_CHUNK_BYTES = 256 * KIB
+"""An answer is taken in pieces that the allocator reuses. Fresh memory for all of it would triple a read's CPU."""
 _GAP_BYTES_MAX = 256 * KIB
 """Reading through a smaller gap costs less than another request does."""
-_NO_BUCKET = re.compile("NoSuchBucket|ContainerNotFound|InvalidBucketName")
-_NO_ROOM = re.compile("Quota|StorageFull|507 Insufficient Storage")
+_NO_BUCKET = re.compile("<Code>(NoSuchBucket|ContainerNotFound|InvalidBucketName)")
+_NO_ROOM = re.compile(r"<Code>\w*(Quota|StorageFull)|507 Insufficient Storage")
 _BAD_RANGE = re.compile("416 Range Not Satisfiable|InvalidRange")
-_BAD_KEY = re.compile("401 Unauthorized|403 Forbidden|ExpiredToken|InvalidToken")
-_REFUSED = re.compile("400 Bad Request|404 Not Found|405 Method|501 Not Implemented|redirect without LOCATION")
-_PASSING = re.compile("RequestTimeout|IncompleteBody|OperationTimedOut")
+_BAD_KEY = re.compile("401:? Unauthorized|403:? Forbidden|<Code>(Expired|Invalid)Token|code: AccessDenied")
+_NO_KEY = re.compile("/latest/api/token|/computeMetadata/|/metadata/identity/")
+"""With no credentials in the environment, obstore asks the cloud's machine for its own."""
+_REFUSED = re.compile("400:? Bad Request|404:? Not Found|405:? Method|501:? Not Implemented|redirect without LOCATION")
+_PASSING = re.compile("<Code>(RequestTimeout|IncompleteBody|OperationTimedOut)")
 """These come with a status that otherwise means that the request is wrong."""
 
 
@@ -40,6 +54,9 @@ class Bucket:
         scheme, _, rest = address.partition("://")
         bucket, _, prefix = rest.partition("/")
         self._prefix = prefix and prefix + "/"
+        self._has_answered = False
+        self._spares: Callable[[], _Spares | None] = lambda: None
+        """They last while some object is being put."""
         url = f"{scheme}://{bucket}"
         # Our own checksums cover the bytes, and SHA-256 would take more time than all else.
         config: Any = {"unsigned_payload": True} if scheme == "s3" and "AWS_UNSIGNED_PAYLOAD" not in os.environ else {}
@@ -77,13 +94,14 @@ class Bucket:
             )
         )
         sending.add_done_callback(pieces.end)
+        self._spares = weakref.ref(spares := self._spares() or _Spares())
         try:
             for number, size in enumerate(sizes):
                 if not (wanted := await pieces.wanted.get()):
                     break
-                piece = np.empty(size, np.uint8).data  # obstore does not say when it is done with one
-                await fill(number, piece)
+                await fill(number, piece := spares.take(size))
                 wanted.set_result(piece)
+                del piece, wanted
             with self._asking("write to"):
                 await asyncio.shield(sending)
         finally:
@@ -95,13 +113,26 @@ class Bucket:
         return None
 
     async def read(self, name: str, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview] | None:
-        starts, sizes = zip(*ranges, strict=True)
-        with self._asking("read"), _unless_absent():
-            parts = await obstore.get_ranges_async(
-                self._store, self._prefix + name, starts=starts, lengths=sizes, coalesce=_GAP_BYTES_MAX
-            )
-            return [memoryview(part) for part in parts] if tuple(map(len, parts)) == sizes else None
-        return None
+        first, is_over = ranges[0][0], threading.Event()
+
+        def fetch(start: int, stop: int) -> bool:
+            room = np.asarray(buffer[start - first : stop - first])
+            with self._asking("read"), _unless_absent():
+                answer = obstore.get(self._store, self._prefix + name, options={"range": (start, stop)})
+                for chunk in takewhile(lambda _: not is_over.is_set(), answer.stream(_CHUNK_BYTES)):
+                    room[: len(chunk)] = np.frombuffer(chunk, np.uint8)
+                    room = room[len(chunk) :]
+            return not len(room)
+
+        groups = neighbours(ranges, _GAP_BYTES_MAX)
+        fetches = (in_thread(fetch, group[0][0], sum(group[-1])) for group in groups)
+        fetching = asyncio.create_task(run_all(fetches, min(len(groups), _RANGES_AT_ONCE)))
+        try:
+            is_whole = all(await asyncio.shield(fetching))
+        finally:
+            is_over.set()
+            await cancel_all([fetching])
+        return [buffer[offset - first :][:size] for offset, size in ranges] if is_whole else None
 
     async def list(self, folder: str = "") -> Listing:
         path = (self._prefix + folder).rstrip("/")
@@ -117,6 +148,20 @@ class Bucket:
         with self._asking("list"):
             found = await obstore.list(self._store, self._prefix + folder).collect_async()
         await self._delete([each["path"] for each in found])
+
+    async def abort_uploads(self, folder: str, is_dead: Callable[[str], bool]) -> None:
+        """Azure drops them by itself after a week, and on GCS that takes a lifecycle rule."""
+        store, prefix = self._store, f"{self._prefix}{folder}/"
+        if not isinstance(store, S3Store):
+            return
+        with self._asking("remove the unfinished uploads in"):
+            aborted = set[multipart.Upload]()
+            while True:
+                found = set(await in_thread(multipart.list_uploads, store, prefix)) - aborted
+                if not (dead := {each for each in found if is_dead(each.key.removeprefix(self._prefix))}):
+                    return
+                await run_all((in_thread(multipart.abort, store, each) for each in dead), _ABORTS_AT_ONCE)
+                aborted |= dead
 
     async def _delete(self, paths: Sequence[str]) -> None:
         """Some providers report an object that is already gone, and obstore then leaves the rest."""
@@ -134,7 +179,8 @@ class Bucket:
     def _asking(self, verb: str) -> Iterator[None]:
         try:
             yield
-        except (exceptions.BaseError, OSError, ValueError) as error:
+            self._has_answered = True
+        except (exceptions.BaseError, OSError, ValueError, HTTPException, ParseError) as error:
             raise self._explain(verb, error) from error
 
     def _explain(self, verb: str, error: Exception) -> ShardlineError:
@@ -144,11 +190,28 @@ class Bucket:
             return StorageError(f"The bucket of {self.address} does not exist. Create it, or check the endpoint.")
         if _NO_ROOM.search(words):
             return StorageError(f"{text} Free some space, or raise the quota.")
+        if _NO_KEY.search(words) and not self._has_answered:
+            return AuthenticationError(
+                f"There are no credentials for {self.address}. Set the provider's variables, such as AWS_ACCESS_KEY_ID "
+                "and AWS_SECRET_ACCESS_KEY. Profiles in ~/.aws are not read."
+            )
         if _BAD_KEY.search(words):
             return AuthenticationError(f"{text} Check the credentials, and what they allow.")
         if _REFUSED.search(words) and not _PASSING.search(words):
             return StorageError(f"{text} Check the endpoint and the region.")
         return UnavailableError(text)
+
+
+class _Spares:
+    """obstore sends from our buffers, and does not say when it has. So one is reused when nothing refers to it."""
+
+    def __init__(self) -> None:
+        self._free: list[memoryview] = []
+
+    def take(self, size: int) -> memoryview:
+        buffer = self._free.pop() if self._free else np.empty(PIECE_BYTES_MAX, np.uint8).data
+        weakref.finalize(lent := np.frombuffer(buffer, np.uint8, size), self._free.append, buffer)
+        return lent.data
 
 
 class _Pieces:
@@ -172,7 +235,10 @@ class _Pieces:
         self._left -= 1
         self._asked = asyncio.get_running_loop().create_future()
         self.wanted.put_nowait(self._asked)
-        return await self._asked
+        try:
+            return await self._asked
+        finally:
+            self._asked = None
 
     def end(self, sending: asyncio.Future[Any]) -> None:
         self.wanted.put_nowait(None)
@@ -190,7 +256,7 @@ def _unless_absent() -> Iterator[None]:
     try:
         yield
     except FileNotFoundError as error:
-        if _NO_BUCKET.search(str(error)):
+        if _NO_BUCKET.search(str(error)) or _NO_KEY.search(str(error)):
             raise
     except exceptions.GenericError as error:
         if not _BAD_RANGE.search(str(error)):
@@ -198,9 +264,12 @@ def _unless_absent() -> Iterator[None]:
 
 
 def _gist(error: Exception) -> str:
-    """The provider's own code and message if there are any, and otherwise obstore's first line."""
-    said = re.search("<Code>(.*?)</Code>.*?<Message>(.*?)</Message>", str(error), re.DOTALL)
-    return (f"{said[2].rstrip('.')} ({said[1]})" if said else str(error).partition("\n")[0].rstrip("."))[:400]
+    """The provider's own message and code if there are any, and otherwise obstore's first line and the last cause."""
+    words = str(error)
+    if said := re.search("<Code>(.*?)</Code>.*?<Message>(.*?)</Message>", words, re.DOTALL):
+        return f"{said[2].rstrip('.')[:400]} ({said[1]})"
+    causes = re.findall('(?:message|error): "(.*)"', words)[-1:]
+    return ": ".join([words.partition("\n")[0].rstrip(".")[:400], *causes])
 
 
 def _last_part(path: str) -> str:

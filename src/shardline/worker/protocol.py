@@ -152,6 +152,10 @@ class WorkerProtocol:
         unheard = [commit] if commit and commit != self._news.snapshot_commit else []
         return unheard + ([failure.outcome] if failure and failure != self._news.commit_failure else [])
 
+    def unheard_trouble(self, news: api.LaunchNews) -> str:
+        """Return what `news` says of hosts that hold snapshots back, unless this rank has heard that last."""
+        return news.held_back if news.held_back != self._news.held_back else ""
+
     def hear(self, news: api.News, wall_time: float) -> None:
         match news:
             case api.NoRoom(reason):
