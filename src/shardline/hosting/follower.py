@@ -69,6 +69,8 @@ class Follower(LeaderClient):
         self._last_reached: Seat | None = None
         self._unreached: list[Seat] = []
         self._trouble: ShardlineError | None = None
+        self._denial: ShardlineError | None = None
+        """Why the storage has refused this agent's own coordinator, which may have been let in at first."""
         self._changed = Notifier()
         self._doubt = asyncio.Event()
 
@@ -110,6 +112,9 @@ class Follower(LeaderClient):
             finally:
                 users.discard(self._launch)
             self._seat = None
+            if office and isinstance(failure := office.coordinator.failure, _MAY_NOT_WRITE):
+                self._denial = None if office.is_private else failure
+                self._note(failure)
 
     async def _until_lost(self, seat: Seat) -> None:
         is_private = bool((office := self._offices.find(seat)) and office.is_private)
@@ -151,7 +156,7 @@ class Follower(LeaderClient):
                 raise (absence if self._party().read_only else error) from None
 
     async def _find_leader(self) -> Seat:
-        silent: tuple[Post, float] | None = None
+        last_tries: dict[Seat | None, float] = dict.fromkeys([None, self._last_reached], clock.now())
         while True:
             entry = await self._run_log.newest()
             post = Post(entry.term, unpack_seat(entry.seat))
@@ -159,16 +164,20 @@ class Follower(LeaderClient):
                 return post.seat
             if self._can_save_no_more(entry.run):
                 return await self._host_privately()
-            if post.seat and (silent is None or silent[0] != post):
-                silent = post, clock.now() + self._patience_with(post.seat, entry.run)
-            elif silent and post.seat and clock.now() < silent[1]:
-                await asyncio.sleep(min(silent[1] - clock.now(), _LOOK_SECONDS + self._spread()))
+            if post.seat not in last_tries:  # A seat is given up only after two hails in a row have failed.
+                assert post.seat
+                last_tries[post.seat] = clock.now() + self._patience_with(post.seat, entry.run)
+            elif (seconds := last_tries[post.seat] - clock.now()) > 0:
+                await asyncio.sleep(min(seconds, _LOOK_SECONDS + self._spread()))
             else:
                 await self._let_others_go_first()
                 if seat := await self._offices.take_lead(self._launch, post):
                     return seat
 
     async def _find_for_readers(self) -> Seat:
+        if denial := self._denial:
+            self._denial = None
+            raise denial
         while True:
             post = await self._readers.look()
             known = post.seat if post.term else unpack_seat((await self._run_log.newest()).seat)
@@ -187,13 +196,16 @@ class Follower(LeaderClient):
 
     async def _reach(self, seat: Seat) -> bool:
         """Return True once the coordinator has answered, and this agent has its token."""
-        if why := await self._why_silent(seat):
-            self._note(UnavailableError(self._describe_silence(seat, why)))
-            return False
         run = self._launch.run
-        token = self._offices.tokens[run].get(seat.key)
-        self._offices.keep_token(run, token or await door.knock(self._objects, run, seat, self._hail_seconds()))
-        return True
+        if not (why := await self._why_silent(seat)):
+            try:
+                token = self._offices.tokens[run].get(seat.key)
+                self._offices.keep_token(run, token or await door.knock(self._objects, run, seat, self._hail_seconds()))
+                return True
+            except UnavailableError as error:  # as when this run is a copy of the one that it serves
+                why = str(error).rstrip(".")
+        self._note(UnavailableError(self._describe_silence(seat, why)))
+        return False
 
     async def _why_silent(self, seat: Seat) -> str:
         try:

@@ -33,6 +33,9 @@ class Coordinator(Protocol):
 
     def is_idle(self) -> bool: ...
 
+    @property
+    def failure(self) -> ShardlineError | None: ...
+
 
 class Coordinators(Protocol):
     """`RunCoordinator`, which no agent may import."""
@@ -48,6 +51,7 @@ class Coordinators(Protocol):
 class Office:
     run: str
     seat: Seat
+    coordinator: Coordinator
     is_private: bool
     """Whether no other host knows of it. It then writes nothing to the storage."""
     users: set[LaunchId] = field(default_factory=set)
@@ -121,11 +125,11 @@ class Offices:
             if not (coordinator := await begin(seat)):
                 return None
             self.keep_token(launch.run, token)
-            self._offices[seat] = office = Office(launch.run, seat, is_private)
+            self._offices[seat] = office = Office(launch.run, seat, coordinator, is_private)
             jobs: list[Callable[[], Coroutine[Any, Any, None]]] = [
                 partial(coordinator.serve, main, token),
                 partial(door.keep_door, entrance, self.objects, launch.run, seat, token),
-                partial(self._while_needed, office, coordinator, tidy),
+                partial(self._while_needed, office, tidy),
             ]
             self._background.spawn(self._run(launch.run, seat, jobs, stack.pop_all()))
         return seat
@@ -146,11 +150,9 @@ class Offices:
                 await cancel_all(tasks)
             log.info("No longer hosting the coordinator of run %r at %s", run, seat.address)
 
-    async def _while_needed(
-        self, office: Office, coordinator: Coordinator, tidy: Callable[[], Awaitable[None]] | None
-    ) -> None:
+    async def _while_needed(self, office: Office, tidy: Callable[[], Awaitable[None]] | None) -> None:
         await asyncio.sleep(_LOOK_SECONDS)
-        while office.users or not coordinator.is_idle():
+        while office.users or not office.coordinator.is_idle():
             await asyncio.sleep(_LOOK_SECONDS)
         if tidy:
             await tidy()

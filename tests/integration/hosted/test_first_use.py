@@ -12,7 +12,7 @@ import pytest
 from harness import PATIENCE, tensor_of
 from hosted import Hosted
 
-from shardline import AuthenticationError, Checkpointer, InvalidInputError, StorageError
+from shardline import AuthenticationError, Checkpointer, InvalidInputError, StorageError, UnavailableError
 
 SCRIPT = """
 import secrets, sys, numpy, shardline
@@ -63,6 +63,17 @@ def test_a_run_whose_folder_was_deleted_begins_afresh(folder):
         shutil.rmtree(Path(folder.store, "run"))
 
 
+def test_a_copy_of_a_running_run_gets_a_coordinator_of_its_own(folder):
+    with folder.launch("run", 1) as job:
+        job.commit(1)
+        shutil.copytree(Path(folder.store, "run"), Path(folder.store, "fork"))
+        assert folder.seat("fork") == folder.seat("run")
+        folder.assert_restores("fork", 1)
+        with folder.launch("fork", 1, overwrite=True) as fork:
+            fork.commit(2)
+    assert (folder.steps("run"), folder.steps("fork")) == ([1], [1, 2])
+
+
 def test_somebody_elses_folder_is_refused_and_left_alone(folder):
     Path(folder.store).mkdir()
     Path(folder.store, "thesis.tex").touch()
@@ -95,5 +106,5 @@ def test_an_agent_lends_its_key_to_no_worker_with_a_wrong_one(bucket, tmp_path, 
 
 def test_an_address_that_this_host_lacks_is_named(folder, monkeypatch):
     monkeypatch.setenv("SHARDLINE_ADDRESS", "ib9")
-    with pytest.raises(InvalidInputError, match=r"SHARDLINE_ADDRESS is 'ib9'.* lo \(127.0.0.1\)"):
+    with pytest.raises(UnavailableError, match=r"SHARDLINE_ADDRESS is 'ib9'.* lo \(127.0.0.1\)"):
         join(folder.store)
