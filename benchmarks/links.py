@@ -33,6 +33,14 @@ def cap(mbit_by_port: Mapping[int, float]) -> None:
 
 def bytes_received() -> list[int]:
     """What each capped port has taken in since `cap`, headers included, in the order in which `cap` was given them."""
+    return _bytes_by_flow()[1::2]
+
+
+def bytes_sent() -> list[int]:
+    return _bytes_by_flow()[::2]
+
+
+def _bytes_by_flow() -> list[int]:
     listing = subprocess.check_output(["tc", "-s", "class", "show", "dev", "lo"], text=True)
     sent = {int(number, 16): int(size) for number, size in re.findall(r"htb 1:(\w+) .*\n Sent (\d+)", listing)}
-    return [sent[number] for number in sorted(sent) if number % 2 == 0]
+    return [sent[number] for number in sorted(sent)]

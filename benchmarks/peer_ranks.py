@@ -1,6 +1,7 @@
 """The ranks of peers.py and pytorch.py: one state of DTensors, two libraries that save it, and one stopwatch."""
 
 import logging
+import math
 import os
 import secrets
 import shutil
@@ -11,6 +12,7 @@ from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -41,6 +43,19 @@ Mesh = tuple[int, int]
 """Data-parallel by tensor-parallel."""
 Seconds = dict[str, list[float]]
 """Each figure of each repeat, on the slowest rank."""
+
+
+@dataclass(frozen=True)
+class Settings:
+    rows: int
+    writers: Mesh
+    readers: list[Mesh]
+    saves: int
+    restores: int
+
+    @property
+    def workers_max(self) -> int:
+        return max(map(math.prod, [self.writers, *self.readers]))
 
 
 class State:
@@ -252,7 +267,9 @@ def launch(mesh: Mesh, rows: int, job: Callable[..., Any], *arguments: object) -
     )
     # DCP's background processes meet there too.
     os.environ.update(MASTER_ADDR=HOST, MASTER_PORT=str(port), DCP_USE_PREFIX_STORE="1")
-    os.environ.update(GLOO_SOCKET_IFNAME="lo", OMP_NUM_THREADS="1", AWS_EC2_METADATA_DISABLED="true")
+    os.environ.update(
+        SHARDLINE_ADDRESS=HOST, GLOO_SOCKET_IFNAME="lo", OMP_NUM_THREADS="1", AWS_EC2_METADATA_DISABLED="true"
+    )
     result = torch.multiprocessing.get_context("spawn").SimpleQueue()
     torch.multiprocessing.spawn(_run_rank, (mesh, rows, port, result, job, arguments), nprocs=mesh[0] * mesh[1])
     return result.get()
@@ -302,6 +319,15 @@ def _is_committed(save: Save, seconds: float) -> bool:
     if outcome.status != "committed":
         raise RuntimeError(f"The save of step {save.step} was {outcome.status}: {outcome.reason}")
     return True
+
+
+@contextmanager
+def scratch(parent: Path | None) -> Iterator[Path]:
+    """A folder that leaves the disk empty and at rest for the next system."""
+    with TemporaryDirectory(prefix="peers-", dir=parent) as folder:
+        yield Path(folder).resolve()
+    os.sync()
+    time.sleep(SETTLE_SECONDS)
 
 
 def drop_page_cache(folder: Path) -> None:

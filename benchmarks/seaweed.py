@@ -11,9 +11,7 @@ from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
-from s3torchconnector import S3ClientConfig, S3ReaderConstructor
-from s3torchconnector._s3client import S3Client
-from s3torchconnector.dcp import S3FileSystem, S3StorageReader, S3StorageWriter
+from connector import s3_reader, s3_writer
 
 from shardline.local.ports import HOST, Ports
 
@@ -21,7 +19,6 @@ VOLUME_SERVERS = 6
 TWO_COPIES = "001"
 GRPC_PORT_OFFSET = 10_000
 START_SECONDS = 60
-REGION = "us-east-1"
 
 
 @dataclass(frozen=True)
@@ -31,7 +28,6 @@ class Buckets:
     master_port: int
     s3_port: int
     merge_reads: bool = True
-    """Whether to read through the gaps between wanted ranges. Which is quicker depends on the layout."""
 
     def create(self, step: int) -> None:
         _request("PUT", self.s3_port, f"/step-{step}")
@@ -42,19 +38,10 @@ class Buckets:
         _request("DELETE", self.s3_port, f"/step-{step}")
 
     def writer(self, step: int) -> Any:
-        writer = S3StorageWriter(REGION, f"s3://step-{step}/state")
-        writer.fs = S3FileSystem(REGION, s3_client=self._client())
-        return writer
+        return s3_writer(f"http://{HOST}:{self.s3_port}", f"s3://step-{step}/state")
 
     def reader(self, step: int) -> Any:
-        ranged = S3ReaderConstructor.dcp_optimized(**({} if self.merge_reads else {"max_gap_size": 0}))
-        reader = S3StorageReader(REGION, f"s3://step-{step}/state", reader_constructor=ranged)
-        reader.fs = S3FileSystem(REGION, s3_client=self._client(), reader_constructor=ranged)
-        return reader
-
-    def _client(self) -> Any:
-        config = S3ClientConfig(unsigned=True, force_path_style=True)
-        return S3Client(REGION, endpoint=f"http://{HOST}:{self.s3_port}", s3client_config=config)
+        return s3_reader(f"http://{HOST}:{self.s3_port}", f"s3://step-{step}/state", self.merge_reads)
 
 
 @contextmanager
