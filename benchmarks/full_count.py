@@ -1,18 +1,23 @@
 """2,048 writers onto 1,536 and 3,072 readers on one machine, held against the targets. Needs 32 cores and 100 GB.
 
     python benchmarks/full_count.py --model dense --model fsdp --model moe --out figures.json
+    python benchmarks/full_count.py --model dense --store folder
 
 The fully sharded state is also compared with PyTorch DCP's planning, for which torch must be installed.
+`--store s3` needs MinIO's server, `minio`, on the PATH.
 """
 
 import json
+import os
 import subprocess
 import sys
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Any
+from tempfile import TemporaryDirectory
+from typing import Annotated, Any, Literal
 
 import numpy as np
 import typer
@@ -38,6 +43,21 @@ def run(*command: object) -> Any:
     return json.loads(subprocess.check_output([sys.executable, *map(str, command)]))
 
 
+@contextmanager
+def options_for(store: str) -> Iterator[list[str]]:
+    os.environ.setdefault("SHARDLINE_ADDRESS", "127.0.0.1")
+    with TemporaryDirectory(prefix="shardline-") as folder:
+        if store != "s3":
+            yield ["--store", folder] if store == "folder" else []
+            return
+        sys.path.append(str(HERE.parent / "tests/support"))
+        from s3_server import S3Server
+
+        with S3Server(Path(folder)) as server:
+            os.environ.update(server.env)
+            yield ["--store", server.new_address()]
+
+
 def staged_bytes(workload: Workload, rank: int) -> int:
     boxes = [
         Box(each.name, "any", each.global_shape, each.offset, each.shape, each.item_bytes, each.replica, each.replicas)
@@ -58,29 +78,29 @@ def rows_of(model: Model, report: Any) -> Iterator[Row]:
     first, *later = saves = report["saves"]
     yield "Chunks", first["chunks"], ""
     yield "Files a save", max(save["stored_files"] for save in saves), "4,096"
-    yield "Requests to nodes a save", max(save["node_requests"] for save in saves), "10,000"
-    yield "Catalog writes a save", max(save["catalog_writes"] for save in saves), "10"
+    if has_nodes := "node_requests" in first:
+        yield "Requests to nodes a save", max(save["node_requests"] for save in saves), "10,000"
+        yield "Catalog writes a save", max(save["catalog_writes"] for save in saves), "10"
     yield "Stored over unique bytes", max(save["stored_bytes"] / save["unique_bytes"] for save in saves), "1.6"
     yield "Busiest worker's staged bytes over the mean, at 5 TB", staging_balance(model), "1.15"
     yield "Join, 2,048 (s)", first["join_seconds"], ""
     for label, name, limit in [
         ("Stall", "stall_seconds", ""),
         ("Commit", "commit_seconds", "15"),
-        ("Coordinator CPU", "coordinator_cpu_seconds", ""),
+        ("Coordinator CPU", "coordinator_cpu_seconds", "") if has_nodes else ("Agents' CPU", "agents_cpu_seconds", ""),
     ]:
         yield f"{label}, first save (s)", first[name], limit
         yield f"{label}, worst later save (s)", max(save[name] for save in later), limit
-    yield "Coordinator's peak memory, first save (MiB)", first["coordinator_peak_bytes"] / 2**20, "1,536"
-    for readers, restore in zip(READERS.values(), report["restores"], strict=True):
+    if has_nodes:
+        yield "Coordinator's peak memory, first save (MiB)", first["coordinator_peak_bytes"] / 2**20, "1,536"
+    for readers, restore in zip(READERS.values(), report["restores"], strict=False):
         yield f"On {readers}: join (s)", restore["join_seconds"], ""
         yield f"On {readers}: restore (s)", restore["restore_seconds"], "40"
         yield f"On {readers}: delivered over unique bytes", restore["delivered_bytes"] / restore["unique_bytes"], ""
-        yield (
-            f"On {readers}: out of nodes over unique bytes",
-            restore["node_bytes_out"] / restore["unique_bytes"],
-            "1.1",
-        )
-        yield f"On {readers}: busiest node over the mean", restore["busiest_node_ratio"], "1.25"
+        read = restore["node_bytes_out" if has_nodes else "storage_bytes_out"]
+        yield f"On {readers}: out of storage over unique bytes", read / restore["unique_bytes"], "1.1"
+        if has_nodes:
+            yield f"On {readers}: busiest node over the mean", restore["busiest_node_ratio"], "1.25"
         yield f"On {readers}: busiest agent over the mean", restore["busiest_agent_ratio"], "1.5"
         if "busiest_server_ratio" in restore:
             yield f"On {readers}: ... in bytes served to peers alone", restore["busiest_server_ratio"], "1.5"
@@ -102,12 +122,25 @@ def main(
     model: Annotated[list[Model], typer.Option(help="May be given several times.")],
     out: Annotated[Path | None, typer.Option(help="Where to keep all figures, as JSON.")] = None,
     size: str = "2GiB",
+    store: Annotated[Literal["nodes", "folder", "s3"], typer.Option(help="Each is made afresh.")] = "nodes",
+    restores: Annotated[int, typer.Option(min=1, help="How many of the four layouts to restore on.")] = len(READERS),
 ) -> None:
-    options = "--writers", WRITERS, "--readers", ",".join(READERS), "--size", size, "--threads", "--json"
+    options = (
+        "--writers",
+        WRITERS,
+        "--readers",
+        ",".join(list(READERS)[:restores]),
+        "--size",
+        size,
+        "--threads",
+        "--json",
+    )
     reports, table = {}, dict[tuple[str, str], dict[Model, float]]()
     for each in model:
-        reports[each] = report = run("-m", "shardline", "bench", "--model", each, *options)
-        for label, value, limit in [*rows_of(each, report), *(against_dcp(report) if each is Model.FSDP else ())]:
+        with options_for(store) as where:
+            reports[each] = report = run("-m", "shardline", "bench", "--model", each, *options, *where)
+        is_compared = each is Model.FSDP and store == "nodes"
+        for label, value, limit in [*rows_of(each, report), *(against_dcp(report) if is_compared else ())]:
             table.setdefault((label, limit), {})[each] = value
     print("| |", " | ".join(model), "| limit |\n" + "|---" * (len(model) + 2) + "|")
     for (label, limit), values in table.items():

@@ -18,6 +18,7 @@ from shardline.bench.machines import Machines
 from shardline.bench.rank import BenchLaunch, Rank
 from shardline.bench.workload import Workload, WorkloadLayout
 from shardline.local import LocalStore
+from shardline.objects.address import has_servers
 from shardline.rpc.host_channel import agent_pid, stop_agent
 
 
@@ -65,6 +66,8 @@ class BenchJob:
         self._settings, self._machines, self._progress = settings, machines, progress
         self._local = None if isinstance(store, str) else store
         self._store = store if isinstance(store, str) else store.store
+        self._has_nodes = has_servers(self._store)
+        self._run = settings.run or f"bench-{machines.name}"
         self._count_traffic = count_traffic and machines.index == 0
         self._launches = 0
         self._hosts: dict[int, str] = {}  # those on this machine whose agents may be running
@@ -149,10 +152,9 @@ class BenchJob:
         settings, machines = self._settings, self._machines
         self._launches += 1
         name = f"{machines.name}-{self._launches}"
-        run = settings.run or f"bench-{machines.name}"
         launch = BenchLaunch(
             self._store,
-            run,
+            self._run,
             name,
             settings.workload,
             layout,
@@ -180,11 +182,11 @@ class BenchJob:
         agents = [pid for host in self._hosts.values() if (pid := agent_pid(self._store, host))]
         figures: Figures = {}
         with ExitStack() as stack:
-            if self._local and step is not Rank.restore:
-                stack.enter_context(meters.new_files(figures, self._local))
+            if step is not Rank.restore and (self._local or (self._count_traffic and not self._has_nodes)):
+                stack.enter_context(meters.new_files(figures, self._local or self._store, self._run))
             if step is Rank.restore:
                 stack.enter_context(meters.peer_bytes(figures, self._store, list(self._hosts.values())))
-            if self._count_traffic:
+            if self._count_traffic and self._has_nodes:
                 stack.enter_context(meters.traffic(figures, self._store))
             if self._local:
                 for role, label in (("coordinator", "coordinator"), ("node", "nodes")):
@@ -197,6 +199,8 @@ class BenchJob:
             coordinators = (process.pid for process in self._local.processes if process.role == "coordinator")
             figures["coordinator_peak_bytes"] = max(map(meters.peak_memory_bytes, coordinators))
         total = self._machines.combine(figures)
+        if step is Rank.restore and not self._has_nodes:  # What hosts pass on is counted as sent and as received.
+            total["storage_bytes_out"] = total["agents_bytes"] - 2 * total["peer_bytes"]
         for role, all_bytes in (("agent", "agents_bytes"), ("server", "peer_bytes")):
             if total.get(all_bytes):
                 total[f"busiest_{role}_ratio"] = total[f"busiest_{role}_bytes"] * total["agents"] / total[all_bytes]

@@ -1,17 +1,21 @@
 """What a phase cost the servers, read from outside them: /proc, the nodes' disks and their counters."""
 
+import asyncio
 import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from statistics import mean
+from typing import Any
 
 import numpy as np
 
 from shardline.admin.client import Admin
 from shardline.bench.figures import Figures
 from shardline.local import LocalStore
+from shardline.objects import layout
+from shardline.objects.opening import open_objects
 from shardline.rpc.host_channel import agent_traffic
 
 STATUS_LAG_SECONDS = 0.7  # the coordinator polls the nodes every half second
@@ -62,10 +66,13 @@ def peer_bytes(figures: Figures, store: str, hosts: Sequence[str]) -> Iterator[N
 
 
 @contextmanager
-def new_files(figures: Figures, store: LocalStore) -> Iterator[None]:
-    before = _node_files(store)
+def new_files(figures: Figures, store: LocalStore | str, run: str) -> Iterator[None]:
+    def files() -> Mapping[Any, int]:
+        return asyncio.run(_objects(store, run)) if isinstance(store, str) else _node_files(store)
+
+    before = files()
     yield
-    sizes = [size for path, size in _node_files(store).items() if path not in before]
+    sizes = [size for name, size in files().items() if name not in before]
     figures.update(stored_files=len(sizes), stored_bytes=sum(sizes))
 
 
@@ -101,6 +108,13 @@ def _counters(store: str) -> dict[str, dict[str, int]]:
         "node_bytes_out": {node.name: node.bytes_out for node in nodes},
         "catalog_writes": {"catalog": now.catalog_writes},
     }
+
+
+async def _objects(address: str, run: str) -> dict[str, int]:
+    objects, sizes = open_objects(address), dict[str, int]()
+    for serial in (await objects.list(layout.saves(run))).folders:
+        sizes |= (await objects.list(f"{layout.saves(run)}/{serial}")).sizes
+    return sizes
 
 
 def _node_files(store: LocalStore) -> dict[Path, int]:

@@ -32,6 +32,7 @@ LABELS = {
     "node_bytes_in": "into nodes",
     "node_bytes_out": "out of nodes",
     "busiest_node_ratio": "  busiest / mean",
+    "storage_bytes_out": "out of storage",
     "peer_bytes": "between hosts",
     "busiest_server_ratio": "  busiest / mean",
     "agents_bytes": "in and out of agents",

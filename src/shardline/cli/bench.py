@@ -15,7 +15,9 @@ from shardline.bench.machines import Machines
 from shardline.bench.workload import Model, Workload, WorkloadLayout
 from shardline.cli.options import Json, parse_size
 from shardline.errors import AuthenticationError
+from shardline.objects.address import has_servers
 from shardline.rpc.auth.tokens import is_job_token
+from shardline.rpc.config import check_store
 
 MODEL_HELP = "3-D parallel, fully sharded, mixture of experts, or torchtitan's 405B state with its 14,400 names."
 READERS_HELP = (
@@ -46,7 +48,7 @@ def bench(
     # you will train. It gains no speed. See journal/copies-from-devices.md.
     device: Annotated[str | None, Option(help=DEVICE_HELP)] = None,
     # Not the shared option: a SHARDLINE_STORE left in the shell must not aim a benchmark at a store in use.
-    store: Annotated[str | None, Option(help="Use this store, and start none of our own.")] = None,
+    store: Annotated[str | None, Option(help="Use this store, folder or bucket, and start none of our own.")] = None,
     nodes: Annotated[int, Option(min=2, help="Own store: storage nodes.")] = 6,
     # This puts etcd's writes into the times. It is off because SQLite needs no further program. Turn it on to measure a
     # store with a standby. It gains no speed. See journal/failover.md.
@@ -75,9 +77,11 @@ def bench(
         raise BadParameter(f"--machine counts from 0 to {machines - 1}.")
     if machines > 1 and not (store and host and port.isdecimal()):
         raise BadParameter("Several machines need --store and --rendezvous HOST:PORT.")
-    if store and "SHARDLINE_TOKEN" not in os.environ:
+    store = store and check_store(store)
+    has_nodes = store and has_servers(store)
+    if has_nodes and "SHARDLINE_TOKEN" not in os.environ:
         raise BadParameter("--store needs that store's token in SHARDLINE_TOKEN.")
-    if store and machine == 0 and is_job_token(os.environ["SHARDLINE_TOKEN"]):
+    if has_nodes and machine == 0 and is_job_token(os.environ["SHARDLINE_TOKEN"]):
         raise AuthenticationError("Counting the nodes' traffic takes the operator's token, and this is a job's.")
 
     unwind_on_signals()
