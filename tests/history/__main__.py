@@ -1,5 +1,6 @@
 """The commands. Each prints its figures and violations, and exits with 1 if there are any."""
 
+import contextlib
 import itertools
 import os
 import secrets
@@ -19,6 +20,7 @@ from history import check_snapshots, isolation
 from history.check import Violation, check, check_and_count_excuses, figures, idleness, unmet_cases
 from history.conductor import Conductor
 from history.faults import HARDSHIPS, KINDS, NEED_NAMESPACES, Faults
+from history.hosted import PLACES, STORAGE, HostedFaults, HostedRoles, Storage
 from history.planted import BUGS, LOW_LIMITS, copy_with, plant
 from history.record import Entry, Stuck
 from history.roles import HOSTS, NODES, Roles, Supervisor, names
@@ -29,7 +31,10 @@ Out = Annotated[Path, typer.Option(help="A new folder for the record and the log
 Plant = Annotated[str, typer.Option("--plant", help=f"A bug to plant: {', '.join(BUGS)}.")]
 Machines = Annotated[str, typer.Option(help="Ten IP addresses, with commas: the conductor, six servers, three hosts.")]
 
-_CATALOGS = "A store for each, side by side. In domains-sqlite and domains-etcd, several nodes fail together."
+_CATALOGS = (
+    "A store for each, side by side. In domains-sqlite and domains-etcd, several nodes fail together. "
+    "A folder and a bucket have no servers."
+)
 _RECORD = "history.jsonl"
 _FAULTS_ADDED_MAX = 500
 """A store that cannot meet a floor even when launches aim at it must fail in the end."""
@@ -92,14 +97,22 @@ def store(
     outage_seconds: float,
 ) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    everyone, disks = names(folder.name.endswith("etcd"), "domains" in folder.name), folder / "disks"
+    place, disks, stack = folder.name.partition("-")[2], folder / "disks", contextlib.ExitStack()
+    everyone = HOSTS if place in PLACES else names(place.endswith("etcd"), "domains" in place)
     disks.mkdir(parents=True)
-    walls = isolation.Isolation(everyone, disks) if isolated else None
-    roles = Roles(walls.addresses if walls else isolation.loopback_addresses(everyone))
+    walls = isolation.Isolation([*everyone, *[STORAGE] * (place in PLACES)], disks) if isolated else None
+    roles = Roles(addresses := walls.addresses if walls else isolation.loopback_addresses(everyone))
+    if place in PLACES:
+        os.environ["SHARDLINE_ADDRESS"] = "" if walls else "lo"
+        storage = Storage(place, disks / STORAGE, addresses["conductor"], stack)
+        roles = HostedRoles(addresses, storage.address)
     commands = {name: [*(walls.enter(name) if walls else ()), *roles.argv(name, disks / name)] for name in everyone}
     conductor, supervisor = Conductor(roles, seed, folder / _RECORD), Supervisor(commands, folder / "logs")
-    faults = Faults(roles, conductor, supervisor, walls, disks)
-    with supervisor.running():
+    faults = (HostedFaults if place in PLACES else Faults)(roles, conductor, supervisor, walls, disks)
+    if isinstance(faults, HostedFaults):
+        faults.storage = storage
+        kinds, outages = ",".join(faults.kinds(kinds.split(","))), 0
+    with stack, supervisor.running():
         for name in roles.named("coordinator"):
             conductor.follow(name, folder / "logs" / f"{name}.log")
         is_working, bursts, outages_done = conductor.start(), itertools.count(), 0
@@ -114,7 +127,7 @@ def store(
             faults.prove_rot_harmless()
             conductor.expect_quiet()
             faults.wipe_memories()
-            with supervisor.down(roles.domain(NODES[seed % len(NODES)])[1]):
+            with supervisor.down(roles.domain(NODES[seed % len(NODES)])[1] if roles.nodes else []):
                 conductor.audit()
     if crashes := [each for each in supervisor.exits if each[1] < 0]:
         conductor.note(Stuck(f"these died of a signal that nobody sent: {crashes}"))
@@ -206,6 +219,7 @@ def _prepare_environment(bug: str, out: Path, low_limits: bool = False) -> None:
     search_path = [
         out / "planted" if bug or low_limits else "",
         Path(__file__).parent.parent,
+        Path(__file__).parent.parent / "support",
         os.environ.get("PYTHONPATH", ""),
     ]
     os.environ["PYTHONPATH"] = os.pathsep.join(map(str, filter(None, search_path)))

@@ -124,7 +124,7 @@ class Conductor:
             lane.join()
         self.expect("the last launch to begin", lambda: len(self._launches) - 1 in self._joined | self._ended)
         self.expect_quiet()
-        self.expect("every checkpoint to tolerate two losses again", lambda: self._roles.tolerates() >= 2)
+        self.expect("every checkpoint to tolerate two losses again", self._roles.is_repaired)
         self.audit()
 
     def expect_quiet(self) -> None:

@@ -63,6 +63,10 @@ class Faults:
         self._catalog_is_lost = False
         self._damage: list[str] = []
 
+    def weights(self) -> dict[str, int]:
+        """Of the kinds that leave no damage."""
+        return _WEIGHTS
+
     def burst(self, seed: str, kinds: Collection[str]) -> bool:
         """Inject a few faults at once, and lift them. Say whether the store then works again."""
 
@@ -70,13 +74,14 @@ class Faults:
             draw = random.Random(f"{seed} {lane}")
             for _ in range(3):
                 time.sleep(draw.uniform(0, 0.7))
-                choices = draw.choices(passing, [_WEIGHTS[kind] for kind in passing], k=4) if passing else []
+                choices = draw.choices(passing, [weights[kind] for kind in passing], k=4) if passing else []
                 if not (lane == 0 and self._try_damage(draw)):
                     any(self._try(kind, draw.random()) for kind in choices)
 
-        passing = [kind for kind in kinds if kind in _WEIGHTS]
+        weights = self.weights()
+        passing = [kind for kind in kinds if kind in weights]
         if len(self._damage) < 3:
-            damaging = [kind for kind in kinds if kind not in _WEIGHTS]
+            damaging = [kind for kind in kinds if kind not in weights]
             self._damage += random.Random(seed).sample(damaging, len(damaging))
         if "domains that lost all their disks" in self._conductor.unmet and self._damage[:1] != ["empty disk"]:
             self._damage[:0] = {"empty disk"}.intersection(kinds)
@@ -169,8 +174,11 @@ class Faults:
                 with self._doubting(name), self._fault(kind, name, [name]):
                     self._spoil(kind, name, draw)
 
+    def _victim_roles(self) -> list[str]:
+        return ["worker", "agent", "host", "node", "node", "coordinator", *self._roles.named("etcd")[:1]]
+
     def _strike(self, kind: str, draw: random.Random, seconds: float) -> None:
-        role = draw.choice(["worker", "agent", "host", "node", "node", "coordinator", *self._roles.named("etcd")[:1]])
+        role = draw.choice(self._victim_roles())
         if role in ("worker", "agent"):
             name = draw.choice(HOSTS)
             found = self._offspring(name, lambda argv: _is_agent(argv) == (role == "agent"))
@@ -205,7 +213,7 @@ class Faults:
         assert self._isolation
         everyone = [*self._servers, *HOSTS]
         name = self._pick(draw, everyone)
-        side = {*self._roles.domain(name)[1], *draw.sample(everyone, draw.choice([0, 0, 1, 5]))}
+        side = {*self._roles.domain(name)[1], *draw.sample(everyone, draw.choice([0, 0, 1, 5]) if self._servers else 0)}
         others = [each for each in everyone if each not in side]
         if draw.random() < 0.3:  # only from one role, so that third parties disagree about who is there
             role = role_of(self._pick(draw, others))

@@ -42,7 +42,7 @@ class Roles:
         self.etcd_urls = [f"http://{self._listen(name)}" for name in self.named("etcd")]
         self.nodes = self.named("node")
         self._domains = {name: name for name in addresses}
-        if self.nodes != NODES:
+        if self.nodes not in ([], NODES):
             self._domains |= {name: f"domain-{n}" for name, n in zip(self.nodes, _SEVERAL_TOGETHER, strict=True)}
 
     def domain(self, name: str) -> tuple[str, list[str]]:
@@ -85,6 +85,9 @@ class Roles:
 
     def tolerates(self) -> int:
         return min((int(each["tolerates"]) for each in self.listing() or ()), default=-1)
+
+    def is_repaired(self) -> bool:
+        return self.tolerates() >= 2
 
     def _listen(self, name: str) -> str:
         return f"{self.addresses[name]}:{_PORTS[role_of(name)]}"

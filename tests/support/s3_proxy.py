@@ -14,10 +14,10 @@ SLOW_DOWN = 503, "SlowDown"
 class S3Proxy(ThreadingHTTPServer):
     request_queue_size = 128
 
-    def __init__(self, port: int):
-        super().__init__((HOST, 0), _Handler)
+    def __init__(self, port: int, host: str = HOST):
+        super().__init__((host, 0), _Handler)
         self.upstream_port = port
-        self.endpoint = f"http://{HOST}:{self.server_port}"
+        self.endpoint = f"http://{host}:{self.server_port}"
         self.meddle = lambda method, path: None
         """Returns None to pass a request on, `LOSE_ANSWER`, or a status and a code with which to refuse it."""
         threading.Thread(target=self.serve_forever, args=[0.02], daemon=True).start()
