@@ -11,23 +11,29 @@ from simulation.planted import BUGS, hunt
 from simulation.report import Totals, compare, describe, map_seeds, run_seeds, violations_of
 from simulation.rivals import RIVALS
 from simulation.scenario import ENDINGS, simulate
+from simulation.serverless.scenario import NO_SERVERS
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, no_args_is_help=True)
 
 _CORES = len(os.sched_getaffinity(0))
+_SEEDS_PER_BUCKET = 5
 _TRACE_LINES = 60
 _REPLAYS_MAX = 20
 """Replays run one at a time, and a broken store can fail thousands of seeds."""
 
 Jobs = Annotated[int, typer.Option(help="How many processes to use.")]
-Aftermath = Annotated[str, typer.Option(help=f"In place of each seed's own. One of: {', '.join([*ENDINGS, RIVALS])}.")]
+Aftermath = Annotated[
+    str, typer.Option(help=f"In place of each seed's own. One of: {', '.join([*ENDINGS, RIVALS, NO_SERVERS])}.")
+]
 
 
 @app.command()
 def run(seeds: int, first: int = 0, jobs: Jobs = _CORES, aftermath: Aftermath = "") -> None:
-    """Run that many seeds, and end with the line `F faults, C commits, V violations`."""
+    """Run that many seeds, and a fifth as many with no servers. End with the line `F faults, C commits, V violations`."""
     totals, failures = Totals(), 0
-    for result in run_seeds(range(first, first + seeds), jobs, aftermath):
+    sweeps = [(aftermath, seeds), *[(NO_SERVERS, seeds // _SEEDS_PER_BUCKET)] * (not aftermath)]
+    results = ((name, each) for name, count in sweeps for each in run_seeds(range(first, first + count), jobs, name))
+    for aftermath, result in results:
         if result.violations:
             failures += 1
             print(describe(result, _TRACE_LINES) if failures == 1 else "\n".join(violations_of(result)), flush=True)

@@ -90,7 +90,8 @@ class Loop:
                     self._turn()
             return task.result()
         finally:
-            self._shut_down()
+            with patch("sys.unraisablehook"):  # a killed task's nested `finally` blocks cannot wait
+                self._shut_down()
             sys.set_asyncgen_hooks(*hooks)
             asyncio._set_running_loop(None)
 

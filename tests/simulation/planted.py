@@ -12,6 +12,8 @@ from history.planted import Bug
 
 from simulation import planted_voters
 from simulation.drills import DRILLS_AFTER_A_STORM, DRILLS_WITH_LATE_HOSTS
+from simulation.serverless import planted as serverless
+from simulation.serverless.scenario import NO_SERVERS
 
 BUGS = {
     "no-fencing": planted.BUGS["no-fencing"]._replace(breaks="^fence"),
@@ -118,8 +120,9 @@ _SNAPSHOT_BUGS = {
     ),
 }
 """These are hunted only among seeds that have snapshots and end with drills."""
-BUGS |= _SNAPSHOT_BUGS | planted_voters.BUGS
+BUGS |= _SNAPSHOT_BUGS | planted_voters.BUGS | serverless.BUGS
 _AFTERMATHS = dict.fromkeys(_SNAPSHOT_BUGS, DRILLS_AFTER_A_STORM) | planted_voters.AFTERMATHS
+_AFTERMATHS |= dict.fromkeys(serverless.BUGS, NO_SERVERS)
 # In the usual drills, the old hosts find a new leader as soon as the restart does.
 _AFTERMATHS["new-leader-awaits-no-hosts"] = DRILLS_WITH_LATE_HOSTS
 _TESTS = Path(__file__).parents[1]
@@ -127,7 +130,7 @@ _TESTS = Path(__file__).parents[1]
 
 def hunt(name: str, seeds: int, jobs: int) -> tuple[bool, str]:
     """Run seeds, or the bug's scripted case, on source that has the bug. Say whether that found it, and how."""
-    breaks, case = BUGS[name].breaks, planted_voters.CASES.get(name)
+    breaks, case = BUGS[name].breaks, (planted_voters.CASES | serverless.CASES).get(name)
     if case:
         command = ["pytest", "-xq", "--tb=short", "-p", "no:cacheprovider", f"{_TESTS}/simulation/cases/{case}"]
     else:

@@ -12,6 +12,7 @@ from history import planted
 from simulation.planted import BUGS, hunt
 from simulation.report import describe
 from simulation.scenario import simulate
+from simulation.serverless.scenario import NO_SERVERS
 
 SEEDS, SEEDS_PER_TEST = 300, 10
 
@@ -23,13 +24,20 @@ def test_promises_hold_and_the_store_makes_progress(first: int) -> None:
             pytest.fail(describe(result, lines=100), pytrace=False)
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_a_seed_replays_message_for_message_in_another_process(seed: int) -> None:
+@pytest.mark.parametrize("first", range(0, SEEDS // 5, SEEDS_PER_TEST))
+def test_they_hold_with_no_servers_too(first: int) -> None:
+    for result in (simulate(seed, NO_SERVERS) for seed in range(first, first + SEEDS_PER_TEST)):
+        if result.violations:
+            pytest.fail(describe(result, lines=100), pytrace=False)
+
+
+@pytest.mark.parametrize(("seed", "aftermath"), [*((seed, "") for seed in range(4)), (1, NO_SERVERS)])
+def test_a_seed_replays_message_for_message_in_another_process(seed: int, aftermath: str) -> None:
     """There, objects have other addresses, strings have other hashes, and no other seed has run before."""
     env = os.environ | {"PYTHONHASHSEED": str(seed + 1), "PYTHONPATH": os.pathsep.join(sys.path)}
-    command = [sys.executable, "-m", "simulation", "replay", str(seed)]
+    command = [sys.executable, "-m", "simulation", "replay", str(seed), f"--aftermath={aftermath}"]
     replay = subprocess.run(command, env=env, cwd=Path(__file__).parents[1], capture_output=True, text=True)
-    other, result = simulate(seed + 100), simulate(seed)
+    other, result = simulate(seed + 100, aftermath), simulate(seed, aftermath)
     assert replay.stdout == f"{describe(result)}\nseed {seed} has digest {result.digest}\n"
     assert other.digest != result.digest
 

@@ -16,7 +16,6 @@ from shardline.hosting.seats import unpack_seat
 from shardline.objects import layout
 from shardline.runtime import clock
 from simulation.auditor import Auditor
-from simulation.serverless.cluster import READ_ONLY_HOST
 from simulation.snapshot_checks import SnapshotChecks
 
 _RECORD = re.compile(r"([^/]+)/records/(\d+)-(\d+)")
@@ -41,7 +40,7 @@ class _SnapshotChecks(SnapshotChecks):
 
     def _check_resumption(self, restore, old, calls):
         """A reader with a coordinator of its own knows only of commits."""
-        is_beside = restore.launch.name in self.guests or READ_ONLY_HOST in restore.launch.hosts
+        is_beside = restore.launch.name in self.guests or self._cluster.may_lack_a_pin(restore.launch)
         if not self._cluster.excuses("reader beside the leader", is_beside):
             super()._check_resumption(restore, old, calls)
 
@@ -84,7 +83,7 @@ class BucketAuditor(Auditor):
 
     def check_outcomes(self):
         self.snapshots.check_record()
-        pinning = [each for each in self._history.restores if READ_ONLY_HOST not in each.launch.hosts]
+        pinning = [each for each in self._history.restores if not self._cluster.may_lack_a_pin(each.launch)]
         with patch.object(self._history, "restores", pinning):
             self.durability.check_what_was_heard()
 
@@ -95,7 +94,7 @@ class BucketAuditor(Auditor):
             return False
         launch = next(each for each in self._history.launches if each.name == process.name.partition("/")[0])
         return (
-            excuses("reader that may not write", process.machine == READ_ONLY_HOST)
+            excuses("reader that may not write", self._cluster.may_lack_a_pin(launch))
             or excuses("reader that missed a roll call", self._silenced[launch.name] >= launch.started)
             or excuses("run deleted by hand", bool(self._deleted_by_hand))
         )

@@ -1,8 +1,10 @@
 """Hosts around one bucket. Some train, some cannot reach those that do, and one may only read."""
 
+import math
+
 from shardline.agent.server import Agent
 from shardline.coordinator.run.coordinator import RunCoordinator
-from shardline.errors import AuthenticationError
+from shardline.errors import AuthenticationError, StorageError
 from shardline.hosting.offices import Offices
 from shardline.objects.patient import PATIENCE_SECONDS, Patient
 from shardline.rpc.auth.tokens import job_token
@@ -43,6 +45,10 @@ class _Connection(FakeObjects):
         cluster = self._cluster
         self.is_cut_off = self._process.machine in cluster.cut_from_storage
         cluster.network.digest.update(f"{cluster.loop.now} {verb}".encode())
+        if verb in ("create", "put") and len(cluster.bucket.objects) >= (cluster.quota_objects or math.inf):
+            error = error or StorageError("The bucket's quota is full.")
+        if error:
+            cluster.refused_writes[self._process.machine] = cluster.loop.now
         return await super()._ask(verb, effect, error)
 
     def _tell(self, verb, name):
@@ -57,6 +63,9 @@ class BucketCluster(Cluster):
         self.store = self.bucket.address
         self.training_hosts = list(self.hosts)
         self.cut_from_storage = []
+        self.quota_objects = None
+        self.refused_writes = {}
+        """When the bucket last refused each machine a write."""
         self.storage_taps = []
         """Each is told of the process, the verb and the name of most requests to the bucket, as they are sent."""
         self.excuse = lambda name, detail: False
@@ -66,6 +75,12 @@ class BucketCluster(Cluster):
 
     def objects_of(self, process, patience_seconds=PATIENCE_SECONDS):
         return Patient(_Connection(self, process), patience_seconds)
+
+    def may_lack_a_pin(self, launch):
+        """One rank that cannot write reads without a pin. Several get an error."""
+        return launch.world_size == 1 and any(
+            self.refused_writes.get(host, -1) >= launch.started for host in launch.hosts
+        )
 
     def violate(self, kind, name, detail):
         if not self.excuse(name, detail):

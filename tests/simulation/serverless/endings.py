@@ -14,8 +14,10 @@ _RECORDS_MAX = 12
 async def resumes(story):
     """A new job restores and commits, and what dead jobs have left goes."""
     await story.commit(2, seconds=120, ranks=3, keep_last=1, overwrite=True)
-    await story.until(lambda: not story.auditor.garbage(), 10, "deleting the garbage")
+    for host in story.cluster.training_hosts:  # a leader that goes on looks for late writes only now and then
+        story.cluster.kill(f"agent@{host}")
     await story.commit(2, keep_last=1, overwrite=True)
+    await story.until(lambda: not story.auditor.garbage(), 10, "deleting the garbage")
     records = story.cluster.bucket.under(f"{RUN}/records")
     assert len(records) <= _RECORDS_MAX + 1, f"the run has {len(records)} records"
 
@@ -61,8 +63,7 @@ async def dead_reader(story):
 async def removal_beside_a_paused_job(story):
     """The old job wakes in a commit, when a new one has the run's name. It must neither commit nor delete."""
     cluster, (first, *others) = story.cluster, story.cluster.training_hosts
-    await story.until(lambda: not any(each.pins for each in story.entry.run.launches), 750, "a dead reader's pin")
-    for host in cluster.training_hosts:  # or an agent that lingers would lead, and answer the roll call
+    for host in (*cluster.training_hosts, *FAR_HOSTS):  # or an agent that lingers would answer the roll call
         cluster.kill(f"agent@{host}")
     old = story.job(Action("restore"), *(Action("save") for _ in range(9)), hosts=[first], overwrite=True)
     await story.until(lambda: old.outcomes, 60, "a commit")
