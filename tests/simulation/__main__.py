@@ -29,7 +29,7 @@ Aftermath = Annotated[
 
 @app.command()
 def run(seeds: int, first: int = 0, jobs: Jobs = _CORES, aftermath: Aftermath = "") -> None:
-    """Run that many seeds, and a fifth as many with no servers. End with the line `F faults, C commits, V violations`."""
+    """Run that many seeds, and a fifth as many with no servers. It ends with `F faults, C commits, V violations`."""
     totals, failures = Totals(), 0
     sweeps = [(aftermath, seeds), *[(NO_SERVERS, seeds // _SEEDS_PER_BUCKET)] * (not aftermath)]
     results = ((name, each) for name, count in sweeps for each in run_seeds(range(first, first + count), jobs, name))

@@ -1,10 +1,12 @@
 """Scripted cases for a run's numbered records in a bucket, and for the coordinators that share them."""
 
 import asyncio
+import contextlib
 
 import msgspec
 import pytest
 
+from shardline.admin import verification
 from shardline.catalog.run_log import RunLog
 from shardline.coordinator.records import rules
 from shardline.coordinator.run.coordinator import RunCoordinator
@@ -37,7 +39,8 @@ async def add(log, after, *steps):
     """The kept steps stand for any change."""
     run = msgspec.structs.replace(after.run, kept_steps=[*after.run.kept_steps, *steps])
     is_made, newest = await log.append(after, msgspec.structs.replace(after, run=run))
-    await log.compact()
+    with contextlib.suppress(UnavailableError):
+        await log.compact()
     return is_made, newest
 
 
@@ -195,6 +198,9 @@ def test_a_dead_readers_pin_ends():
 
 
 def test_a_reader_that_may_not_write_gets_the_whole_step_or_an_error():
+    def verify(router):
+        return verification.verify(router, RUN, None, lambda *_: None, verification.reading_from(router.objects))
+
     async def script(story):
         await story.commit(keep_last=1)
         await asyncio.sleep(10)
@@ -203,14 +209,14 @@ def test_a_reader_that_may_not_write_gets_the_whole_step_or_an_error():
         assert story.restored(first) == [1] and story.cluster.bucket.objects == before
         overtaken = story.job(Action("restore"), hosts=[READ_ONLY_HOST], read_only=True)
         (agent := await next_request(story.cluster, "read", "/saves/", 5)).pause()
-        await story.commit()
+        await story.commit(keep_last=1)
         await asyncio.sleep(1)
         agent.resume()
         await overtaken.changed.until(lambda: overtaken.is_over, 30)
         assert "PinExpiredError" in overtaken.errors[0], overtaken.errors
         with pytest.raises(AuthenticationError):
             await story.operator.run(lambda router: router.call(Keep(RUN, 2, True), Done), READ_ONLY_HOST)
-        assert not (await story.operator.run(lambda _: story.operator._verify(), READ_ONLY_HOST))
+        assert (await story.operator.run(verify, READ_ONLY_HOST)).bytes_read > story.model.size
 
     tell(script)
 

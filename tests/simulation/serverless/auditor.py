@@ -94,7 +94,7 @@ class BucketAuditor(Auditor):
             return False
         launch = next(each for each in self._history.launches if each.name == process.name.partition("/")[0])
         return (
-            excuses("reader that may not write", self._cluster.may_lack_a_pin(launch))
+            excuses("reader that may not write", name == "pin" and self._cluster.may_lack_a_pin(launch))
             or excuses("reader that missed a roll call", self._silenced[launch.name] >= launch.started)
             or excuses("run deleted by hand", bool(self._deleted_by_hand))
         )

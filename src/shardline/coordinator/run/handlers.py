@@ -53,7 +53,13 @@ class RunHandlers(handlers.Handlers):
             case operator_api.Flush(run) if not self._records.is_leader:
                 await self._confirm()
                 self._require_none_unseen(self._records.run(run), "cannot be flushed from here")
-        return await super().serve(request)
+            case api.Locate() if not self._records.is_leader:  # a host asks again when it finds an object missing
+                await self._confirm()
+        try:
+            return await super().serve(request)
+        except DataLossError:  # without a stored pin, the manifest may just have been retired
+            await self._confirm()
+            return await super().serve(request)
 
     def let_go(self) -> None:
         """Forget the launches that the record gives to another coordinator."""

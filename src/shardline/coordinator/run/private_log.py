@@ -3,6 +3,7 @@
 import msgspec
 
 from shardline.catalog.run_log import RunLog
+from shardline.coordinator.records import rules
 from shardline.errors import AuthenticationError
 from shardline.format.records import Launch
 from shardline.format.run_log import Entry
@@ -10,7 +11,10 @@ from shardline.objects.interface import Objects
 
 
 class PrivateLog(RunLog):
-    """It keeps one coordinator's launches in memory, and lays them over each record. So their pins hold nothing."""
+    """It keeps one coordinator's launches in memory, and lays them over each record.
+
+    So their pins hold nothing, and each ends when its checkpoint is retired.
+    """
 
     def __init__(self, objects: Objects, run: str, coordinator: int) -> None:
         super().__init__(objects, run)
@@ -20,7 +24,11 @@ class PrivateLog(RunLog):
     async def newest(self) -> Entry:
         stored = await super().newest()
         guests = {each.token: self._coordinator for each in self._launches}
-        launches = [*(each for each in stored.run.launches if each.token not in guests), *self._launches]
+        readable = rules.readable(stored.run)
+        launches = [each for each in stored.run.launches if each.token not in guests]
+        for launch in self._launches:
+            pins = [pin for pin in launch.pins if pin.checkpoint is None or pin.checkpoint.serial in readable]
+            launches.append(msgspec.structs.replace(launch, pins=pins))
         next_epoch = max([stored.run.next_epoch, *(each.epoch + 1 for each in launches)])
         run = msgspec.structs.replace(stored.run, launches=launches, next_epoch=next_epoch)
         return msgspec.structs.replace(stored, run=run, guests=stored.guests | guests, called={})
