@@ -17,6 +17,7 @@ from shardline.protocol.coordinator_api import Find, Found
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Flush, Flushed, Keep, Remove
 from shardline.rpc.client import Client
+from simulation.faults import among
 from simulation.loop import Loop
 from simulation.objects import FakeBucket, Weather
 from simulation.programs import Action
@@ -149,13 +150,28 @@ def test_a_refusal_is_of_the_newest_record():
     tell(script)
 
 
+def test_a_leader_that_wakes_after_its_successor_changes_nothing():
+    async def script(story):
+        await story.commit()
+        objects = story.cluster.objects_of(story.cluster.new_process("agent", "host0"))
+        old = await RunCoordinator.take_over(objects, RUN, 1, story.entry.seat)
+        assert await RunCoordinator.take_over(objects, RUN, 1, story.entry.seat) is None
+        async with old.running(Client("")):
+            assert await RunCoordinator.take_over(objects, RUN, 2, story.entry.seat)
+            with contextlib.suppress(UnavailableError):
+                await old._records.update(RUN, lambda run: rules.set_kept(run, 1, True))
+            assert old.failure and not story.entry.run.kept_steps, "a deposed leader goes on"
+
+    tell(script)
+
+
 def test_a_commit_whose_answers_are_lost_is_not_called_failed():
     async def script(story):
         cluster, job = story.cluster, story.job(Action("save"), ranks=2)
         await story.until(lambda: RUN in story.auditor.newest and rules.open_serials(story.entry.run), 5, "opening")
         leader = await next_request(cluster, "create", "/records/", 5)
         cluster.cut_from_storage.append(leader.machine)  # the record is on its way
-        await asyncio.sleep(40)
+        await story.until(lambda: story.entry.term > 1 and job.outcomes, 45, "replacing the leader")
         cluster.cut_from_storage.clear()
         await job.changed.until(lambda: job.is_over, 60)
         assert await story.finish(reader := story.job(Action("restore"), read_only=True)) == []
@@ -197,21 +213,28 @@ def test_a_dead_readers_pin_ends():
     tell(script)
 
 
-def test_a_reader_that_may_not_write_gets_the_whole_step_or_an_error():
+@pytest.mark.parametrize("is_manifest_read", [False, True])
+def test_a_reader_that_may_not_write_gets_the_whole_step_or_an_error(is_manifest_read):
     def verify(router):
         return verification.verify(router, RUN, None, lambda *_: None, verification.reading_from(router.objects))
 
     async def script(story):
+        def cut_off(process, verb, _):
+            story.cluster.cut_from_storage += [process.machine] * (verb == "read")
+
         await story.commit(keep_last=1)
         await asyncio.sleep(10)
         before = dict(story.cluster.bucket.objects)
         await story.finish(first := story.job(Action("restore"), hosts=[READ_ONLY_HOST], read_only=True))
         assert story.restored(first) == [1] and story.cluster.bucket.objects == before
+        if not is_manifest_read:
+            story.cluster.kill(f"agent@{READ_ONLY_HOST}")
         overtaken = story.job(Action("restore"), hosts=[READ_ONLY_HOST], read_only=True)
-        (agent := await next_request(story.cluster, "read", "/saves/", 5)).pause()
+        with among(story.cluster.storage_taps, cut_off):
+            await story.until(lambda: story.cluster.cut_from_storage, 5, "a read")
         await story.commit(keep_last=1)
         await asyncio.sleep(1)
-        agent.resume()
+        story.cluster.cut_from_storage.clear()
         await overtaken.changed.until(lambda: overtaken.is_over, 30)
         assert "PinExpiredError" in overtaken.errors[0], overtaken.errors
         with pytest.raises(AuthenticationError):

@@ -34,10 +34,11 @@ async def _stalled_reader(story):
 
 async def reader_out_of_reach(story):
     """It keeps its step through retention and an operator's `rm`, and the job keeps its leader."""
-    step, (reader, workers) = story.steps()[-1], await _stalled_reader(story)
-    job = story.job(Action("restore"), *(Action("save", 0.5) for _ in range(6)), keep_last=1, overwrite=True)
-    await story.until(lambda: job.outcomes, 30, "a commit beside a reader")
-    term = story.entry.term
+    saves = Action("save", 10), *(Action("save", 0.5) for _ in range(5))
+    job = story.job(Action("restore"), *saves, keep_last=1, overwrite=True)
+    await story.until(lambda: any(story.restored(job)), 30, "a restore")
+    step, term = story.steps()[-1], story.entry.term
+    reader, workers = await _stalled_reader(story)
     assert set(await story.finish(job)) == {"committed"}, job.outcomes
     assert story.entry.term == term, "the job has lost its leader"
     try:

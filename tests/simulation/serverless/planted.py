@@ -33,7 +33,9 @@ BUGS = {
     ),
     "answer-from-an-old-record": Bug("an old record", _RECORDS, {"await self._look_with_others()": "pass"}),
     "refusal-from-an-old-record": Bug("has no step", _RECORDS, {"if await self._is_newest(before):": "if True:"}),
-    "leader-goes-on-in-doubt": Bug("final outcome", _RECORDS, {"            self.end(error)": "            raise"}),
+    "leader-goes-on-in-doubt": Bug(
+        "final outcome|replacing the leader", _RECORDS, {"            self.end(error)": "            raise"}
+    ),
     "deposed-leader-goes-on": Bug("deposed", _RECORDS, {"self.is_leader and newest.leader != self.id": "False"}),
     # Readers beside the leader.
     "guest-pins-nothing": Bug(
@@ -53,6 +55,7 @@ CASES = {
     "answer-from-an-old-record": "test_numbered_records.py::test_a_coordinator_answers_from_the_newest_record",
     "refusal-from-an-old-record": "test_numbered_records.py::test_a_refusal_is_of_the_newest_record",
     "leader-goes-on-in-doubt": "test_numbered_records.py::test_a_commit_whose_answers_are_lost_is_not_called_failed",
+    "deposed-leader-goes-on": "test_numbered_records.py::test_a_leader_that_wakes_after_its_successor_changes_nothing",
     "pin-deposes-the-leader": "test_numbered_records.py::test_a_reader_out_of_reach_keeps_its_step_and_deposes_nobody",
 }
 """Random seeds seldom or never meet these."""
