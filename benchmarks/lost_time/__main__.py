@@ -1,0 +1,80 @@
+"""The seconds that each accelerator loses in a day, with PyTorch DCP and with Shardline. Run it from the root:
+
+    python -m benchmarks.lost_time calls > lost.jsonl        # 5 minutes, 16 cores, 70 GB; needs torch
+    python -m benchmarks.lost_time failures >> lost.jsonl    # 3 minutes, 32 cores, 60 GB; needs `unshare` and `tc`
+    python -m benchmarks.lost_time report lost.jsonl
+
+Each measurement prints a line, and the report pools all lines. Without a file, it shows the published figures.
+"""
+
+import json
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Annotated, Any
+
+import typer
+
+from benchmarks.lost_time import failures as jobs
+from benchmarks.lost_time import report as tables
+from benchmarks.lost_time.model import WORKER_GB
+from shardline.bench.job import unwind_on_signals
+
+app = typer.Typer(help=__doc__, add_completion=False, rich_markup_mode=None, pretty_exceptions_enable=False)
+Folder = Annotated[Path | None, typer.Option("--dir", help="A folder on the disk to use.")]
+WAYS_HELP = "Also save, blocking (a snapshot without overlap), and the bare copies fork and parallel."
+
+
+@app.command()
+def calls(
+    ways: Annotated[str, typer.Option(help=WAYS_HELP)] = "snapshot,dcp_blocking,dcp_background",
+    worker_gb: Annotated[float, typer.Option(help="Each worker's state.")] = WORKER_GB,
+    ranks: Annotated[int, typer.Option(min=1, help="Two share a host.")] = 4,
+    count: Annotated[int, typer.Option(min=2, help="The calls that are timed.")] = 12,
+    device: Annotated[str, typer.Option(help="Where the model is. All ranks share it.")] = "cpu",
+    tokens: Annotated[int, typer.Option(min=1, help="In a batch. The pass should outlast the copy.")] = 64,
+    parent: Folder = None,
+) -> None:
+    """Measure what one call costs a real training loop."""
+    from benchmarks.lost_time.calls import Settings, measure  # Only this needs torch.
+
+    for way in ways.split(","):
+        with TemporaryDirectory(prefix="lost-time-", dir=parent) as folder:
+            _print(calls={way: measure(Settings(way, worker_gb, ranks, count, device, tokens), Path(folder))})
+
+
+@app.command()
+def failures(
+    targets: Annotated[str, typer.Option(help="Or trial, which takes seconds.")] = "first,second",
+    restores: Annotated[str, typer.Option(help="How the jobs restore.")] = "default,held",
+    count: Annotated[int, typer.Option(min=1, help="Failures of each common kind.")] = 4,
+    seed: Annotated[int, typer.Option(help="Chooses the moments and the hosts.")] = 0,
+    parent: Folder = None,
+) -> None:
+    """Kill scaled jobs, and measure what they redo and how long their restores take."""
+    with TemporaryDirectory(prefix="lost-time-", dir=parent) as folder:
+        _print(failures=jobs.measure(targets.split(","), restores.split(","), count, seed, Path(folder)))
+
+
+@app.command()
+def report(
+    lines: Annotated[Path, typer.Argument(help="What the measurements have printed.")] = tables.RESULTS,
+    older: Annotated[str | None, typer.Option(help="Show the lines of this earlier commit.")] = None,
+    plot: Annotated[Path | None, typer.Option(help="Also draw this picture. Needs matplotlib.")] = None,
+) -> None:
+    """Work out the days. Exits with 1 if a limit is missed."""
+    text, is_met = tables.report(results := tables.Results(lines, older))
+    print(text)
+    if plot:
+        from benchmarks.lost_time.plot import draw
+
+        draw(results, plot)
+    raise typer.Exit(0 if is_met else 1)
+
+
+def _print(**line: Any) -> None:
+    print(json.dumps(line, separators=(",", ":")), flush=True)
+
+
+if __name__ == "__main__":
+    unwind_on_signals()
+    app()

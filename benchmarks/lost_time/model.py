@@ -1,0 +1,114 @@
+"""The two jobs that are modelled, and the arithmetic from measurements to a day. A target's figures are all assumed."""
+
+import math
+from collections.abc import Mapping
+from typing import NamedTuple
+
+DAY, WORKER_GB = 86_400, 2.44
+STORED_RATIO = 1.5
+"""A commit takes its time with parity. DCP is charged the same, since its checkpoints must survive a lost node too."""
+
+
+class Target(NamedTuple):
+    """Times are in seconds."""
+
+    title: str
+    step: float
+    mirror: float
+    """How long a host's link takes for its share of the state."""
+    commit: float
+    interval: float
+    restart: float
+    """The scheduler's delay, which is not counted."""
+    failures: dict[str, float]
+    """How many of each kind a day has. job.py says what each kind takes."""
+    counts_transfer: bool
+    """Whether a restore counts until the ranks have their bytes, or only until they know the step."""
+    leader: float
+    """What the leader adds to a restart at the real count of ranks, to let them join and to plan their restore.
+    It alone is measured, by benchmarks/headroom.py."""
+    hosts: int
+    racks: int
+    replicated_share: float
+    """These three are the scaled job's. They give a restoring host the real multiple of its share."""
+
+
+TARGETS = {
+    "first": Target(
+        "2,048 writers, 5 TB", 20, 10, 37, 1200, 60, {"workers": 1.58, "host": 0.4, "many": 0.02}, False, 1.2, 3, 3, 0
+    ),
+    "second": Target(
+        "16,384 writers, 39 TB",
+        *(20, 9.5 / 20, 98, 600, 20),
+        {"workers": 3, "host": 7, "rack": 1, "regrowth": 1, "storage": 1 / 7},
+        *(True, 9.2, 8, 4, 5 / 6),
+    ),
+    "trial": Target("only tries the benchmark out", 1, 0.1, 0.5, 600, 1, {"host": 1}, True, 0, 2, 2, 0.5),
+}
+FROM_STORAGE = "storage"
+"""This kind is not run. It loses the time since the last commit, and a read takes as long as a commit."""
+
+
+class Cost(NamedTuple):
+    """What one call costs the slowest rank. All but `faults` are milliseconds."""
+
+    whole: float
+    standard_error: float
+    in_call: float
+    in_call_worst: float
+    waiting: float
+    off_core: float
+    faults: int
+    step_before: int
+    """A step of training before the first call."""
+    step_after: int
+    """One without a call, once the calls have settled."""
+    settling: int
+    """For how long the first calls have blocked, in all."""
+
+
+class Loss(NamedTuple):
+    """One failure of a scaled job."""
+
+    redone: float | None
+    """None if the job went back to its last commit."""
+    wait: float
+    """From the end of the scheduler's delay, through the joining, until the restore knows its step."""
+    transfer: float
+
+
+class Day(NamedTuple):
+    stalls: float
+    redone: float
+    restores: float
+
+    @property
+    def lost(self) -> float:
+        return self.stalls + self.redone + self.restores
+
+
+def since_commit(target: Target, interval: float) -> float:
+    """The mean age of the last commit."""
+    return interval / 2 + target.commit
+
+
+def day_of_commits(target: Target, call_ms: float, interval: float) -> Day:
+    """It has no time for joining, and reads each byte from storage once, however many ranks hold it."""
+    failures = sum(target.failures.values())
+    reading = failures * target.commit * target.counts_transfer
+    return Day(DAY / interval * call_ms / 1e3, failures * since_commit(target, interval), reading)
+
+
+def best_interval(target: Target, call_ms: float) -> float:
+    """The whole number of steps, no shorter than a commit, that loses the least."""
+    steps = range(math.ceil(target.commit / target.step), int(target.interval / target.step) + 1)
+    return min((each * target.step for each in steps), key=lambda each: day_of_commits(target, call_ms, each).lost)
+
+
+def day_of_snapshots(target: Target, call_ms: float, losses: Mapping[str, list[Loss]]) -> Day:
+    redone = restores = 0.0
+    for kind, times in target.failures.items():
+        for loss in (own := [Loss(None, 0, target.commit)] if kind == FROM_STORAGE else losses[kind]):
+            redone += times / len(own) * (since_commit(target, target.interval) if loss.redone is None else loss.redone)
+            restores += times / len(own) * (target.leader + loss.wait + loss.transfer * target.counts_transfer)
+    return Day(DAY / target.step * call_ms / 1e3, redone, restores)

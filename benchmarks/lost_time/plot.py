@@ -1,0 +1,37 @@
+"""Draws the seconds lost a day at both targets."""
+
+from pathlib import Path
+
+import matplotlib.pyplot as plt
+
+from benchmarks.lost_time.model import TARGETS
+from benchmarks.lost_time.report import LIMITS, Results
+
+_TERMS = {
+    "redone": ("work that is redone", "#3b6ea5"),
+    "stalls": ("stalls of the trainer", "#e8a33d"),
+    "restores": ("joining and restoring", "#777777"),
+}
+
+
+def draw(results: Results, path: Path) -> None:
+    plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "lost-time"})
+    figure, panels = plt.subplots(len(LIMITS), figsize=(9, 4.8), layout="constrained")
+    for axes, name in zip(panels, LIMITS, strict=True):
+        days, target = results.days(name), TARGETS[name]
+        titles, ends = [title.replace("`", "") for title in days], [0.0] * len(days)
+        for term, (label, color) in _TERMS.items():
+            seconds = [getattr(day, term) for day in days.values()]
+            bars = axes.barh(titles, seconds, 0.62, left=ends, label=label, color=color)
+            ends = [end + more for end, more in zip(ends, seconds, strict=True)]
+        totals = axes.bar_label(bars, [f"{end:,.0f} s" for end in ends], padding=4)
+        for text in (totals[-1], axes.get_yticklabels()[-1]):
+            text.set_fontweight("bold")
+        axes.invert_yaxis()
+        axes.set_title(f"{target.title}, {sum(target.failures.values()):.0f} restarts a day", loc="left", size=11)
+        axes.set(xlim=(0, 1.12 * max(ends)))
+        axes.tick_params(axis="y", length=0)
+        axes.spines[["top", "right"]].set_visible(False)
+    panels[0].legend(frameon=False, loc="lower right")
+    panels[-1].set(xlabel="seconds that each accelerator loses in a day (a model on measured calls and restarts)")
+    figure.savefig(path, metadata={"Date": None})

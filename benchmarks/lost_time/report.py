@@ -1,0 +1,82 @@
+"""Pools the lines that the measurements have printed, and makes tables of Markdown from them."""
+
+import json
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from statistics import mean
+
+from benchmarks.lost_time.model import TARGETS, Cost, Day, Loss, best_interval, day_of_commits, day_of_snapshots
+
+RESULTS = Path(__file__).parents[1] / "results" / "lost_time.jsonl"
+RESTORES = {"default": "`snapshot` and `restore(state)`", "held": '`snapshot` and `restore(state, "held")`'}
+LIMITS = {"first": 80, "second": 450}
+CALL_MS_MAX, TIMES_FEWER_MIN = 10, 6
+
+
+class Results:
+    """The lines of one commit, or those that name none."""
+
+    def __init__(self, path: Path, commit: str | None = None) -> None:
+        self.costs, self.losses = defaultdict[str, list[Cost]](list), defaultdict[str, list[Loss]](list)
+        # DCP's background processes print a few lines of their own.
+        for line in (json.loads(text) for text in path.read_text().splitlines() if text.startswith("{")):
+            if line.get("older") == commit:
+                for way, cost in line.get("calls", {}).items():
+                    self.costs[way].append(Cost(*cost))
+                for key, losses in line.get("failures", {}).items():
+                    self.losses[key] += [Loss(*each) for each in losses]
+
+    def call_ms(self, way: str) -> float:
+        """Noise can make the whole seem less than the time for which the trainer was seen to be blocked."""
+        costs = self.costs[way]
+        return max(mean(each.whole for each in costs), mean(each.in_call + each.waiting for each in costs))
+
+    def days(self, name: str) -> dict[str, Day]:
+        """DCP gets the cheaper of its ways to stage."""
+        target, days = TARGETS[name], {}
+        if ways := [way for way in self.costs if way.startswith("dcp")]:
+            best = best_interval(target, call := min(map(self.call_ms, ways)))
+            days[f"DCP every {target.interval / 60:g} minutes"] = day_of_commits(target, call, target.interval)
+            days[f"DCP at its best, every {best:g} s"] = day_of_commits(target, call, best)
+        for restore, title in RESTORES.items():
+            if losses := self.losses_of(name, restore):
+                days[title] = day_of_snapshots(target, self.call_ms("snapshot"), losses)
+        return days
+
+    def losses_of(self, name: str, restore: str) -> dict[str, list[Loss]]:
+        return {key.split()[2]: each for key, each in self.losses.items() if key.startswith(f"{name} {restore} ")}
+
+
+def report(results: Results) -> tuple[str, bool]:
+    """Return the tables, and whether every limit is met."""
+    costs = [(way, *(f"{mean(each):.1f}" for each in zip(*runs, strict=True))) for way, runs in results.costs.items()]
+    failures = [_failures(key, losses) for key, losses in sorted(results.losses.items())]
+    tables = [
+        _markdown(("One call", *Cost._fields), costs),
+        _markdown(("Seconds: mean (worst)", "Failures", "Back to a commit", "Redone", "Wait", "Transfer"), failures),
+    ]
+    limits = [(f"A call costs {CALL_MS_MAX} ms", call := results.call_ms("snapshot"), call <= CALL_MS_MAX)]
+    for name, target in TARGETS.items():
+        if not any(key.startswith(name) for key in results.losses):
+            continue
+        days = results.days(name)
+        rows = [(title, *(f"{each:,.0f}" for each in (*day, day.lost))) for title, day in days.items()]
+        tables.append(_markdown((target.title, "Stalls", "Redone", "Restores", "Seconds lost a day"), rows))
+        if name in LIMITS and (ours := days.get(RESTORES["held"])):
+            limits.append((f"The {name} target loses {LIMITS[name]} s", ours.lost, ours.lost <= LIMITS[name]))
+            if name == "first" and (theirs := [day.lost for title, day in days.items() if title.startswith("DCP")]):
+                times = min(theirs) / ours.lost
+                limits.append((f"... {TIMES_FEWER_MIN} times fewer than DCP", times, times >= TIMES_FEWER_MIN))
+    verdicts = [(what, f"{figure:.1f}", "met" if is_met else "MISSED") for what, figure, is_met in limits]
+    return "\n\n".join([*tables, _markdown(("Limit", "Found", ""), verdicts)]), all(each[-1] for each in limits)
+
+
+def _failures(key: str, losses: list[Loss]) -> Sequence[str]:
+    redone, *others = ([each for each in column if each is not None] for column in zip(*losses, strict=True))
+    cells = (f"{mean(each):.1f} ({max(each):.1f})" if each else "" for each in (redone, *others))
+    return key, str(len(losses)), str(len(losses) - len(redone)), *cells
+
+
+def _markdown(header: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
+    return "\n".join(f"| {' | '.join(cells)} |" for cells in (header, ["---"] * len(header), *rows))

@@ -1,0 +1,47 @@
+"""The benchmark of the seconds lost a day runs from end to end, and its arithmetic is right."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from history.isolation import is_possible
+
+COMMAND, ROOT = (sys.executable, "-m", "benchmarks.lost_time"), Path(__file__).parents[3]
+
+
+def run(*arguments):
+    return subprocess.run([*COMMAND, *map(str, arguments)], cwd=ROOT, capture_output=True, text=True, timeout=300)
+
+
+def printed(*arguments):
+    assert (done := run(*arguments)).returncode == 0, done.stderr
+    return json.loads(done.stdout.splitlines()[-1])
+
+
+def test_calls_are_timed_in_a_training_loop(tmp_path):
+    options = "--ways", "snapshot", "--worker-gb", 0.003, "--ranks", 1, "--count", 2, "--dir", tmp_path
+    _, _, in_call, worst, *_ = printed("calls", *options)["calls"]["snapshot"]
+    assert 0 < in_call <= worst
+
+
+@pytest.mark.skipif(not is_possible(), reason="It needs network namespaces.")
+def test_a_job_loses_a_host_and_resumes_from_a_snapshot(tmp_path):
+    options = "--targets", "trial", "--restores", "default", "--count", 1, "--dir", tmp_path
+    ((redone, _, _),) = printed("failures", *options)["failures"]["trial default host"]
+    assert redone is not None
+
+
+def test_a_day_adds_up(tmp_path):
+    costs = {"snapshot": [5, 0, 4, 4, *[0] * 6], "dcp_blocking": [500, 0, 400, 400, *[0] * 6]}
+    losses = {
+        "first held workers": [[10, 0.8, 9]],
+        "first held host": [[20, 3.8, 9]],
+        "first held many": [[None, 8.8, 9]],
+    }
+    (path := tmp_path / "lines").write_text(json.dumps({"calls": costs, "failures": losses}))
+    done = run("report", path)
+    # 4,320 calls of 5 ms. 1.58 * 10 + 0.4 * 20 + 0.02 * 637 are redone, and 1.58 * 2 + 0.4 * 5 + 0.02 * 10 are waits.
+    assert '"held")` | 22 | 37 | 5 | 64 |' in done.stdout and "every 200 s | 216 | 274 | 0 | 490 |" in done.stdout
+    assert done.returncode == 0
