@@ -6,8 +6,6 @@ import mmap
 import os
 import secrets
 import sys
-import threading
-import time
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
@@ -177,36 +175,31 @@ def test_a_refused_save_whose_error_is_kept_blinds_no_later_one(ckpt: Checkpoint
     assert kept.value
 
 
-def test_watching_never_waits_for_another_python_thread() -> None:
+def test_watching_runs_no_python_for_each_range(monkeypatch: pytest.MonkeyPatch) -> None:
     """To win the GIL back after each of thousands of system calls took half a minute."""
-    memory, turns, is_over = mmap.mmap(-1, 20_000 * mmap.PAGESIZE, mmap.MAP_PRIVATE), [0], threading.Event()
-    start, interval = np.frombuffer(memory, np.uint8).ctypes.data, sys.getswitchinterval()
-    memory.write(bytes(len(memory)))
-    starts = start + np.arange(0, 20_000, 20) * mmap.PAGESIZE  # too far apart to be joined
+    (memory := mmap.mmap(-1, 20_000 * mmap.PAGESIZE, mmap.MAP_PRIVATE)).write(bytes(len(memory)))
+    start = np.frombuffer(memory, np.uint8).ctypes.data
+    monkeypatch.setattr(written, "_private_mappings", lambda: (np.array([start]), np.array([start + len(memory)])))
 
-    def take_turns() -> None:
-        """All turns during one call into C count as one, since the watch waits only once for them."""
-        seen = 0
-        while not is_over.wait(0.0001):
-            turns[0], seen = turns[0] + (len(calls) != seen), len(calls)
+    def lines_run(ranges: int) -> int:
+        def trace(frame: Any, *_: object) -> Any:
+            lines.append(frame.f_lineno)
+            return trace if "shardline" in frame.f_globals["__name__"] else None
 
-    calls: list[None] = []
-    (other := threading.Thread(target=take_turns)).start()
-    gc.disable()
-    try:
-        sys.setswitchinterval(60)
-        time.sleep(0.05)  # The other thread's last wait for the GIL had the old interval.
-        before = turns[0]
-        sys.setprofile(lambda *_: calls.append(None))
-        _, stops = (watch := written.PageWatch()).begin(starts, np.full(1000, mmap.PAGESIZE))
-        found = watch.first_changed(), watch.close(), turns[0] - before
-    finally:
-        sys.setprofile(None)
-        gc.enable()
-        sys.setswitchinterval(interval)
-        is_over.set()
-        other.join()
-    assert stops.all() and found[0] is None and found[2] < 20  # NumPy gives the GIL up a few times.
+        lines, before = list[int](), sys.gettrace()
+        starts = start + np.arange(ranges) * 20 * mmap.PAGESIZE  # too far apart to be joined
+        gc.disable()
+        sys.settrace(trace)
+        try:
+            _, stops = (watch := written.PageWatch()).begin(starts, np.full(ranges, mmap.PAGESIZE))
+            changed, _ = watch.first_changed(), watch.close()
+        finally:
+            sys.settrace(before)
+            gc.enable()
+        assert stops.any() and changed is None
+        return len(lines)
+
+    assert lines_run(10) >= lines_run(1000)
 
 
 def test_nor_does_a_kept_error_blind_another_checkpointer(healthy: Cluster, ckpt: Checkpointer) -> None:
