@@ -16,7 +16,8 @@ def run(*arguments):
 
 
 def printed(*arguments):
-    assert (done := run(*arguments)).returncode == 0, done.stderr
+    done = run(*arguments)
+    assert done.returncode == 0, done.stderr
     return json.loads(done.stdout.splitlines()[-1])
 
 
