@@ -22,7 +22,7 @@ from history.conductor import Conductor
 from history.faults import HARDSHIPS, KINDS, NEED_NAMESPACES, Faults
 from history.hosted import PLACES, STORAGE, HostedFaults, HostedRoles, Storage
 from history.planted import BUGS, LOW_LIMITS, copy_with, plant
-from history.record import Entry, Stuck
+from history.record import Entry, Serverless, Stuck
 from history.roles import HOSTS, NODES, Roles, Supervisor, names
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
@@ -111,6 +111,7 @@ def store(
     faults = (HostedFaults if place in PLACES else Faults)(roles, conductor, supervisor, walls, disks)
     if isinstance(faults, HostedFaults):
         faults.storage = storage
+        conductor.note(Serverless())
         kinds, outages = ",".join(faults.kinds(kinds.split(","))), 0
     with stack, supervisor.running():
         for name in roles.named("coordinator"):

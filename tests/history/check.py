@@ -215,6 +215,11 @@ class _Judge(Model):
                     return  # ranks are missing
             case error if error in (*REFUSALS, "LaunchError") and self.is_of_rewind(event):
                 return  # `check_slips` asks whether it had cause
+            case "StorageError" if self.excuses.full_storage(began, event.at):
+                return
+            case "InvalidInputError" if "read-only or full" in event.text and launch.is_read_only:
+                if self.excuses.full_storage(launch.at, event.at):
+                    return
             case "CatalogLostError" if self.excuses.lost_catalog(began, event.at):
                 return
             case "InternalError" if self.excuses.shortage(event.text, began, event.at):

@@ -104,10 +104,22 @@ class _Snapshots:
         snapshot = claim.snapshot
         for restore, got, at in self.answers:
             if restore.began > claim.since and (got is None or self.model.precedes(got, snapshot)):
+                if claim.promise == "rescue" and self._may_be_apart(restore.launch, at):
+                    continue  # the next restore must still get it
                 if not self._may_be_lost(claim, min(at, claim.in_memory_until)):
                     what = f"{snapshot} was {'/'.join(sorted(snapshot.statuses))} and {claim.cause}"
                     yield Violation(claim.promise, f"{restore} got {got}, though {what}")
                 return
+
+    def _may_be_apart(self, launch: Launch, at: float) -> bool:
+        """Without servers, a reader that could not reach the job's coordinator goes by the commits alone."""
+        is_serverless = isinstance(self.model.history[0], record.Serverless)
+        was_cut = self._victims(
+            launch.at, at, "partition", "one-way partition", "pause", "kill", "kill all", "full disk"
+        )
+        return self.model.excuses.allow(
+            "reader apart from its job", is_serverless and launch.is_read_only and bool(was_cut)
+        )
 
     def _may_be_lost(self, claim: _Claim, at: float) -> bool:
         snapshot, allow = claim.snapshot, self.model.excuses.allow

@@ -134,6 +134,13 @@ class Excuses:
             "server's shortage", any(words in text for each in kinds for words in _SHORTAGES.get(each, ()))
         )
 
+    def full_storage(self, began: float, ended: float) -> bool:
+        """Whether a folder was full in such a call. An agent remembers that for a moment."""
+        spells = (each for each in self._spells if (each.fault.kind, each.fault.target) == ("full disk", "storage"))
+        return self.allow(
+            "full folder", any(each.fault.at < ended and began < each.ended + _NOTICING_SECONDS for each in spells)
+        )
+
     def lost_catalog(self, began: float, ended: float) -> bool:
         """Whether such a call may have been told that the catalog is lost."""
         return self.allow("lost catalog", self._is_catalog_lost(began, ended))

@@ -331,6 +331,10 @@ class Leading(Event):
     leads: bool = True
 
 
+class Serverless(Event):
+    """The store is a folder or a bucket. This is the first entry."""
+
+
 class Starved(Event):
     """The conductor has had to wait for a processor. It looks once a second."""
 
@@ -351,7 +355,7 @@ class Poll(Event):
 _Saves = Saving | Refused | Returned | Staged | Rotted | Decided | Waited | LastCommit
 _Snapshots = Committed | Ending | Finished | Flushing | Flushed | AgentStopped | HostLost | Gone | Looking | Looked
 _Calls = Joined | _Saves | _Snapshots | Restoring | Described | Restored | Raised | Closed | Left
-_Causes = Fault | Lifted | Recovered | Leading | Starved
+_Causes = Fault | Lifted | Recovered | Leading | Serverless | Starved
 Entry = Launch | _Calls | Rewinding | Rewound | Passed | Recalled | _Causes | Stuck
 
 

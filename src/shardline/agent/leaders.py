@@ -76,6 +76,7 @@ class StoresLeader:
 
 @dataclass
 class _Following:
+    follower: Follower
     context: AgentContext
     stop: Callable[[], object]
     ended_at: float | None = None
@@ -95,7 +96,7 @@ class HostedLeaders:
         launch = HostLaunch(name, context := AgentContext(self._shared, follower))
         if earlier := self._following.pop(name, None):
             earlier.context.client.close()
-        self._following[name] = _Following(context, self._background.keep_running(follower.run).cancel)
+        self._following[name] = _Following(follower, context, self._background.keep_running(follower.run).cancel)
         return launch
 
     def end(self, name: LaunchId) -> None:
@@ -135,7 +136,8 @@ class HostedLeaders:
         await self._offices.close()
 
     def _tokens_of(self, run: str) -> list[str]:
-        return [job_token(token) for token in self._offices.tokens.get(run, {}).values()]
+        in_use = (each.follower.token for name, each in self._following.items() if name.run == run)
+        return sorted({*map(job_token, self._offices.tokens.get(run, {}).values()), *filter(None, in_use)})
 
 
 def _party_of(launch: HostLaunch) -> Party:

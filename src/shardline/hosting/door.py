@@ -29,11 +29,13 @@ from shardline.rpc.auth.tokens import guest_token, store_key
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import sending_keepalives, serve
+from shardline.runtime import clock
 
 R = TypeVar("R", bound=Message)
 
 _LOOKS_AT_ONCE = 64
 """Each knock costs a request to the storage, and a stranger may knock too."""
+_PROOF = b"This host can write the run.\n"
 _NONCE = bytes(12)
 """Each key encrypts one message."""
 
@@ -77,13 +79,18 @@ async def knock(objects: Objects, run: str, seat: Seat, seconds: float) -> str:
     """Return the run's token. Any error but an `UnavailableError` is the storage's."""
     secret = X25519PrivateKey.from_private_bytes(new_secret())
     name = _proof_name(run, seat, _share_of(secret))
-    await objects.create(name, b"This host can write the run.\n")
+    await objects.create(name, _PROOF)
     try:
         opened = await _ask(seat, Knock(_share_of(secret)), Opened, seconds)
     finally:
         with contextlib.suppress(ShardlineError):
             await objects.delete([name])
     return _cipher(secret, opened.share).decrypt(_NONCE, opened.token, None).decode()
+
+
+async def require_write_access(objects: Objects, run: str) -> None:
+    await objects.create(name := f"{layout.proofs(run)}/{clock.new_name(8)}", _PROOF)
+    await objects.delete([name])
 
 
 async def _ask(seat: Seat, request: Message, reply_type: type[R], seconds: float) -> R:

@@ -46,6 +46,8 @@ _RIVAL_SECONDS, _RIVAL_SECONDS_MAX = 4.0, 300.0
 """A leader that this host has never reached may be serving others. Each further one gets twice as long."""
 _NEWER_JOB_SECONDS = 60.0
 """And one that may be serving a newer job gets this long at least, in which that job can restore and fence ours."""
+_TAKEOVER_SECONDS = 10.0
+"""How long a reader gives a job's agents to replace their leader. Only a leader can have it wait for a rescue."""
 _MAY_NOT_WRITE = AuthenticationError, StorageError
 
 
@@ -61,6 +63,8 @@ class Party(NamedTuple):
 class Follower(LeaderClient):
     def __init__(self, launch: LaunchId, offices: Offices, party: Callable[[], Party]) -> None:
         self.client, self.patience = Client(""), 0
+        self.token = ""
+        """That with which the launch's hosts call each other, once it is known."""
         self._launch, self._offices, self._party = launch, offices, party
         self._objects = offices.objects
         self._run_log = RunLog(self._objects, launch.run)
@@ -101,8 +105,10 @@ class Follower(LeaderClient):
                 self._note(error)
                 await asyncio.sleep(RETRY_SECONDS + self._spread())
                 continue
-            self.client.use_token(job_token(self._offices.tokens[self._launch.run][seat.key]))
-            office = self._offices.find(seat)
+            office, run = self._offices.find(seat), self._launch.run
+            self._offices.keep_token(run, token := office.token if office else self._offices.tokens[run][seat.key])
+            self.token = job_token(token)
+            self.client.use_token(self.token)
             users = office.users if office else set()
             users.add(self._launch)
             self._seat = self._last_reached = seat
@@ -178,11 +184,17 @@ class Follower(LeaderClient):
         if denial := self._denial:
             self._denial = None
             raise denial
+        give_up = clock.now() + _TAKEOVER_SECONDS + self._spread()
         while True:
             post = await self._readers.look()
-            known = post.seat if post.term else unpack_seat((await self._run_log.newest()).seat)
+            entry = None if post.term else await self._run_log.newest()
+            known = unpack_seat(entry.seat) if entry else post.seat
             if known and await self._reach(known):
                 return known
+            if entry and _may_need_a_rescue(entry.run) and clock.now() < give_up:
+                await door.require_write_access(self._objects, self._launch.run)  # or no leader would let it in
+                await asyncio.sleep(_LOOK_SECONDS / 2 + self._spread())
+                continue
             if post.seat:
                 await asyncio.sleep(self._patience_with(post.seat, None))
             await self._let_others_go_first()
@@ -256,6 +268,11 @@ class Follower(LeaderClient):
 
     async def _let_others_go_first(self) -> None:
         await asyncio.sleep(clock.random().uniform(0, self._spread()))
+
+
+def _may_need_a_rescue(run: Run) -> bool:
+    writers = (each for each in run.launches if each.epoch == run.writer_epoch and not each.has_ended)
+    return any(each.takes_snapshots or each.open for each in writers)
 
 
 def _has_newer_job(run: Run, token: str) -> bool:

@@ -51,6 +51,7 @@ class Coordinators(Protocol):
 class Office:
     run: str
     seat: Seat
+    token: str
     coordinator: Coordinator
     is_private: bool
     """Whether no other host knows of it. It then writes nothing to the storage."""
@@ -124,8 +125,7 @@ class Offices:
             seat = Seat(clock.new_name(8), *places, door.key_of(token), self._host, launch.token)
             if not (coordinator := await begin(seat)):
                 return None
-            self.keep_token(launch.run, token)
-            self._offices[seat] = office = Office(launch.run, seat, coordinator, is_private)
+            self._offices[seat] = office = Office(launch.run, seat, token, coordinator, is_private)
             jobs: list[Callable[[], Coroutine[Any, Any, None]]] = [
                 partial(coordinator.serve, main, token),
                 partial(door.keep_door, entrance, self.objects, launch.run, seat, token),

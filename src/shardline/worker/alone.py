@@ -63,7 +63,7 @@ class LoneClient(AgentClient):
         agreed = self._choice_of_rank_0(_choice_in(pin))
         if agreed is None and ask.step is None:
             raise InvalidInputError(
-                "These ranks may only read the store, so they cannot agree there on its latest step. Pass the same "
+                "The store is read-only or full, so these ranks cannot agree there on its latest step. Pass the same "
                 "`step` on all of them, such as the last that `steps()` gives on one."
             )
         if agreed is None or agreed == _choice_in(pin):
