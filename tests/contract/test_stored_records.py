@@ -28,12 +28,11 @@ class CountingCatalog(EtcdCatalog):
 
 
 def version(number: int, checkpoints: list[Checkpoint]) -> RecordCopy:
-    """The first write of a commit, which has the run twice. Its launches shift all the checkpoints."""
+    """Its launches shift all the checkpoints."""
     launches = [Launch(f"launch {each}", each, 2048, False) for each in range(number)]
-    runs = (Run("main", launches=launches, checkpoints=each) for each in (checkpoints, checkpoints[:-1]))
-    body, before = map(msgspec.msgpack.encode, runs)
+    body = msgspec.msgpack.encode(Run("main", launches=launches, checkpoints=checkpoints))
     serials = tuple(each.serial for each in checkpoints)
-    return RecordCopy("store", "run.main", number, body, 0, serials, serials, settled_body=before)
+    return RecordCopy("store", "run.main", number, body, 0, serials, serials)
 
 
 def test_a_year_of_commits_fits_and_one_more_writes_little(tmp_path: Path) -> None:

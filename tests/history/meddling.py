@@ -11,28 +11,38 @@ from unittest import mock
 
 from history.record import STALL_LIMIT, Copying
 from shardline.native.copy import Copies
+from shardline.worker.staging import Copy
 
 _SPARED_BYTES = 8
 """An arena ends with its count of copies."""
 
 
 class Meddler:
-    """Stops the next local copy after its first box. Left alone, a copy of our size is over in a millisecond."""
+    """Stops the copy that the next call leaves behind, after its first box. Left alone, it is over in a millisecond."""
 
     def __init__(self, draw: random.Random) -> None:
         self.next: Copying = "plain"
-        run = Copies.run
+        self._is_making = False
+        make, run = Copy.make, Copies.run
+
+        def make_haltingly(copy: Copy, deadline: float) -> bytes | None:
+            self._is_making = True
+            try:
+                return make(copy, deadline)
+            finally:
+                self._is_making = False
 
         def run_haltingly(copies: Copies, deadline: float) -> bool:
-            copying, self.next = self.next, "plain"
-            if copying == "plain":
+            if self.next == "plain" or not self._is_making:
                 return run(copies, deadline)
+            copying, self.next = self.next, "plain"
             run(copies[:1], deadline)
             if copying == "dies":
                 die()
             time.sleep(STALL_LIMIT + 0.05 if copying == "overruns" else draw.choice([0, 0.02, 0.2]))
             return run(copies[1:], deadline)
 
+        mock.patch.object(Copy, "make", make_haltingly).start()
         mock.patch.object(Copies, "run", run_haltingly).start()
 
 

@@ -69,12 +69,18 @@ class Folder:
         return sum(each.room_taken() if isinstance(each, Folder) else each.size() for each in self.entries.values())
 
     def durable_file(self, path: str) -> File | None:
+        return found if isinstance(found := self._durable(path), File) and found.is_synced else None
+
+    def durable_folder(self, path: str) -> "Folder | None":
+        return found if isinstance(found := self._durable(path), Folder) else None
+
+    def _durable(self, path: str) -> "File | Folder | None":
         found: File | Folder | None = self
         for name in path.strip("/").split("/"):
             if not isinstance(found, Folder) or found.synced.get(name) is not found.entries.get(name):
                 return None
             found = found.entries.get(name)
-        return found if isinstance(found, File) and found.is_synced else None
+        return found
 
     def durable_files(self, prefix: str = "") -> Iterator[tuple[str, File]]:
         """The files that are there now and would be after any power cut, by path."""

@@ -32,6 +32,13 @@ def durable_note(disk: Folder, key: str) -> File | None:
     return disk.durable_file(f"{ROOT}/notes/{key}")
 
 
+def _keeps_a_store_note(disk: Folder) -> bool:
+    """Whether it has one with and without a power cut. The two differ if a write has failed after its rename."""
+    notes = disk.durable_folder(f"{ROOT}/notes")
+    files = (notes.entries.get(STORE_KEY), notes.synced.get(STORE_KEY)) if notes else (None,)
+    return all(isinstance(file, File) and file.is_synced for file in files)
+
+
 def is_majority(voters: Collection[str], names: Collection[str]) -> bool:
     return 2 * len(set(voters).intersection(names)) > len(voters)
 
@@ -172,7 +179,7 @@ class Majorities:
         if is_earlier and last_disk is disk and last.store_id == promise.store_id:
             self._violate("broken promise", f"{node} has taken {promise.term} after {last.term}")
         takers = self._takers[promise.term]
-        takers[node] = takers.get(node, False) or bool(durable_note(disk, STORE_KEY))
+        takers[node] = takers.get(node, False) or _keeps_a_store_note(disk)
 
     def _check_new_term(self, note: RecordCopy) -> None:
         store, takers = _store_in(note), self._takers[note.term]

@@ -1,8 +1,11 @@
 """Runs `shardline` with one function that raises for as long as a file exists.
 
+If the file has text, only the calls raise whose arguments show it.
+
 python buggy.py MODULE:CLASS.METHOD FILE agent --store S --host H
 """
 
+import contextlib
 import importlib
 import sys
 from pathlib import Path
@@ -17,8 +20,9 @@ original = vars(owner)[name.split(".")[1]]
 
 
 def buggy(*arguments: Any, **options: Any) -> Any:
-    if switch.exists():
-        raise RuntimeError("a planted bug")
+    with contextlib.suppress(FileNotFoundError):
+        if not (text := switch.read_text()) or text in repr(arguments):
+            raise RuntimeError("a planted bug")
     return getattr(original, "__func__", original)(*arguments, **options)
 
 

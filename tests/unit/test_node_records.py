@@ -110,7 +110,7 @@ def test_after_a_forced_recovery_no_term_of_the_former_id_is_taken(tmp_path):
 def test_records_are_stored_on_a_full_disk_though_somebody_takes_all_that_is_freed():
     disk = Disk(Path("/data"), Mount(drive := Drive()))
     for version in range(1, 20):
-        drive.capacity = drive.root.size()
+        drive.capacity = drive.root.room_taken()
         with pytest.raises(DiskError):
             disk.probe()
         keep(disk, newest := replace(RUN, version=version, body=bytes(4000)))

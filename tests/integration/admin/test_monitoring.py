@@ -18,8 +18,6 @@ from prometheus_client.parser import text_string_to_metric_families
 from proxy import PUT, before_nodes, holding
 
 from integration.save.test_snapshots import begin, crashing, snapshot
-from shardline import Admin
-from shardline.errors import ShardlineError
 from shardline.local.ports import Ports
 from shardline.worker.staging import Copy
 
@@ -123,16 +121,15 @@ def test_snapshots_are_counted_apart_from_saves_and_their_failed_commits_with_th
         expected = {"snapshots_total run held": 3, "snapshots_total run skipped": 1, "saves_total run skipped": 0}
         eventually(lambda: expected.items() <= scrape(coordinator.metrics_port).items())
 
-    with crashing(cluster.launch("kept", 2, mirror=False)) as job:
-        job.commit(1)
-        assert snapshot(job, 1) == {"staged"}  # after the `keep`, the snapshot itself would fail
-        (admin := Admin(cluster.store, cluster.token, PATIENCE)).keep("kept", 1)
-        with pytest.raises(ShardlineError):
-            admin.flush("kept")
+    with crashing(cluster.launch("blocked", 2, mirror=False, commit_every=0.01)) as job:
+        for node in cluster.processes("node"):  # a file in place of the run's folder
+            (saves := cluster.folder(node.name) / "saves").mkdir(exist_ok=True)
+            (saves / "blocked").touch()
+        assert snapshot(job, 1) == {"staged"}
 
         def counts_each_failed_commit() -> bool:
-            failures = cluster.log(coordinator.name).count("Run 'kept' aborted step 1")
-            expected = {"snapshots_total kept unmirrored": 1, "saves_total kept failed": failures}
+            failures = cluster.log(coordinator.name).count("Run 'blocked' aborted step 1")
+            expected = {"snapshots_total blocked unmirrored": 1, "saves_total blocked failed": failures}
             return failures > 0 and expected.items() <= scrape(coordinator.metrics_port).items()
 
         eventually(counts_each_failed_commit)

@@ -90,14 +90,16 @@ def test_in_the_leader_it_fails_the_save(cluster: Cluster, tmp_path: Path, funct
         fails_and_then_commits(cluster, "run", tmp_path / "on")
 
 
-def test_after_the_catalog_has_the_commit_it_does_not_fail_the_save(cluster: Cluster, tmp_path: Path) -> None:
+def test_after_the_catalog_has_the_commit_it_does_not_fail_the_save(cluster: Cluster, tmp_path: Path, capfd) -> None:
     switch = tmp_path / "on"
     with (
-        buggy_coordinator(cluster, "coordinator.nodes.registry:NodeRegistry.until_all_hold", switch),
+        buggy_coordinator(cluster, "coordinator.voters.fence:Voters.make_durable", switch),
         cluster.launch("run", 2) as job,
     ):
-        switch.touch()
+        switch.write_text("committed_serials=(1,)")
         assert job.save_tensor(1) == COMMITTED
+        switch.unlink()
+        assert CAUSE in capfd.readouterr().err
         cluster.assert_restores("run", 1)
 
 

@@ -92,15 +92,14 @@ def test_a_rewind_that_is_tried_again_after_the_restart_s_commits_happens_once(c
 def test_a_rewind_that_an_operator_asks_for_again_spares_the_restarted_job() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await keep(cluster, history, 3)
-        for rewind_id in (7, 8):
-            history.rewinds.append(rewind := HistoryRewind("main", 1, None, cluster.loop.now))
-            with contextlib.suppress(RefusedError):
-                await call(cluster, Rewind("main", 1, False, id=rewind_id), Done)
-            rewind.ended = cluster.loop.now
-            if rewind_id == 7:
-                actions = [Action("restore"), Action("snapshot"), Action("save", after_seconds=60)]
-                Job(cluster, history, MODEL, Program(actions, 1))
-                await asyncio.sleep(30)
+        history.rewinds.append(rewind := HistoryRewind("main", 1, None, cluster.loop.now))
+        await call(cluster, Rewind("main", 1, False, id=7), Done)
+        rewind.ended = cluster.loop.now
+        actions = [Action("restore"), Action("snapshot"), Action("save", after_seconds=60)]
+        Job(cluster, history, MODEL, Program(actions, 1))
+        await asyncio.sleep(30)
+        with pytest.raises(RefusedError, match="has started since"):
+            await call(cluster, Rewind("main", 1, False, id=8), Done)
         await asyncio.sleep(90)
         assert (await call(cluster, Find("main", None), Found)).checkpoint.step > 1, "the restarted job was fenced"
 

@@ -122,6 +122,7 @@ def test_repair_leaves_room_for_the_next_saves(monkeypatch: pytest.MonkeyPatch) 
 
     async def script(cluster: Cluster, history: History) -> None:
         await save(cluster, history, 24)
+        await asyncio.sleep(5)  # repair leaves a new commit alone for a round, in which the others may take all room
         cluster.kill("node0")
         cluster.kill("node1")
         await asyncio.sleep(60)

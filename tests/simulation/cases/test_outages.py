@@ -306,7 +306,7 @@ def test_a_flush_waits_for_the_save_that_a_stopped_job_has_in_flight() -> None:
 def test_the_agents_free_a_snapshot_that_a_serving_store_cannot_commit_and_nobody_comes_for() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         job = await hold_step_2(cluster, history)
-        set_read_only(cluster, True)
+        set_full(cluster, True)
         job.kill()
         await asyncio.sleep(590)
         assert all(launches_on(cluster, host) for host in cluster.hosts)

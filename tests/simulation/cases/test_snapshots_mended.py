@@ -558,12 +558,12 @@ def test_the_leader_does_not_open_a_snapshot_again_whose_commit_has_yet_to_hear_
 ) -> None:
     """A save closes the snapshot in the catalog and fails, all while the snapshot's commit waits for the run's lock."""
 
-    async def close_first(records: Records, name: str, change: Callable[[Run], object], **options) -> object:
+    async def close_first(records: Records, name: str, change: Callable[[Run], object], *more, **options) -> object:
         if getattr(change, "__qualname__", "").startswith("commit.") and not closed:
             closed.append(name)
             await update(records, name, lambda run: setattr(run.launches[-1], "open", None))
             await asyncio.sleep(1)
-        return await update(records, name, change, **options)
+        return await update(records, name, change, *more, **options)
 
     async def script(cluster: Cluster, history: History) -> None:
         await outcomes(start(cluster, history, [Action("snapshot"), FOR_GOOD], commit_every=0.01), 1)

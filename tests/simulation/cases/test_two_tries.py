@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from shardline.errors import InvalidInputError
+from shardline.limits import SILENT_MIRROR_SECONDS
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.worker.outcome import Save
 from simulation.cases.test_cases import MODEL
@@ -147,7 +148,7 @@ def test_a_new_leader_commits_no_snapshots_that_ended_as_staged_because_their_wi
         cluster.network.cuts.append(({"host0"}, {"coordinator0"}))
         job.stop_waiting(0)
         for step in (2, 3):
-            assert await job.has_succeeded(await job.begin(1, step))
+            assert await job.has_succeeded(await job.begin(1, step, pause=SILENT_MIRROR_SECONDS))
         cluster.kill("coordinator0")
         end_outage(cluster)
         await job.change_the_leader()
