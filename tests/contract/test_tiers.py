@@ -68,7 +68,7 @@ async def nodes(folder):
 
     background, client, store = TaskScope(), Client("token"), Store(voters=list("abc"))
     registry = NodeRegistry(client, background)
-    voters = Voters(client, registry, background, mock.AsyncMock())
+    voters = Voters(client, registry, background, mock.AsyncMock(), mock.Mock(is_cut_off=False))
     try:
         for name in store.voters:
             listener = listen("127.0.0.1:0")

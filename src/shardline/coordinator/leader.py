@@ -97,6 +97,10 @@ class Leader:
     async def handle(self, request: Request) -> Message:
         if self._ended.is_set() or not self._opening:
             raise UnavailableError("this coordinator is not leading yet")
+        # A running launch needs neither the catalog nor a node to hold its snapshots.
+        is_for_a_job = isinstance(request, api.HostStatus | api.Watch | api.GetUploadAssignment)
+        if self._leadership.is_cut_off and not (is_for_a_job or isinstance(request, api.NodeHeartbeat)):
+            raise UnavailableError("the leader does not reach the catalog")
         match request:
             case api.NodeHeartbeat(name):
                 await self._registry.hear(request)
@@ -116,8 +120,7 @@ class Leader:
                 "The catalog is lost or rolled back: the storage nodes know of other changes than it does. Nothing is "
                 "served or deleted until `shardline recover` has rebuilt it."
             )
-        # A running launch needs no node to hold its snapshots.
-        if not self._is_serving or not (isinstance(request, api.HostStatus | api.Watch) or self._reaches_a_node()):
+        if not self._is_serving or not (is_for_a_job or self._reaches_a_node()):
             why = "".join(f". {each.cause.rstrip('.')}" for each in self.problems())
             raise UnavailableError(f"the leader is waiting for storage nodes{why}")
         if isinstance(request, api.FindProbe):
@@ -146,7 +149,7 @@ class Leader:
         return self._opening is not None and (not self.store_id or self._opening.is_lost())
 
     def metrics(self) -> Iterator[Metric]:
-        serves = self._is_serving and self._voters.has_majority()
+        serves = self._is_serving and not self._voters.hindrance()
         yield Metric("serving", "Whether the leader serves, and does not wait for nodes.", serves)
         is_lost = self._opening is not None and self._opening.is_lost()
         yield Metric("catalog_lost", "Whether the store waits for `shardline recover`.", is_lost)
@@ -181,6 +184,7 @@ class Leader:
     async def _until_refused(self, opening: Opening) -> None:
         """Return when nodes refuse this term. The next one outbids theirs, or finds that the catalog is behind."""
         while not (opening.is_confirmed and (self._voters.is_outbid() or self._voters.is_superseded())):
+            self._leadership.has_no_successor = self._is_serving and self._voters.has_majority()
             await asyncio.sleep(5 * _LOOK_SECONDS)
         log.warning("A storage node has taken a later term than this leader's")
 

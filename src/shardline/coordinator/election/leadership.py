@@ -35,7 +35,7 @@ _PADDING = "padding/" + "-" * 10_000
 _LOOK_SECONDS = 0.5
 _CHALLENGE_SECONDS = 2.0
 _CATALOG_SILENCE_SECONDS, _CATALOG_MISSES = 10.0, 3
-"""A leader steps down once it has not reached the catalog for this long, and this many tries in a row have failed.
+"""A leader is cut off once it has not reached the catalog for this long, and this many tries in a row have failed.
 
 A try takes 3 to 4 s to fail if etcd is out of reach, and 7 s if it is only slow.
 """
@@ -52,6 +52,10 @@ class Leadership:
         self.claim = Entry(value.encode(), revision)
         """The leader key, as this coordinator wrote it."""
         self.writes = 0
+        self.is_cut_off = False
+        """Whether the catalog is out of reach. Nothing can be changed then, but running jobs can hold snapshots."""
+        self.has_no_successor = False
+        """Whether the voters show that nobody else serves. Without that, a leader that is cut off steps down."""
         self._newest_write = revision, _LEADER
         self._ended = threading.Event()
 
@@ -81,6 +85,8 @@ class Leadership:
                 self._newest_write = max(self._newest_write, (revision, key))
                 return revision
             is_in_doubt = True
+            if self.is_cut_off:  # a new term could not find out either
+                give_up = clock.now() + _WRITE_SECONDS
             await asyncio.sleep(_LOOK_SECONDS / 5)
         self._ended.set()
         raise UnavailableError("this coordinator no longer leads")
@@ -125,12 +131,13 @@ class Leadership:
     def _defend(self, gives_way_to: Callable[[CandidateInfo], bool]) -> None:
         confirmed, misses = clock.now(), 0
         while not self._ended.is_set():
-            if misses >= _CATALOG_MISSES and clock.now() - confirmed >= _CATALOG_SILENCE_SECONDS:
+            self.is_cut_off = misses >= _CATALOG_MISSES and clock.now() - confirmed >= _CATALOG_SILENCE_SECONDS
+            if self.is_cut_off and not self.has_no_successor:
                 return
             misses += 1
             with contextlib.suppress(UnavailableError):
                 self._confirm()
-                confirmed, misses = clock.now(), 0
+                confirmed, misses, self.is_cut_off = clock.now(), 0, False
                 if (challenge := self.catalog.get(_CHALLENGE)) and not gives_way_to(_challenger(challenge)):
                     self.catalog.transact({_LEADER: self.claim}, {_CHALLENGE: None})
             clock.sleep(_LOOK_SECONDS, unless=self._ended)

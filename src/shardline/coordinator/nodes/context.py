@@ -23,7 +23,7 @@ class NodeContext(LeaderContext):
         self.leadership = leadership
         self.registry = NodeRegistry(client, background)
         self.confirm_with_catalog = SharedCheck(leadership.confirm, background)
-        self.voters = Voters(client, self.registry, background, self.confirm_with_catalog)
+        self.voters = Voters(client, self.registry, background, self.confirm_with_catalog, leadership)
         records = Records(leadership, self.voters)
         keeper = NodeKeeper(client, records, self.registry, self.voters.replicas, nodes_planned)
         records.delete_dead = keeper.delete_dead

@@ -1,9 +1,11 @@
 """The `Fence` of a store with nodes: a change is durable, and a term confirmed, by a majority of the voters."""
 
+import asyncio
 import logging
 from collections.abc import Callable, Collection
 
 from shardline.coordinator.election.confirmation import SharedCheck
+from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.records.lineage import Copies
@@ -15,16 +17,24 @@ from shardline.errors import UnavailableError
 from shardline.format import migration
 from shardline.format.records import STORE_KEY
 from shardline.format.store import RecordCopy, Store
+from shardline.limits import RETRY_SECONDS
 from shardline.protocol.operator_api import Problem
 from shardline.rpc.client import Client
 from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
 
+_NO_CATALOG = "Commits and restores wait for the catalog, which the leader does not reach. See `shardline status`."
+
 
 class Voters:
     def __init__(
-        self, client: Client, registry: NodeRegistry, background: TaskScope, confirm_with_catalog: SharedCheck
+        self,
+        client: Client,
+        registry: NodeRegistry,
+        background: TaskScope,
+        confirm_with_catalog: SharedCheck,
+        leadership: Leadership,
     ) -> None:
         self.names: list[str] = []
         self.replicas = Replicas(client, registry, self.confirm)
@@ -32,11 +42,14 @@ class Voters:
         """They differ from `names` while a change of the list is not yet durable. Everything then needs both."""
         self._registry = registry
         self._confirm_with_catalog = confirm_with_catalog
+        self._leadership = leadership
         self._roll_call = RollCall(client, background)
         self._shared_roll_call = SharedCheck(self._require_roll, background)
 
     async def until_ready(self) -> None:
         await self._registry.changed.until(self.has_majority, None)
+        while self._leadership.is_cut_off:  # the term ends if the majority goes too
+            await asyncio.sleep(RETRY_SECONDS)
 
     async def make_durable(self, record_copy: RecordCopy) -> None:
         def is_durable() -> bool:
@@ -59,7 +72,7 @@ class Voters:
         await self._shared_roll_call()
 
     def hindrance(self) -> str:
-        return str(self.why_no_majority() or "")
+        return _NO_CATALOG if self._leadership.is_cut_off else str(self.why_no_majority() or "")
 
     def inherit(self, copies: Copies, store: Store, store_id: str | None) -> None:
         """Take the records with which the term is to begin."""
