@@ -11,7 +11,7 @@ from shardline.agent.save.sealed import InMemory, SealedPart
 from shardline.agent.save.state import HostSaveState, StateOnHost
 from shardline.errors import DataLossError, NotFoundError, UnavailableError
 from shardline.format.records import Attempt
-from shardline.limits import ARENAS, BLOCK_BYTES, MIB, QUEUED_SECONDS
+from shardline.limits import ARENAS, BLOCK_BYTES, MIB, QUEUED_SECONDS, TRANSFER_SECONDS
 from shardline.plan.partners import MIRRORS_MAX
 from shardline.protocol.coordinator_api import LaunchId, SnapshotStatus
 from shardline.protocol.messages import Done
@@ -26,6 +26,7 @@ PIECE_BYTES = 128 * MIB
 """Each piece costs two round trips and four hand-overs to a thread. At 8 MiB, those took a fifth of the CPU."""
 _PIECES_AT_ONCE = 8
 _SILENCE_SECONDS = 2.5 * QUEUED_SECONDS
+"""For the first request only. On a slow link the pieces starve each other for longer, so they get more."""
 _ROOM_SECONDS = 3.0
 """How long a mirror waits for an older one to be dropped. The partner may hear of the drop after the sender does."""
 _SPARE_BYTES = MIB // 4
@@ -41,7 +42,7 @@ async def send(client: Client, launch: LaunchId, status: SnapshotStatus, part: S
     async def put(address: int) -> None:
         sums = checksums[address // BLOCK_BYTES : (address + pieces.step) // BLOCK_BYTES].tobytes()
         request, data = PutMirror(launch, seal.id, address, sums), content.views(address, pieces.step)
-        await client.call(partner, request, Done, payload=data, silence_seconds=_SILENCE_SECONDS)
+        await client.call(partner, request, Done, payload=data, silence_seconds=TRANSFER_SECONDS)
 
     pieces = _pieces(seal.size)
     await client.call(partner, BeginMirror(launch, status, seal), Done, silence_seconds=_SILENCE_SECONDS)

@@ -68,7 +68,7 @@ class Mirroring:
     def laggards(self, now: float) -> dict[str, str]:
         """By name, the hosts that hold snapshots back, and how. A host stays until it has kept up with a snapshot."""
         silent = dict.fromkeys(self._membership.silent_hosts(now, SILENT_MIRROR_SECONDS), "does not answer")
-        return dict(sorted((self._laggards | _blame(self._transfers, self._laggards) | silent).items()))
+        return dict(sorted((_blame(self._transfers, self._laggards) | self._laggards | silent).items()))
 
     def advance(self, snapshots: Sequence[LeaderSave], now: float) -> list[LeaderSave]:
         """Give the snapshots their outcomes, and return those that have just got one."""
@@ -94,7 +94,7 @@ class Mirroring:
         return [each for each in pending if each.outcome]
 
     def _to_mirror(self, snapshots: Sequence[LeaderSave]) -> Iterator[LeaderSave]:
-        return (each for each in snapshots if not each.outcome and each.barrier.is_complete and self._has_mirrors(each))
+        return (each for each in snapshots if not each.outcome and _is_reported(each) and self._has_mirrors(each))
 
     def _has_mirrors(self, snapshot: LeaderSave) -> bool:
         return self._membership.wants_mirror and len(snapshot.barrier.parts) > 1
@@ -103,14 +103,14 @@ class Mirroring:
         barrier, membership = snapshot.barrier, self._membership
         if barrier.why_withdrawn:
             return "staged"
-        if not barrier.is_complete:  # the hosts have yet to tell a new leader of it
+        if not _is_reported(snapshot):
             return "staged" if barrier.seconds_awaited(now) > LOST_HOST_SECONDS else None
         if barrier.is_sealed(self._has_mirrors(snapshot)):
             return "held" if membership.wants_mirror else "staged"
         if not self._has_mirrors(snapshot):
             is_stuck = bool(barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
         elif is_stuck := snapshot.attempt == self.attempt:
-            is_stuck = not self._transfers or any(
+            is_stuck = any(
                 not (each.partners or each.is_done)
                 or membership.silence(each.sender.agent, now) > SILENT_MIRROR_SECONDS
                 for each in self._transfers
@@ -119,13 +119,11 @@ class Mirroring:
         return "staged" if barrier.failures or is_stuck or is_overdue else None
 
     def _begin(self, snapshot: LeaderSave, now: float) -> None:
-        """Nothing is sent if some part is only on a mirror."""
         barrier, membership, hosts = snapshot.barrier, self._membership, list[_Host]()
         self.attempt, self._began, self._pace = snapshot.attempt, now, None
         for digest in (digests := barrier.layout_digests()):
-            if not (agents := (part := barrier.parts[digest]).owners):
-                return
-            agent = min(agents, key=lambda agent: (membership.silence(agent, now), agent))
+            part = barrier.parts[digest]
+            agent = min(part.owners, key=lambda agent: (membership.silence(agent, now), agent))
             hosts.append(_Host(membership.hosts.get(part.ranks[0], ""), agent, membership.address(agent)))
         choices = choose_partners([membership.rack_of(barrier.parts[digest].ranks) for digest in digests])
         shares = snapshot.plan.assignments if snapshot.plan else {}
@@ -164,12 +162,17 @@ class Mirroring:
     def _finish(self) -> None:
         """A snapshot that was cut short clears nobody."""
         blamed, transfers = _blame(self._transfers, self._laggards), self._transfers
-        is_whole = bool(transfers) and all(each.is_done for each in transfers)
+        is_whole = all(each.is_done for each in transfers)
         self._laggards = blamed if is_whole else self._laggards | blamed
         self._membership.slow_agents -= {each.sender.agent for each in transfers if each.is_done and not each.is_late}
         if is_whole and not blamed:
             self._usual_pace = self._pace
         self.attempt, self._transfers = None, []
+
+
+def _is_reported(snapshot: LeaderSave) -> bool:
+    """Whether each part's own host has told this leader of it. A new leader may hear of a mirror first."""
+    return snapshot.barrier.is_complete and all(part.owners for part in snapshot.barrier.parts.values())
 
 
 def _blame(transfers: Sequence[_Transfer], known: Collection[str]) -> dict[str, str]:
@@ -178,7 +181,7 @@ def _blame(transfers: Sequence[_Transfer], known: Collection[str]) -> dict[str, 
     for each in (each for each in transfers if each.is_late or each.passed_over):
         tried = each.passed_over | ({each.partners[0].name: ""} if each.is_late and each.partners else {})
         if each.is_done and not each.is_late:
-            certain |= each.passed_over
+            certain = each.passed_over | certain
         elif len(tried) > 1 and (each.is_late or not each.partners):
             certain[each.sender.name] = "sends its part too slowly" if each.is_late else "gets its part to no partner"
         else:
