@@ -15,7 +15,9 @@ from shardline.bench.machines import Machines
 from shardline.bench.workload import Model, Workload, WorkloadLayout
 from shardline.cli.options import Json, parse_size
 from shardline.errors import AuthenticationError
+from shardline.objects.address import has_servers
 from shardline.rpc.auth.tokens import is_job_token
+from shardline.rpc.config import check_store
 
 MODEL_HELP = "3-D parallel, fully sharded, mixture of experts, or torchtitan's 405B state with its 14,400 names."
 READERS_HELP = (
@@ -23,6 +25,7 @@ READERS_HELP = (
     "state; with ':transposed' what was split by rows is split by columns. '' for none."
 )
 TRAINER_HELP = "Whether workers wait for a commit, compute during the local copy, or compute during the upload."
+DEVICE_HELP = "Keep the state in PyTorch tensors on this device. With 'cuda' the ranks take all in turn."
 WARM_HELP = "The fraction of the writers' hosts whose agents live on into the restores. 0.84 loses 1 in 6."
 
 
@@ -41,8 +44,11 @@ def bench(
     # See journal/overlap-and-warm-restores.md.
     warm: Annotated[float, Option(min=0, max=1, help=WARM_HELP)] = 0,
     trainer: Annotated[Trainer, Option(help=TRAINER_HELP)] = Trainer.IDLE,
+    # This measures copies to and from an accelerator. It is off because it needs one, and PyTorch. Turn it on where
+    # you will train. It gains no speed. See journal/copies-from-devices.md.
+    device: Annotated[str | None, Option(help=DEVICE_HELP)] = None,
     # Not the shared option: a SHARDLINE_STORE left in the shell must not aim a benchmark at a store in use.
-    store: Annotated[str | None, Option(help="Use this store, and start none of our own.")] = None,
+    store: Annotated[str | None, Option(help="Use this store, folder or bucket, and start none of our own.")] = None,
     nodes: Annotated[int, Option(min=2, help="Own store: storage nodes.")] = 6,
     # This puts etcd's writes into the times. It is off because SQLite needs no further program. Turn it on to measure a
     # store with a standby. It gains no speed. See journal/failover.md.
@@ -64,16 +70,18 @@ def bench(
     workload = Workload(model, parse_size(size), writers)
     layouts = tuple(_parse_layout(text) for text in readers.split(",") if text)
     settings = BenchSettings(
-        workload, layouts, saves, workers_per_host, threads, warm, run, keep_last, seed, timeout, trainer
+        workload, layouts, saves, workers_per_host, threads, warm, run, keep_last, seed, timeout, trainer, device
     )
     host, _, port = rendezvous.rpartition(":")
     if machine >= machines:
         raise BadParameter(f"--machine counts from 0 to {machines - 1}.")
     if machines > 1 and not (store and host and port.isdecimal()):
         raise BadParameter("Several machines need --store and --rendezvous HOST:PORT.")
-    if store and "SHARDLINE_TOKEN" not in os.environ:
+    store = store and check_store(store)
+    has_nodes = store and has_servers(store)
+    if has_nodes and "SHARDLINE_TOKEN" not in os.environ:
         raise BadParameter("--store needs that store's token in SHARDLINE_TOKEN.")
-    if store and machine == 0 and is_job_token(os.environ["SHARDLINE_TOKEN"]):
+    if has_nodes and machine == 0 and is_job_token(os.environ["SHARDLINE_TOKEN"]):
         raise AuthenticationError("Counting the nodes' traffic takes the operator's token, and this is a job's.")
 
     unwind_on_signals()
