@@ -46,6 +46,7 @@ def test_every_kind_of_tensor_is_saved_as_it_was_at_the_call(ckpt):
     state = {str(number): random_tensor(number, (333, 7), dtype).cuda() for number, dtype in enumerate(dtypes)}
     state |= {"scalar": torch.tensor(3.0).cuda(), "empty": torch.ones(0, 3).cuda()}
     state |= {"gaps": random_tensor(1, (40, 50, 60)).cuda().permute(2, 0, 1)[::2], "host": torch.ones(3)}
+    state |= {"unaligned": random_tensor(2, (65,), torch.int8).cuda()[1:]}
     expected = {name: each.clone() for name, each in state.items()}
     ckpt.commit(1, state)
     assert_holds(ckpt, expected)

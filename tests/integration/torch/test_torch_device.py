@@ -4,6 +4,7 @@ import gc
 import math
 import os
 import secrets
+import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -28,8 +29,11 @@ Open = Callable[..., Checkpointer]
 
 @pytest.fixture
 def cuda() -> Iterator[Cuda]:
+    threads = set(threading.enumerate())
     with (cuda := Cuda()).installed():
         yield cuda
+        for thread in set(threading.enumerate()) - threads:
+            thread.join(1)  # A copy thread holds its arena until it ends.
         gc.collect()  # Arenas must be unlocked while the stand-in is still there.
 
 
@@ -95,7 +99,7 @@ def test_the_replay_of_a_graph_during_the_copy_changes_nothing_in_the_save(cuda:
                 each.hidden.add_(1)
         assert save.wait(PATIENCE) == Outcome("committed")
         ckpt._copy_thread.finish()
-        assert [(stream, memory()) for stream, memory in cuda.clones] == [(cuda.trainer_stream, None)]
+        assert [(stream, memory()) for stream, memory in cuda.clones] == [(cuda.trainer_stream, None)] * 2  # by width
         ckpt.restore(restored := {name: torch.zeros_like(each) for name, each in expected.items()})
     torch.testing.assert_close(restored, expected, rtol=0, atol=0)
 
