@@ -4,8 +4,9 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from shardline.coordinator import handlers
 from shardline.coordinator.election.connectivity import Connectivity
+from shardline.coordinator.handlers import JobRequest
+from shardline.coordinator.nodes.handlers import Request
 from shardline.errors import AuthenticationError, UnavailableError
 from shardline.format.parsing import parse
 from shardline.protocol.coordinator_api import Relay, Relayed
@@ -14,7 +15,7 @@ from shardline.protocol.operator_api import Recover
 from shardline.rpc.client import Client
 from shardline.rpc.server import NEEDS_OPERATOR
 
-_DECODER = msgspec.msgpack.Decoder(handlers.Request | Recover)
+_DECODER = msgspec.msgpack.Decoder(Request | Recover)
 
 
 class Relayer:
@@ -37,7 +38,7 @@ async def answer(
     relay: Relay,
     is_operator: bool,
     reach: Connectivity,
-    handle: Callable[[handlers.Request | Recover], Awaitable[Message]],
+    handle: Callable[[Request | Recover], Awaitable[Message]],
 ) -> Relayed:
     """Serve, as the leader, a request that a standby has passed on."""
     if relay.is_passed_on and not any(map(reach.was_called_by, relay.callers)):
@@ -46,6 +47,6 @@ async def answer(
             "called both. If this is a copy of a store, give it another token"
         )
     request = parse(_DECODER, relay.request)
-    if not is_operator and not isinstance(request, handlers.JobRequest):
+    if not is_operator and not isinstance(request, JobRequest):
         raise AuthenticationError(NEEDS_OPERATOR)
     return Relayed(msgspec.msgpack.encode(await handle(request)))
