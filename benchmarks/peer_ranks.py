@@ -332,6 +332,6 @@ def scratch(parent: Path | None) -> Iterator[Path]:
 
 def drop_page_cache(folder: Path) -> None:
     os.sync()  # dirty pages would stay
-    for path in filter(Path.is_file, folder.rglob("*")):
-        with suppress(FileNotFoundError), path.open("rb") as file:
+    for path in (Path(parent, name) for parent, _, names in os.walk(folder) for name in names):
+        with suppress(OSError), path.open("rb") as file:  # it may have been deleted, or be a socket
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
