@@ -23,6 +23,7 @@ Each page records one design decision: the problem, the options that were tried 
 ## Folders and buckets
 
 - [One interface for where bytes live](tiers.md)
+- [Bytes in a folder or a bucket](bytes-in-a-folder-or-a-bucket.md)
 
 ## Bytes on the nodes
 

@@ -9,5 +9,4 @@ Repair, suspects, headroom and drains lie behind the nodes' keeper. `lint-import
 - **One interface for both sides** was dropped, since a host cannot confirm or locate anything on the nodes.
 - **The unit is the segment and not the fragment,** so a tier with its own redundancy need not code anything.
 
-**What a folder or a bucket must still change.** `Segment` requires a parity of at least 1, and `NodeSet` and `Placement` are in the messages, where such a tier would leave them empty. `LeaderContext`, `Leader`, `ls`, `verify`, `status` and
-the operator's verbs name the nodes, and `agent/reach.py` pings them. `tiers/choice.py` is where a host would choose by the store's address.
+**The second tier** is [a folder or a bucket](bytes-in-a-folder-or-a-bucket.md). It has no nodes, so it leaves `NodeSet` and a `Placement`'s holders empty, and its segments have k = 1 and m = 0.

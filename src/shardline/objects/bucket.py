@@ -28,7 +28,7 @@ from shardline.runtime.tasks import cancel_all, in_thread, run_all
 _SILENCE = timedelta(seconds=20)
 _REQUEST_TIME = timedelta(seconds=240)
 """The bound on sending one part, since obstore cannot tell whether that still moves."""
-_PART_RETRIES: Any = {"max_retries": 6, "backoff": {"max_backoff": timedelta(seconds=1)}}
+_PART_RETRIES: Any = {"max_retries": 12, "backoff": {"max_backoff": timedelta(seconds=4)}}
 _PARTS_AT_ONCE = 2
 """Of each object. A host writes ten objects side by side."""
 _ABORTS_AT_ONCE = 8

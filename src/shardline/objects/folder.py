@@ -24,6 +24,7 @@ T = TypeVar("T")
 _PIECES_AT_ONCE = 10
 _TEMPORARY = ".shardline-unfinished-"
 _NO_ROOM = "Free some space, or raise the quota."
+_UNFIT = "Its file system must have hard links and fsync. Name a mounted bucket by its URL."
 _REMEDIES = {
     errno.ENOSPC: _NO_ROOM,
     errno.EDQUOT: _NO_ROOM,
@@ -34,7 +35,8 @@ _REMEDIES = {
     errno.EISDIR: "A folder is in the place of a file.",
     errno.ENAMETOOLONG: "Choose a shorter path.",
     errno.ELOOP: "Mend the symbolic links in its path.",
-    errno.EOPNOTSUPP: "Its file system must have hard links and fsync. Name a mounted bucket by its URL.",
+    errno.EOPNOTSUPP: _UNFIT,
+    errno.ENOSYS: _UNFIT,
 }
 
 
@@ -92,6 +94,8 @@ class Folder:
 
     def _explain(self, verb: str, error: OSError) -> ShardlineError:
         text = f"Cannot {verb} the folder {self.address}: {error.strerror or error}."
+        if error.errno == errno.EPERM and error.filename2:  # only `link` has two names
+            return StorageError(f"{text} {_UNFIT}")
         if isinstance(error, PermissionError):
             return AuthenticationError(f"{text} Check the owner and the mode of {error.filename or self.address}.")
         if error.errno in _REMEDIES:

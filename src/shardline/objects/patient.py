@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import TypeVar
 
@@ -15,6 +16,7 @@ log = logging.getLogger(__name__)
 
 PATIENCE_SECONDS = 30.0
 _PAUSE_SECONDS_MIN, _PAUSE_SECONDS_MAX = 0.05, 5.0
+_QUIET_SECONDS = 60.0
 
 
 class Patient:
@@ -24,6 +26,7 @@ class Patient:
         self.address = objects.address
         self._objects = objects
         self._seconds = seconds
+        self._quiet_until = -math.inf
 
     async def make(self) -> None:
         await self._repeat(self._objects.make)
@@ -61,6 +64,8 @@ class Patient:
                 give_up = clock.now() + self._seconds if give_up is None else give_up
                 if clock.now() >= give_up:
                     raise
-                log.debug("%s Trying again.", error)
+                if pause == _PAUSE_SECONDS_MAX and clock.now() >= self._quiet_until:
+                    self._quiet_until = clock.now() + _QUIET_SECONDS
+                    log.warning("%s Trying again.", error)
             await asyncio.sleep(pause * clock.random().uniform(0.5, 1))
             pause = min(2 * pause, _PAUSE_SECONDS_MAX)

@@ -1,12 +1,14 @@
 """A real folder and a real S3 server: passing faults cost time, and lasting ones get a clear error."""
 
 import asyncio
+import errno
 import itertools
 import os
 import random
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from s3_proxy import LOSE_ANSWER, SLOW_DOWN, S3Proxy
@@ -104,7 +106,9 @@ def test_throttling_errors_and_lost_answers_cost_only_time(bucket, proxy):
         ((507, "XMinioStorageFull"), StorageError, "Free some space"),
     ],
 )
-def test_a_refused_upload_says_why_and_harms_nothing(bucket, proxy, fate, error, words):
+def test_a_refused_upload_says_why_and_harms_nothing(bucket, proxy, monkeypatch, fate, error, words):
+    monkeypatch.setattr("shardline.objects.bucket._PART_RETRIES", {"max_retries": 1})  # obstore repeats after a 507
+
     async def script(objects, keeper):
         segment = await save(keeper, SMALL)
         proxy.meddle = lambda method, _: fate if method == "PUT" else None
@@ -201,6 +205,14 @@ def test_a_folder_that_we_may_not_write_is_named(tmp_path):
     as_mortal = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
     said = subprocess.run([*as_mortal, sys.executable, "-c", program, tmp_path], capture_output=True, text=True).stderr
     assert f"AuthenticationError: Cannot write to the folder {tmp_path}: Permission denied" in said
+
+
+@pytest.mark.parametrize("number", [errno.EPERM, errno.ENOSYS, errno.EOPNOTSUPP])
+def test_a_file_system_without_hard_links_is_refused(tmp_path, monkeypatch, number):
+    monkeypatch.setattr(os, "link", mock.Mock(side_effect=OSError(number, os.strerror(number), "a", None, "b")))
+    with pytest.raises(StorageError, match="must have hard links"):
+        run(str(tmp_path), lambda objects, _: make_store(objects))
+    assert not any(tmp_path.iterdir())
 
 
 def test_a_link_that_nfs_has_repeated_counts_as_ours(tmp_path, monkeypatch):

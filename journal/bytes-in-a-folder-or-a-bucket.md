@@ -1,0 +1,57 @@
+# Bytes in a folder or a bucket
+
+**The problem.** Labs own Lustre, NFS or S3, and will not put their only copy on new servers. A save had to live there with all its promises, in few objects and at the storage's speed.
+
+**The choice.** `objects/` is a small interface to named objects that never change, with a folder, a bucket and the simulator's fake behind it. `tiers/objects/` keeps each segment as one object.
+All retries are in `Patient`, above that interface, so the simulator runs them too. The one exception is the parts of an upload, which only obstore can repeat.
+
+## What is in an object
+
+The object is the one fragment of a segment with k = 1 and m = 0. So the nodes' kernels make and check it, and a sealed part keeps its checksums. A section's records happen to be whole pages, which suits direct I/O.
+The second checksum of each record is of no use here. All of the coding costs 0.13 to 0.2 s of CPU a GB, so a format of its own was not worth having.
+
+A table of checksums after each section would let a folder read straight into the destination. But every partial read from a bucket would then need two requests, so it was not built.
+
+## Uploads to a bucket
+
+| Option | For | Against |
+|---|---|---|
+| One `PUT` through obstore | A cut-off request leaves nothing. | The whole segment must be in memory, which a spilled part or an import is not. It shows no progress for 2 GiB, and a snapshot is given up after five minutes without any. |
+| One streamed `PUT` to a signed URL | The same, in bounded memory. | Ten connections a host. Our own HTTP for the bulk of the bytes, and GCS and Azure cannot always sign. |
+| **Multipart through obstore** | One path for all providers. Parts are repeated alone. | A killed host leaves parts that no listing shows, and obstore cannot list them or name an upload's id. |
+
+obstore does sign any URL that it is given as an endpoint, so `multipart.py` lists and aborts S3's uploads with that. A test against MinIO pins it. MinIO takes `prefix` for a whole key, so the listing uses `key-marker`.
+obstore aborts an upload whose source fails, but not one that is cancelled. So a cancelled `put` makes its source fail.
+
+A second try at an object keeps its name, since a new name would leave the first try behind in a live save. Either try may be the one that lands, so a try must have the checksums of the first.
+
+## Deleting
+
+A listing of `saves/` at each commit would grow with the checkpoints that are kept. Two records in a row name the saves that died between them, so a commit deletes just those.
+Listings run on a timer that backs off, and only find what late writers added. They too delete only what a record declares dead.
+
+Objects that a committed manifest does not name are left until the save dies. Deleting them at the commit would need to know which of two tries at the commit had landed.
+
+## An outage
+
+An upload waits for five minutes, and bytes that are sent again count as no progress. The leader may have nothing to write in that time, so it would take an outage for a stuck job, and give up a held snapshot.
+So `is_readable` asks the storage for the marker every three seconds while anybody calls it.
+
+Peers never go around a host because its storage is silent, as they do with nodes. All hosts share that storage, so they would only read the bytes again.
+
+## What a byte costs
+
+One process moved 1.25 to 2.5 GiB on three cores, which it shared with MinIO, on a busy machine. The CPU is the client's.
+
+| Reading from MinIO | GB/s | CPU seconds a GB |
+|---|--:|--:|
+| `get_range_async`, the first version | 0.83 | 1.81 |
+| An async stream in pieces of 256 KiB | 0.75 | 1.50 |
+| The same in pieces of 4 MiB | 1.36 | 0.85 |
+| **A blocking stream in a thread, in pieces of 256 KiB** | 1.81 | 0.61 |
+| The same in pieces of 4 MiB | 1.20 | 1.13 |
+| `urllib` with `readinto`, the floor | 2.58 | 0.36 |
+
+The first version's time went into page faults, since obstore collects each answer in fresh memory.
+We guessed that uploads suffered from a copy in obstore likewise. They do not: it sends from our buffers, and the faults were of our own fresh ones. Reusing those took the system time from 1.3 s a GB to between 0.7 and 1.1.
+A host holds up to 30 of them, which is 1 GB. A folder with direct I/O takes 0.2 s a GB in all to write, and 0.15 s to read.
