@@ -1,6 +1,7 @@
 """A network namespace and a small disk for each process, all inside namespaces that vanish with the run."""
 
 import contextlib
+import os
 import secrets
 import shutil
 import subprocess
@@ -33,6 +34,7 @@ class Isolation:
 
     def __init__(self, names: Sequence[str], disks: Path) -> None:
         self.addresses = {name: f"192.0.2.{n}" for n, name in enumerate(["conductor", *names], 1)}
+        os.environ.pop("SHARDLINE_ADDRESS", None)  # Loopback would not reach from one namespace to another.
         self._disks = disks
         self._cuts: Counter[tuple[str, str]] = Counter()
         self._lock = threading.Lock()

@@ -8,6 +8,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
+import msgspec
+
 from shardline.agent.launch import HostLaunch
 from shardline.agent.save.state import HostSaveState, StateOnHost
 from shardline.format.records import Attempt, Run
@@ -146,7 +148,7 @@ class SnapshotChecks:
         cluster, history = self._cluster, self._history
         versions = (each for each in history.versions.values() if each.launch is launch)
         began = min(call.began for each in versions for call in each.calls if call.attempt == attempt)
-        harmed = {host for time, host in cluster.memory_losses if time >= began}
+        harmed = {host for time, host in (*cluster.memory_losses, *cluster.agent_deaths) if time >= began}
         harmed |= {agent.machine for agent in cluster.told_to_stop if agent.is_alive}
         others = (each for each in history.restores if each.launch.run == launch.run and each.launch is not launch)
         is_awaited = any(each.stopped >= began for each in others) or self._flushed.get(launch.run, 0) >= began
@@ -155,6 +157,8 @@ class SnapshotChecks:
             self._violate("timer", f"{attempt} of {launch} commits after a restore, while its job is well")
 
     def _note_flush(self, _: Process, __: str, message: Message) -> None:
+        if isinstance(message, Relay) and b"Flush" in message.request[:20]:
+            message = msgspec.msgpack.decode(message.request, type=Flush)
         if isinstance(message, Flush):
             self._flushed[message.run] = self._cluster.loop.now
 
