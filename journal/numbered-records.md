@@ -1,0 +1,66 @@
+# A run's catalog as numbered records
+
+**The problem.** A folder or a bucket has no server, no lock that we trust and no transaction. It can create an object if its name is free. Requests time out and then take effect anyway, a process can pause between any two,
+and a reader or an operator may be unable to reach the job. A commit must still be one write, a pin must exclude retirement, and no cost may grow with the run's history.
+
+**The choice.** Each change is a whole record under the next number. The rules are those of the store with servers, applied again after a lost race. Old records are deleted, and the highest in a listing is the newest.
+
+## What we assume of the storage
+
+1. Of two creations of one name, at most one succeeds while the name exists. A store is probed for that.
+2. A listing of a folder with a dozen names shows one moment within the call, or it goes through the names in rising order and has all that existed throughout. Local file systems do the first in one `getdents`, and S3 does the second.
+   NFS shows the server's state once the folder is opened anew, unless it is mounted with `nocto`. We have not tested NFS or Lustre.
+3. Nobody else deletes single records. Deleting a run's whole folder is allowed.
+
+## The proof
+
+Call a record *genuine* if it was the first under its name, and a *stray* otherwise. Let `top` be the highest number that has ever existed.
+
+1. **The genuine records are one chain.** Number n + 1 is written only by somebody who holds the genuine n (by 3 and 4), and it is a function of n.
+2. **The genuine `top` always exists, and a stray is at most `top` - 3.** A number is deleted only by somebody who has listed three higher ones. That stays true however late the deletion lands, since `top` only rises. A stray needs a deleted number.
+3. **A reader gets a genuine record that was the newest during its call.** By 2, the highest number m of its listing was `top`. But it may pause before it reads m, and find a stray there. So it lists again, and accepts m only if that listing has nothing from m + 3 on.
+   Then m had never been deleted. A reader that already holds m needs only the first listing.
+4. **A writer learns the truth about its write.** The answer to the creation decides nothing: "created" may mean a stray, and "exists" may be its own earlier try. So it reads the newest record, which has the random ids of its last 64 ancestors.
+   The change is made exactly if its id is at its number. If the record is further behind than that, or the storage fails, the coordinator ends, and reports nothing. Its write may still land, as a valid successor, until somebody takes that number.
+5. **Every answer is of the newest record.** A change is, by 1. A question, a refusal and a rule that changes nothing each look again first. So pinning and retiring exclude each other, and a deposed leader writes nothing: its draft would have to follow the record that deposes it.
+6. **Only dead saves are deleted.** A save that a genuine record declares dead is dead in all later ones. A coordinator deletes only after a write of its own, because that has also synced the folder with the records before it.
+7. **`rm --all` is one more record,** so serials and epochs go on counting. **`rm -rf`** is not. So the first writer draws an `origin`, which begins the records' names and is the run's first serial.
+   A process from before shares no name with the new run, unless the two draws are equal (one in nine million). It declares only its own serials dead, and ends when it sees another origin or none.
+
+No step uses a clock. The roll call does, but only the caller's own, and a wrong verdict costs a reader an error or a job its run, to an operator who asked for that.
+One window is left: in a folder, `ls` can see a record between its `link` and the folder's `fsync`. A pin closes it, since that syncs the folder too.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| One object, replaced on a condition (`If-Match`) | A folder has no such operation without locks. |
+| Never delete records | Finding the newest needs a search or a long listing, and a year has 100,000 whole records. |
+| Delete in rising order, and check that n - 1 is still the record that we read | It needs no listing, and was the first idea. But a retried write that lands late puts the very same n - 1 back. |
+| A marker that is never deleted for every 64 records | It needs only point reads, so it would do without assumption 2. But the markers pile up, and a removed run keeps 128 whole records. It is the way to go if some storage breaks that assumption. |
+| Believe the highest record after one listing | A first draft did, and step 3 shows the hole. A draft that required the second listing to be unchanged could starve behind a busy leader. |
+| Pins as objects of their own | Each side must write and then look for the other, and a commit could not retire in its one write. |
+| Readers take the lead | An evaluator that cannot reach the job would depose it at each restore. |
+| Guests renew their pins on a timer, or pins carry a date | Renewals write whole records all day, which a bucket with versions keeps. Dates need clocks that agree. A roll call writes only when somebody has a doubt. |
+
+Six records are kept where three are needed, because a full quota would otherwise be a trap: the upload that fills it may be deleted only after a record has aborted it. A writer that is refused deletes the spare ones and tries again.
+
+## What it costs
+
+A change is one creation, and then a listing beside a read of `origin`. A commit takes two changes. An idle leader looks every 2 s, which is 43,000 listings and as many reads a day.
+These are medians on three cores of a machine that was busy with other work, with MinIO on loopback:
+
+| | Folder | S3 |
+|---|--:|--:|
+| A change, among the first 100 and the last 100 of 2,000 | 3.3 and 2.5 ms | 6.3 and 6.6 ms |
+| A change of a run with 1,000 checkpoints | 5.4 ms | 12 ms |
+| `Admin.find`, `checkpoints` of one run | 5 ms | 15 ms |
+| `Admin.describe` | 11 ms | 20 ms |
+
+## What the simulator found
+
+- A fenced launch was given a coordinator of its own on each host, to tell it so. But a fenced launch may still restore, and its ranks then had no common pin. It is now served like a reader.
+- A reader without a pin reported a retired step as lost. Its pin in memory now ends with the checkpoint, and it says that.
+
+`tests/simulation/serverless/planted.py` has a breach of each rule. Random seeds find eight of the fourteen. The others need scripted cases, such as a stray in the very place that a paused reader has listed.
+A leader that went on after a write of unknown outcome gave no wrong answer in the one case that we wrote for it, since the abort loses its number to the commit. It ends anyway, so that a host which reaches the storage takes over.
