@@ -21,7 +21,7 @@ A table of checksums after each section would let a folder read straight into th
 | **Multipart through obstore** | One path for all providers. Parts are repeated alone. | A killed host leaves parts that no listing shows, and obstore cannot list them or name an upload's id. |
 
 obstore does sign any URL that it is given as an endpoint, so `multipart.py` lists and aborts S3's uploads with that. A test against MinIO pins it. MinIO takes `prefix` for a whole key, so the listing uses `key-marker`.
-obstore aborts an upload whose source fails, but not one that is cancelled. So a cancelled `put` makes its source fail.
+obstore aborts an upload whose source fails, so a cancelled `put` makes its source fail.
 
 A second try at an object keeps its name, since a new name would leave the first try behind in a live save. Either try may be the one that lands, so a try must have the checksums of the first.
 
@@ -55,3 +55,5 @@ One process moved 1.25 to 2.5 GiB on three cores, which it shared with MinIO, on
 The first version's time went into page faults, since obstore collects each answer in fresh memory.
 We guessed that uploads suffered from a copy in obstore likewise. They do not: it sends from our buffers, and the faults were of our own fresh ones. Reusing those took the system time from 1.3 s a GB to between 0.7 and 1.1.
 A host holds up to 30 of them, which is 1 GB. A folder with direct I/O takes 0.2 s a GB in all to write, and 0.15 s to read.
+
+The first version used obstore's async calls. One `shardline ls` then printed its table and died of SIGABRT, since such a call ends on a thread of obstore's, which was still inside Python as that exited. All calls now block threads of our own.

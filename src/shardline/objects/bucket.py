@@ -1,4 +1,7 @@
-"""A bucket as `Objects`. The provider's usual variables give the credentials and the endpoint."""
+"""A bucket as `Objects`. The provider's usual variables give the credentials and the endpoint.
+
+Only obstore's blocking calls are used. The others end on a thread of its own, which aborts a Python that is exiting.
+"""
 
 import asyncio
 import contextlib
@@ -9,8 +12,8 @@ import weakref
 from collections.abc import Callable, Collection, Iterator, Sequence
 from datetime import timedelta
 from http.client import HTTPException
-from itertools import takewhile
-from typing import Any, Self
+from queue import SimpleQueue
+from typing import Any, ParamSpec, TypeVar
 from xml.etree.ElementTree import ParseError
 
 import numpy as np
@@ -23,7 +26,13 @@ from shardline.limits import KIB
 from shardline.native.direct_io import neighbours
 from shardline.objects import multipart
 from shardline.objects.interface import PIECE_BYTES_MAX, Fill, Listing
-from shardline.runtime.tasks import cancel_all, in_thread, run_all
+from shardline.runtime.tasks import run_all
+from shardline.runtime.threads import ThreadPool
+
+T = TypeVar("T")
+P = ParamSpec("P")
+
+_threads = ThreadPool(256)
 
 _SILENCE = timedelta(seconds=20)
 _REQUEST_TIME = timedelta(seconds=240)
@@ -44,8 +53,8 @@ _BAD_KEY = re.compile("401:? Unauthorized|403:? Forbidden|<Code>(Expired|Invalid
 _NO_KEY = re.compile("/latest/api/token|/computeMetadata/|/metadata/identity/")
 """With no credentials in the environment, obstore asks the cloud's machine for its own."""
 _REFUSED = re.compile("400:? Bad Request|404:? Not Found|405:? Method|501:? Not Implemented|redirect without LOCATION")
-_PASSING = re.compile("<Code>(RequestTimeout|IncompleteBody|OperationTimedOut)")
-"""These come with a status that otherwise means that the request is wrong."""
+_PASSING = re.compile("<Code>(RequestTimeout|IncompleteBody|OperationTimedOut|NoSuchUpload|InvalidPart<)")
+"""Their status otherwise means that the request is wrong. An upload is gone if only its last answer was lost."""
 
 
 class Bucket:
@@ -74,70 +83,74 @@ class Bucket:
 
     async def create(self, name: str, data: bytes) -> bool:
         with self._asking("write to"), contextlib.suppress(exceptions.AlreadyExistsError):
-            await obstore.put_async(self._store, self._prefix + name, data, mode="create")
+            await _call(obstore.put, self._store, self._prefix + name, data, mode="create")
             return True
         if (found := await self.get(name)) is None:  # S3 also refuses while a rival's write is under way
             raise UnavailableError(f"{self.address}/{name} is being written or deleted by somebody else.")
         return found == data
 
     async def put(self, name: str, sizes: Sequence[int], fill: Fill) -> None:
-        """obstore aborts a multipart upload if its pieces fail, but not if it is cancelled. So it never is."""
-        path, pieces = self._prefix + name, _Pieces(len(sizes))
-        sending = asyncio.ensure_future(
-            obstore.put_async(
-                self._uploads,
-                path,
-                pieces,
-                use_multipart=len(sizes) > 1,
-                chunk_size=sizes[0],
-                max_concurrency=_PARTS_AT_ONCE,
-            )
-        )
-        sending.add_done_callback(pieces.end)
+        """If this fails or is cancelled, the pieces fail, and obstore then aborts its multipart upload."""
+        loop, turns, pieces = asyncio.get_running_loop(), asyncio.Semaphore(0), SimpleQueue[memoryview | None]()
+
+        def next_piece(_: int) -> memoryview:
+            loop.call_soon_threadsafe(turns.release)
+            if (piece := pieces.get()) is None:
+                raise UnavailableError("The upload was broken off.")
+            return piece
+
+        options: Any = {"use_multipart": len(sizes) > 1, "chunk_size": sizes[0], "max_concurrency": _PARTS_AT_ONCE}
+        sending = _call(obstore.put, self._uploads, self._prefix + name, map(next_piece, sizes), **options)
+        sending.add_done_callback(lambda _: turns.release())
         self._spares = weakref.ref(spares := self._spares() or _Spares())
         try:
             for number, size in enumerate(sizes):
-                if not (wanted := await pieces.wanted.get()):
+                await turns.acquire()
+                if sending.done():
                     break
                 await fill(number, piece := spares.take(size))
-                wanted.set_result(piece)
-                del piece, wanted
+                pieces.put(piece)
+                del piece
             with self._asking("write to"):
-                await asyncio.shield(sending)
+                await sending
         finally:
-            pieces.break_off()
+            pieces.put(None)
+            sending.cancel()
 
     async def get(self, name: str) -> bytes | None:
         with self._asking("read"), _unless_absent():
-            return bytes(await (await obstore.get_async(self._store, self._prefix + name)).bytes_async())
+            return await _call(lambda: bytes(obstore.get(self._store, self._prefix + name).bytes()))
         return None
 
     async def read(self, name: str, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview] | None:
-        first, is_over = ranges[0][0], threading.Event()
+        first, copying, is_over = ranges[0][0], threading.Lock(), False
 
         def fetch(start: int, stop: int) -> bool:
-            room = np.asarray(buffer[start - first : stop - first])
             with self._asking("read"), _unless_absent():
                 answer = obstore.get(self._store, self._prefix + name, options={"range": (start, stop)})
-                for chunk in takewhile(lambda _: not is_over.is_set(), answer.stream(_CHUNK_BYTES)):
-                    room[: len(chunk)] = np.frombuffer(chunk, np.uint8)
-                    room = room[len(chunk) :]
-            return not len(room)
+                for chunk in answer.stream(_CHUNK_BYTES):
+                    with copying:
+                        if is_over:  # the buffer is the caller's again
+                            break
+                        np.asarray(buffer[start - first :])[: len(chunk)] = np.frombuffer(chunk, np.uint8)
+                    start += len(chunk)
+            return start == stop
 
-        groups = neighbours(ranges, _GAP_BYTES_MAX)
-        fetches = (in_thread(fetch, group[0][0], sum(group[-1])) for group in groups)
-        fetching = asyncio.create_task(run_all(fetches, min(len(groups), _RANGES_AT_ONCE)))
+        async def fetch_group(group: list[tuple[int, int]]) -> bool:
+            return await _call(fetch, group[0][0], sum(group[-1]))
+
         try:
-            is_whole = all(await asyncio.shield(fetching))
+            groups = neighbours(ranges, _GAP_BYTES_MAX)
+            is_whole = all(await run_all(map(fetch_group, groups), min(len(groups), _RANGES_AT_ONCE)))
         finally:
-            is_over.set()
-            await cancel_all([fetching])
+            with copying:
+                is_over = True
         return [buffer[offset - first :][:size] for offset, size in ranges] if is_whole else None
 
     async def list(self, folder: str = "") -> Listing:
         path = (self._prefix + folder).rstrip("/")
         with self._asking("list"):
-            found = await obstore.list_with_delimiter_async(self._store, path or None)
+            found = await _call(lambda: obstore.list_with_delimiter(self._store, path or None))
         sizes = {_last_part(each["path"]): each["size"] for each in found["objects"] if each["path"] != path}
         return Listing(dict(sorted(sizes.items())), sorted(map(_last_part, found["common_prefixes"])))
 
@@ -146,7 +159,7 @@ class Bucket:
 
     async def delete_folder(self, folder: str) -> None:
         with self._asking("list"):
-            found = await obstore.list(self._store, self._prefix + folder).collect_async()
+            found = await _call(lambda: obstore.list(self._store, self._prefix + folder).collect())
         await self._delete([each["path"] for each in found])
 
     async def abort_uploads(self, folder: str, is_dead: Callable[[str], bool]) -> None:
@@ -154,13 +167,17 @@ class Bucket:
         store, prefix = self._store, f"{self._prefix}{folder}/"
         if not isinstance(store, S3Store):
             return
+
+        async def abort(upload: multipart.Upload) -> None:
+            await _call(multipart.abort, store, upload)
+
         with self._asking("remove the unfinished uploads in"):
             aborted = set[multipart.Upload]()
             while True:
-                found = set(await in_thread(multipart.list_uploads, store, prefix)) - aborted
+                found = set(await _call(multipart.list_uploads, store, prefix)) - aborted
                 if not (dead := {each for each in found if is_dead(each.key.removeprefix(self._prefix))}):
                     return
-                await run_all((in_thread(multipart.abort, store, each) for each in dead), _ABORTS_AT_ONCE)
+                await run_all(map(abort, dead), _ABORTS_AT_ONCE)
                 aborted |= dead
 
     async def _delete(self, paths: Sequence[str]) -> None:
@@ -169,11 +186,11 @@ class Bucket:
             return
         with self._asking("delete from"):
             with _unless_absent():
-                await obstore.delete_async(self._store, paths)
+                await _call(obstore.delete, self._store, paths)
                 return
             for path in paths:
                 with _unless_absent():
-                    await obstore.delete_async(self._store, path)
+                    await _call(obstore.delete, self._store, path)
 
     @contextlib.contextmanager
     def _asking(self, verb: str) -> Iterator[None]:
@@ -206,49 +223,18 @@ class _Spares:
     """obstore sends from our buffers, and does not say when it has. So one is reused when nothing refers to it."""
 
     def __init__(self) -> None:
-        self._free: list[memoryview] = []
+        self._lent: list[tuple[memoryview, Callable[[], object]]] = []
 
     def take(self, size: int) -> memoryview:
-        buffer = self._free.pop() if self._free else np.empty(PIECE_BYTES_MAX, np.uint8).data
-        weakref.finalize(lent := np.frombuffer(buffer, np.uint8, size), self._free.append, buffer)
-        return lent.data
+        free = next((number for number, (_, loan) in enumerate(self._lent) if loan() is None), None)
+        buffer = np.empty(PIECE_BYTES_MAX, np.uint8).data if free is None else self._lent.pop(free)[0]
+        self._lent.append((buffer, weakref.ref(loan := np.frombuffer(buffer, np.uint8, size))))
+        return loan.data
 
 
-class _Pieces:
-    """Lets `put` make each piece in its caller's task, when obstore asks for it from another."""
-
-    def __init__(self, count: int) -> None:
-        self._left = count
-        self._asked: asyncio.Future[memoryview] | None = None
-        self._is_broken_off = False
-        self.wanted = asyncio.Queue[asyncio.Future[memoryview] | None]()
-        """None says that the upload has ended."""
-
-    def __aiter__(self) -> Self:
-        return self
-
-    async def __anext__(self) -> memoryview:
-        if not self._left:
-            raise StopAsyncIteration
-        if self._is_broken_off:
-            raise UnavailableError("The upload was broken off.")
-        self._left -= 1
-        self._asked = asyncio.get_running_loop().create_future()
-        self.wanted.put_nowait(self._asked)
-        try:
-            return await self._asked
-        finally:
-            self._asked = None
-
-    def end(self, sending: asyncio.Future[Any]) -> None:
-        self.wanted.put_nowait(None)
-        if not sending.cancelled():
-            sending.exception()  # nobody may be left to look at it
-
-    def break_off(self) -> None:
-        self._is_broken_off = True
-        if self._asked and not self._asked.done():
-            self._asked.set_exception(UnavailableError("The upload was broken off."))
+def _call(function: Callable[P, T], *arguments: P.args, **options: P.kwargs) -> asyncio.Future[T]:
+    """Whoever cancels this does not wait for a silent server. The request goes on."""
+    return asyncio.wrap_future(_threads.submit(function, *arguments, **options))
 
 
 @contextlib.contextmanager

@@ -7,6 +7,7 @@ import os
 import random
 import subprocess
 import sys
+import threading
 from pathlib import Path
 from unittest import mock
 
@@ -94,6 +95,46 @@ def test_throttling_errors_and_lost_answers_cost_only_time(bucket, proxy):
         assert not (await objects.list()).folders
 
     asyncio.run(main())
+
+
+def test_an_upload_whose_completion_goes_unanswered_is_repeated(bucket, proxy):
+    fates = iter([LOSE_ANSWER])
+    proxy.meddle = lambda method, path: next(fates, None) if method == "POST" and "uploadId" in path else None
+
+    async def script(_, keeper):
+        assert await load(keeper, await save(keeper, LARGE)) == LARGE
+
+    run(bucket, script)
+    assert not list(fates)
+
+
+def test_a_read_that_is_cancelled_neither_waits_for_the_server_nor_writes_later(bucket, proxy):
+    async def script(objects, _):
+        await objects.create("a", b"late")
+        answering, buffer = threading.Event(), bytearray(4)
+        proxy.meddle = lambda *_: answering.wait(60)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(objects.read("a", [(0, 4)], memoryview(buffer)), 0.2)
+        answering.set()
+        await asyncio.sleep(0.2)
+        assert buffer == bytes(4)
+
+    run(bucket, script)
+
+
+_EXITS_AS_A_THREAD_LINGERS = """
+import asyncio, sys, time
+from shardline.objects.opening import make_store, open_objects
+
+wake = asyncio.SelectorEventLoop._write_to_self
+asyncio.SelectorEventLoop._write_to_self = lambda loop: (wake(loop), time.sleep(float(sys.argv[2])))
+asyncio.run(make_store(open_objects(sys.argv[1])))
+"""
+
+
+def test_a_program_that_has_used_a_bucket_exits_cleanly(bucket):
+    for seconds in "0.005", "0.01", "0.02", "0.03", "0.05":
+        subprocess.run([sys.executable, "-c", _EXITS_AS_A_THREAD_LINGERS, bucket, seconds], check=True)
 
 
 @pytest.mark.parametrize(
