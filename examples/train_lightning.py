@@ -7,6 +7,7 @@ Checkpointer.
 """
 
 import argparse
+import copy
 import os
 import warnings
 from pathlib import Path
@@ -57,6 +58,8 @@ class ShardlineStrategy(ModelParallelStrategy):
             self.save_file(checkpoint, filepath, storage_options)
             return
         self.step_of_path[path] = step
+        if any(getattr(each, "save_last", None) == "link" for each in self.lightning_module.trainer.callbacks):
+            os.makedirs(os.path.dirname(path), exist_ok=True)  # The link goes beside the path.
         # The callbacks still name these paths after a restart. Other hosts may spell them otherwise than rank 0.
         checkpoint |= {"step_of_path": self.broadcast(self.step_of_path), "resume": resume}
         save = self.ckpt.save(step, self.state_with(checkpoint))
@@ -85,8 +88,17 @@ class ShardlineStrategy(ModelParallelStrategy):
             step = self.step_of_path[path] if path in self.step_of_path else self.find_in_older_steps(path)
             if step is None:
                 return self.load_file(path, weights_only)
-        self.ckpt.restore(state := self.state_with(None), step)
-        return state["rest"][0]
+        return self.load_step(step)
+
+    def load_step(self, step: int) -> Any:
+        """No rank is a stage of a pipeline, so `fit` must have a place for all that was saved."""
+        is_strict = self.optimizers and self.lightning_module.strict_loading
+        self.ckpt.restore(state := self.state_with(None), step, unexpected="raise" if is_strict else "ignore")
+        (checkpoint,) = state["rest"]
+        if "current_model_state" in checkpoint:  # `WeightAveraging` has moved the model's own weights there.
+            checkpoint["current_model_state"] = copy.deepcopy(self.lightning_module.state_dict())
+            self.lightning_module.load_state_dict(checkpoint["state_dict"])
+        return checkpoint
 
     def next_step(self) -> int:
         """Lightning never asks whether a save was skipped. It is not, once all ranks have waited for the last."""

@@ -2,8 +2,17 @@
 
 Testers saw these once, or a reader suspected them. None has been fixed or dismissed.
 
-- With the Lightning example, `save_last="link"` raises, and with an unsharded model `EMAWeightAveraging` cannot resume and `BaseFinetuning` resumes wrongly, with a warning. If no path names the final step, a save after loading the best commits those weights as the latest.
 - The check of DDP's groups passes over buffers that are DTensors, sparse, quantized or extra state.
 - With a node down, a parked snapshot's second upload begins 10 s late, so hosts that are preempted with little grace could lose it. A host that has been silent for under 10 s can still bar the second try to park, and a holder that is lost during the commit can cost 120 s.
 - A slow rank that stages a failed snapshot only after a change of leader may still be blamed for it.
 - A leader reads the whole catalog in one request of at most 8 s, so a very large catalog may never start.
+
+## Settled
+
+All three leads on the Lightning example were real, and `test_averages_and_links_resume_and_an_optimizer_that_has_grown_is_refused` covers them.
+
+- `save_last="link"` raised because no file had made the link's folder. The example now makes it.
+- `EMAWeightAveraging` could not resume, since it loads the model from a key that the example had left empty. Worse, a load by path gave the trained weights in place of the averages.
+- `BaseFinetuning` resumed without the group that it had added, with only a warning. That is now refused.
+
+The fourth, on which weights count as the latest, went with [the numbering of saves](numbering-lightning-s-saves.md).

@@ -427,3 +427,58 @@ def test_no_save_replaces_another_and_fit_resumes_from_the_last_trained_weights(
         output_of(launcher)
     assert healthy.steps(run) == list(range(1, 19))
     assert list(tmp_path.iterdir()) == [program]
+
+
+WITH_CALLBACKS = """
+import sys
+sys.path.insert(0, sys.argv[1])
+import pytest, shardline
+from lightning.pytorch.callbacks import BaseFinetuning, EMAWeightAveraging
+from train_lightning import *
+
+class Unsharded(Model):
+    def configure_model(self):
+        pass
+    def configure_optimizers(self):
+        return torch.optim.AdamW(each for each in self.parameters() if each.requires_grad)
+
+class Thawing(BaseFinetuning):
+    def freeze_before_training(self, model):
+        self.freeze(model.net[0])
+    def finetune_function(self, model, epoch, optimizer):
+        if epoch == 1:
+            self.unfreeze_and_add_param_group(model.net[0], optimizer)
+
+weights = lambda model: [each.tolist() for each in model.parameters()]
+
+def fit(run, callback, epochs, path=None):
+    torch.manual_seed(bool(path))
+    with Checkpointer(sys.argv[2], f"{sys.argv[3]}-{run}") as ckpt:
+        strategy = ShardlineStrategy(ckpt, data_parallel_size=1, tensor_parallel_size=1)
+        callbacks = [callback, saving := ModelCheckpoint(run, save_last="link")]
+        options = {"logger": False, "enable_progress_bar": False, "max_epochs": epochs, "callbacks": callbacks}
+        trainer = lightning.Trainer(accelerator="cpu", strategy=strategy, **options)
+        trainer.fit(model := Unsharded(), range(2), ckpt_path=path)
+        at_the_end = weights(model)
+        strategy.load_checkpoint(saving.last_model_path)
+        assert weights(model) == at_the_end
+    return at_the_end
+
+dist.init_process_group("gloo")
+fit("average", EMAWeightAveraging(decay=0.5), 2)
+assert fit("average", EMAWeightAveraging(decay=0.5), 4, LATEST) == fit("unbroken", EMAWeightAveraging(decay=0.5), 4)
+fit("thaw", Thawing(), 2)
+with pytest.raises(shardline.InvalidInputError, match="optimizers.0.param_groups.1"):
+    fit("thaw", Thawing(), 4, LATEST)
+dist.destroy_process_group()
+"""
+
+
+def test_averages_and_links_resume_and_an_optimizer_that_has_grown_is_refused(
+    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """`fit` ends with the averages in the model, and a path stands for those too, as Lightning's own files do."""
+    monkeypatch.chdir(tmp_path)
+    (program := tmp_path / "program.py").write_text(WITH_CALLBACKS)
+    with torchrun(healthy, 1, program, ROOT / "examples", healthy.store, secrets.token_hex(8)) as launcher:
+        output_of(launcher)
