@@ -25,10 +25,13 @@ The new rule is in [the-stored-tree.md](../the-stored-tree.md). "The oracle" is 
 | `test_keys_that_look_like_positions_are_saved_with_a_mark` | The tree replaces the mark. The values are checked as before. |
 | The older case of `test_a_list_of_keyed_goes_by_key`, and `test_a_key_that_an_older_version_saved_at_two_positions_gets_its_own_position_s_value` | They asked for a guess. `test_both_older_ways_to_store_several_keyed_are_read` asks for the list that was saved. |
 | `test_pipeline_stages_resume_on_any_split_in_one_read`, `test_any_change_between_two_saves_is_in_the_second` | They count only reads that are not aside, and only entries that are not the tree's. |
+| `test_batch_norm_statistics_that_ddp_does_not_broadcast_need_the_option` | The name in the reason has no `module.`. |
+| `test_bad_keys_are_refused` | It also locates the PyTorch state, which is where a save now finds that a scalar's name is taken. |
+| `test_show_tells_how_each_tensor_is_cut` | The entries' bytes and the tree's, which `show` gives as `own_bytes`, add up to the checkpoint's. |
 
 ## The second reader's verdict
 
-Accepted, with one test restored and one expected failure fixed. I compared each changed file with 2346c71.
+Accepted, with one test restored and one expected failure fixed. I compared each changed file with 2346c71. The last three rows are my own changes.
 
 - The two weaker rows on optimizers follow from the rule, since PyTorch goes by position too. An optimizer beside its model still goes by name, and its tests are unchanged.
 - A `set_extra_state` that does nothing still gets its tensors. `test_a_module_that_ignores_its_extra_state_still_gets_the_tensors` restores that half of the lost case.

@@ -169,5 +169,5 @@ def test_generator_states_and_other_odd_values_come_back(value: Any) -> None:
 
 def test_a_manifest_of_another_version_is_refused() -> None:
     packed = pack_manifest(Manifest([], Index(Root(1, [], [], []), [])))
-    with pytest.raises(VersionError, match="format 3"):
-        unpack_manifest(b"\x03" + packed[1:])
+    with pytest.raises(VersionError, match=f"format {packed[0] + 1}"):
+        unpack_manifest(bytes([packed[0] + 1]) + packed[1:])

@@ -35,14 +35,19 @@ class Shown(msgspec.Struct):
     """How many there are of each code, such as "4+2"."""
     timings: Timings | None
     tensors: list[ContentsEntry]
+    own_bytes: int
+    """The part of `bytes` that is in none of the program's entries: the tree, and an import's side files."""
 
 
 async def describe(leader: LeaderClient, run: str, step: int | None, is_wanted: Callable[[str], bool]) -> Shown:
     async def look(checkpoint: Checkpoint, save: SaveId) -> Shown:
         described = await leader.call(Describe(save), Described)
-        entries = await list_entries(leader, save, lambda name: is_wanted(name) and not is_hidden(name))
+        entries = await list_entries(leader, save, lambda name: is_wanted(name) or is_hidden(name))
+        own = sum(each.bytes for each in entries if is_hidden(each.name))
+        entries = [each for each in entries if not is_hidden(each.name)]
         timings = _timings(unpack_timeline(described.timeline)) if described.timeline else None
-        return Shown(run, checkpoint.step, checkpoint.size, checkpoint.world_size, described.codes, timings, entries)
+        size, ranks = checkpoint.size, checkpoint.world_size
+        return Shown(run, checkpoint.step, size, ranks, described.codes, timings, entries, own)
 
     return await look_at(leader, run, step, look)
 

@@ -138,7 +138,7 @@ def test_show_tells_how_each_tensor_is_cut(healthy: Cluster) -> None:
         job.commit(6)
     shown = shardline_json(healthy, "show", "shown", "--step", 5)
     assert (shown["step"], shown["world_size"], shown["segments"]) == (5, 4, {"4+2": 2})
-    assert sum(each["bytes"] for each in shown["tensors"]) == shown["bytes"]
+    assert sum(each["bytes"] for each in shown["tensors"]) == shown["bytes"] - shown["own_bytes"]
     assert {host["name"] for host in shown["timings"]["slowest_hosts"]} == {"host-0", "host-1"}
     assert 0 < shown["timings"]["stall_seconds"] <= shown["timings"]["commit_seconds"]
     text = shardline(healthy, "show", "shown", "--step", 5, "--match", "a.*")

@@ -193,6 +193,6 @@ def save_batch_norm(store: str, host: str) -> tuple[str, bool]:
 
 def test_batch_norm_statistics_that_ddp_does_not_broadcast_need_the_option(healthy: Cluster) -> None:
     for reason, is_committed in on_ranks(healthy, 2, save_batch_norm, healthy.host("host-0")):
-        assert "'model.module.running_mean' differs between ranks 0, 1" in reason
+        assert "'model.running_mean' differs between ranks 0, 1" in reason
         assert is_committed
     assert healthy.steps("batch-norm-dcp") == [1]

@@ -57,7 +57,8 @@ def test_a_reader_fetches_only_its_key(cluster: Cluster) -> None:
     ],
 )
 def test_bad_keys_are_refused(state: Any, words: str) -> None:
-    for flatten in FlatState, Locator(Sharder()).walk:
+    locator = Locator(Sharder())
+    for flatten in FlatState, lambda each: locator.locate(locator.walk(each)):
         with pytest.raises(InvalidInputError, match=words):
             flatten(state)
 
