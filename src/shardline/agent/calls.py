@@ -1,8 +1,8 @@
 """Answers a worker's blocking calls. The agent keeps trying, and the worker decides when a call has timed out."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -19,13 +19,13 @@ from shardline.errors import (
     ShardlineError,
     UnavailableError,
 )
-from shardline.format.records import SaveId
+from shardline.format.records import Pin, SaveId
 from shardline.limits import RETRY_SECONDS
-from shardline.protocol.agent_api import Admitted, Contents, Resolve, Resolved
+from shardline.protocol.agent_api import Admitted, AskContents, Contents, Read, Resolve, Resolved, Settle
 from shardline.protocol.coordinator_api import ListSteps, OperationId, PutTrace, RestoreId, Steps
 from shardline.rpc.manifests import list_tensors
 from shardline.runtime import clock
-from shardline.runtime.tasks import Notifier, TaskScope
+from shardline.runtime.tasks import Notifier, TaskScope, cancel_all
 
 T = TypeVar("T")
 
@@ -70,35 +70,98 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
             launch.report_status(urgently=True)
     try:
         while not await launch.changed.until(is_answered, _LOOK_SECONDS):
-            if trouble := _passing_trouble(launch):
-                call.still_waiting(trouble)
-            elif launch.view and launch.view.is_forgotten:
-                raise LaunchError(launch.view.fenced)
-            elif launch.view and launch.view.awaits_upload:
-                call.still_waiting(UnavailableError(launch.view.hindrance) if launch.view.hindrance else None)
+            _tell_why(launch, call)
     finally:
         worker.restore = None
     # The leader is about to fail any save that lacks a rank. Wait for that, or the worker would skip its next save.
     while not await launch.changed.until(lambda: not launch.has_unaccepted_save(worker, request.number), _LOOK_SECONDS):
         if trouble := _passing_trouble(launch):
             call.still_waiting(trouble)
-    assert launch.view is not None
-    pin = next((pin for pin in launch.view.pins if pin.answers(request.number)), None)
-    if pin is None:
-        raise PinExpiredError(
-            f"Rank {worker.member.rank} came to this restore after its pin had expired, so it cannot be sure to get "
-            "the step that the other ranks got. Start a new launch."
-        )
-    pin = msgspec.structs.replace(pin, number=request.number, repeats=0)
-    if (pin.asked_step, pin.is_rewind) != (request.step, request.rewind):
+    pin = _require_pin(launch, worker, request.number)
+    ours, theirs = ("held" if want == "held" else step for want, step in ((request.want, request.step), (pin.want, pin.asked_step)))
+    if (theirs, pin.is_rewind) != (ours, request.rewind):
         raise InvalidInputError(
-            f"Rank {worker.member.rank} asks to restore step={request.step}, rewind={request.rewind}, but another "
-            f"rank asked for step={pin.asked_step}, rewind={pin.is_rewind}. All ranks must ask for the same."
+            f"Rank {worker.member.rank} asks to restore step={ours!r}, rewind={request.rewind}, but another "
+            f"rank asked for step={theirs!r}, rewind={pin.is_rewind}. All ranks must ask for the same."
         )
+    if pin.is_tentative and request.want == "commit":  # this rank cannot fall back, so it waits for the last word
+        pin = await _until_pin(launch, worker, call, request.number, lambda each: not each.is_tentative)
+    _answer_with(launch, call, pin)
+
+
+async def settle(launch: HostLaunch, worker: Worker, call: Call, request: Settle) -> None:
+    """Tell the leader that the worker has its bytes, and answer once the pin is settled or in a later round."""
+    worker.member.has_read = read = request.number, request.round
+    launch.report_status(urgently=all(each.member.has_read == read for each in launch.present()))
+
+    def is_over(pin: Pin) -> bool:
+        return pin.round > request.round or not pin.is_tentative
+
+    call.still_waiting(UnavailableError("This rank has read the snapshot, and waits for the others."))
+    _answer_with(launch, call, await _until_pin(launch, worker, call, request.number, is_over))
+
+
+async def unless_pinned_anew(
+    launch: HostLaunch, worker: Worker, call: Call, request: Read | AskContents, reading: Coroutine[Any, Any, None]
+) -> None:
+    """Answer a question about a snapshot in memory. If the ranks fall back meanwhile, answer with the new pin."""
+
+    def is_over(pin: Pin) -> bool:
+        return pin.round > request.round or bool(pin.refusal)
+
+    async def watch() -> None:
+        # A view may be a deposed leader's, and lack the pin. Only a pin that is there can call the reading off.
+        while not await launch.changed.until(lambda: any(map(is_over, _pins(launch, request.number))), _LOOK_SECONDS):
+            if launch.view and launch.view.awaits_upload and not (launch.trouble or launch.view.hindrance):
+                call.still_waiting(None)
+
+    tasks = asyncio.create_task(reading), asyncio.create_task(watch())
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        await cancel_all(tasks)
+    if tasks[0] in done:
+        return tasks[0].result()
+    return _answer_with(launch, call, _require_pin(launch, worker, request.number))
+
+
+async def _until_pin(launch: HostLaunch, worker: Worker, call: Call, number: int, test: Callable[[Pin], bool]) -> Pin:
+    def is_over() -> bool:
+        view = launch.view
+        return view is not None and view.restores > number and all(map(test, _pins(launch, number)))
+
+    while not await launch.changed.until(is_over, _LOOK_SECONDS):
+        _tell_why(launch, call)
+    return _require_pin(launch, worker, number)
+
+
+def _tell_why(launch: HostLaunch, call: Call) -> None:
+    if trouble := _passing_trouble(launch):
+        call.still_waiting(trouble)
+    elif launch.view and launch.view.is_forgotten:
+        raise LaunchError(launch.view.fenced)
+    elif launch.view and launch.view.awaits_upload:
+        call.still_waiting(UnavailableError(launch.view.hindrance) if launch.view.hindrance else None)
+
+
+def _pins(launch: HostLaunch, number: int) -> list[Pin]:
+    return [pin for pin in launch.view.pins if pin.answers(number)] if launch.view else []
+
+
+def _require_pin(launch: HostLaunch, worker: Worker, number: int) -> Pin:
+    for pin in _pins(launch, number):
+        return msgspec.structs.replace(pin, number=number, repeats=0)
+    raise PinExpiredError(
+        f"Rank {worker.member.rank} came to this restore after its pin had expired, so it cannot be sure to get "
+        "the step that the other ranks got. Start a new launch."
+    )
+
+
+def _answer_with(launch: HostLaunch, call: Call, pin: Pin) -> None:
     if pin.is_refused_by_store:
         raise RefusedError(pin.refusal)
     if pin.refusal:
-        raise LaunchError(pin.refusal) if launch.view.fenced else InvalidInputError(pin.refusal)
+        raise LaunchError(pin.refusal) if launch.view and launch.view.fenced else InvalidInputError(pin.refusal)
     call.answer(Resolved(pin))
 
 
@@ -178,6 +241,6 @@ class Batches:
         ranks, pins = {reader.rank for reader in readers}, launch.view.pins if launch.view else []
         await HostRestore(self._context, restore, save, self._forming.pop((restore, False)), span_recorder).run()
         for pin in pins:
-            if pin.number == restore.number and pin.checkpoint:
-                operation = OperationId(launch.id, "restore", pin.checkpoint.step, pin.number)
+            if (pin.number, pin.round) == (restore.number, restore.round) and pin.source:
+                operation = OperationId(launch.id, "restore", pin.source.step, pin.number)
                 self._context.send_trace(PutTrace(operation, span_recorder.host_trace(self._context.host, ranks)))

@@ -20,7 +20,7 @@ _REMEDY = (
 def why_not_continuing(run: str, step: int, points: Collection[ResumePoint]) -> str:
     """Return why a rank that has restored these points may not save the step, in a run that has checkpoints."""
     fresh = [each for each in points if not each.is_stale]
-    if any(not each.serial or each.step <= step for each in fresh):
+    if any(not (each.serial or each.epoch) or each.step <= step for each in fresh):
         return ""
     if not points:
         cause = "The run has checkpoints from another job, and this job saves without having restored."
@@ -28,6 +28,6 @@ def why_not_continuing(run: str, step: int, points: Collection[ResumePoint]) -> 
         cause = f"This job has resumed from step {min(each.step for each in fresh)}, which is higher."
     else:
         point = max(points, key=lambda each: each.serial)
-        since = f"step {point.step}, which this job resumed from, was its latest" if point.serial else "it was empty"
+        since = f"step {point.step}, which this job resumed from, was its latest" if point.serial or point.epoch else "it was empty"
         cause = f"The run has had {STALE_COMMITS} or more commits, or somebody else's rewind, since {since}."
     return f"Step {step} would not continue run {run!r}. {cause} {_REMEDY}"

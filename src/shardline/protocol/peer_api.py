@@ -80,6 +80,8 @@ class GetBlocks(Message):
     """What fraction this request is of all that its reader asks of the partition. A reader's portions add up to 1."""
     strips: bytes | None = None
     """If given, only their bytes in the wanted runs are sent, end to end."""
+    if_in_memory: bool = False
+    """The host is asked as a holder of the sealed part. If it is none, it says so, and fetches nothing."""
 
 
 class Served(Message):

@@ -7,17 +7,23 @@ import contextlib
 import logging
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import NamedTuple
+from typing import Literal, NamedTuple, TypeVar
 
 from shardline.errors import NotFoundError
-from shardline.format.records import Pin
+from shardline.format.records import Pin, Want
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.worker.agent_client import AgentClient
-from shardline.worker.pinned import Description, Pinned
+from shardline.worker.pinned import Description, FallBackError, Pinned
 from shardline.worker.tries import settle_other_saves
 
+T = TypeVar("T")
+
 log = logging.getLogger("shardline")
+
+
+Asked = int | Literal["held"] | None
+"""A step, or the newest held snapshot, or None for the latest commit."""
 
 
 class _Described(NamedTuple):
@@ -26,6 +32,7 @@ class _Described(NamedTuple):
     """The pin of a restore that has not ended yet, or None if another launch has described the step."""
     release: Callable[[], None] = lambda: None
     """Closes that other launch, whose pin keeps the step until then."""
+    is_held: bool = False
 
 
 class Chooser:
@@ -33,19 +40,21 @@ class Chooser:
         self._run, self._link, self._timeout = run, link, timeout
         self._described: _Described | None = None
 
-    def describe(self, step: int | None, check: Callable[[], None]) -> Description | None:
+    def describe(self, step: Asked, check: Callable[[], None]) -> Description | None:
         try:
-            pinned = self._pinned(pin := self._resolve(step, False, check), lambda _: None)
-            description = pinned.describe() if pinned else None
+            pinned = self._pinned(pin := self._resolve(step, False, False, check), lambda _: None)
+            description = until_it_stands(pinned, Pinned.describe) if pinned else None
         except BaseException:
             self._link.locked(self._link.protocol.end_description)
             raise
-        self._described = _Described(pinned.step if pinned else None, pin)
+        pin = pinned.pin if pinned else pin
+        self._described = _Described(pinned.step if pinned else None, pin, is_held=pin.held is not None)
         return description
 
-    def remember(self, description: Description, release: Callable[[], None]) -> None:
-        """Have the next restore name the step that another launch has described, and then release that."""
-        self._described = _Described(description.step, None, release)
+    def remember(self, other: "Chooser", release: Callable[[], None]) -> None:
+        """Have the next restore ask for what another launch has described, and then release that."""
+        assert other._described
+        self._described = other._described._replace(pin=None, release=release)
 
     def forget_description(self) -> None:
         described, self._described = self._described, None
@@ -54,37 +63,53 @@ class Chooser:
         elif described:
             described.release()
 
+    def is_described(self, step: Asked) -> bool:
+        """Whether a restore of this step reads what the last `describe` has found."""
+        return self._described is not None and step in (None, "held", self._described.step)
+
     @contextlib.contextmanager
     def pin(
-        self, step: int | None, rewind: bool, check: Callable[[], None], expect: Callable[[Layout], None]
+        self, step: Asked, rewind: bool, is_early: bool, check: Callable[[], None], expect: Callable[[Layout], None]
     ) -> Iterator[Pinned | None]:
-        """`expect` is told the layout of each state that is about to be filled."""
-        pin, restored = None, None
-        if (described := self._described) and step in (None, described.step):
+        """`expect` is told the layout of each state that is about to be filled.
+
+        With `is_early`, the caller can fall back, and so may be given a snapshot whose rescue is still running.
+        """
+        pin, restored, described, promised = None, None, self._described, None
+        if described and self.is_described(step) and not (rewind and step == "held"):
             step, pin = described.step, None if rewind else described.pin
+            if described.is_held and not (pin or rewind):
+                step, promised = "held", step
         if pin or (described and not described.pin):
             self._described = None
         self.forget_description()
         try:
-            pin = pin or self._resolve(step, rewind, check)
-            yield self._pinned(pin, expect)
+            pinned = self._pinned(pin := pin or self._resolve(step, rewind, is_early, check), expect)
+            if promised is not None and not (pinned and pinned.step == promised):
+                raise FallBackError(promised, pin)
+            yield pinned
+            if pinned:
+                pinned.settle()
             settle_other_saves(self._link, self._timeout)  # another thread may have saved meanwhile
-            restored = pin
+            restored = pinned.pin if pinned else pin
         finally:
             self._link.locked(partial(self._link.protocol.end_restore, restored))
             if described:
                 described.release()
 
-    def _resolve(self, step: int | None, rewind: bool, check: Callable[[], None]) -> Pin:
+    def _resolve(self, step: Asked, rewind: bool, is_early: bool, check: Callable[[], None]) -> Pin:
         """`check` runs once the restore has begun, since a call that raises must count on every rank alike."""
         number = self._link.protocol.begin_restore()
         check()
         settle_other_saves(self._link, self._timeout)
-        resolve = partial(api.Resolve, number=number, step=None if step is None else int(step), rewind=bool(rewind))
+        named = None if step is None or isinstance(step, str) else int(step)
+        is_early &= step is None and not (rewind or self._link.protocol.member.read_only)
+        want: Want = "held" if isinstance(step, str) else "early" if is_early else "commit"
+        resolve = partial(api.Resolve, number=number, step=named, rewind=bool(rewind), want=want)
         pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
         if pin.warning:
             log.warning("%s", pin.warning)
-        if pin.checkpoint is None and step is not None:
+        if pin.checkpoint is None and named is not None:
             raise NotFoundError(
                 f"Run {self._run!r} has no committed step {step}. Omit `step` to restore the latest, "
                 "or call `steps()` to see what is kept."
@@ -92,4 +117,13 @@ class Chooser:
         return pin
 
     def _pinned(self, pin: Pin, expect: Callable[[Layout], None]) -> Pinned | None:
-        return Pinned(pin.checkpoint, pin.number, self._link, self._timeout, expect) if pin.checkpoint else None
+        return Pinned(pin, self._link, self._timeout, expect) if pin.source else None
+
+
+def until_it_stands(pinned: Pinned, read: Callable[[Pinned], T]) -> T:
+    """Read again for as long as the ranks fall back. The leader bounds the number of rounds."""
+    while True:
+        try:
+            return read(pinned)
+        except FallBackError as error:
+            pinned.fall_back(error.pin)

@@ -19,7 +19,7 @@ class ProcessMemory:
     """What one process has last done in one run. It lets a program load with one object and save with another."""
 
     def __init__(self) -> None:
-        self.cells = np.zeros(5, np.int64)
+        self.cells = np.zeros(7, np.int64)
         """An array, so that DCP's background process can share it. It has `last_writer` and then `point`."""
 
     @property
@@ -34,8 +34,8 @@ class ProcessMemory:
     @property
     def point(self) -> ResumePoint | None:
         """The last restore that returned, or the last commit."""
-        step, serial, job, is_stale = self.cells[1:].tolist()
-        return ResumePoint(step, serial, job, bool(is_stale)) if job else None
+        step, serial, job, is_stale, *snapshot = self.cells[1:].tolist()
+        return ResumePoint(step, serial, job, bool(is_stale), *snapshot) if job else None
 
     def remember(self, point: ResumePoint | None) -> None:
         self.cells[1:] = np.array(msgspec.structs.astuple(point) if point else 0, np.int64)
@@ -48,8 +48,8 @@ class Continuity:
         self._run = run
         self._overwrite = overwrite
         self._memory = memory
-        self._own: dict[int, ResumePoint] | None = None
-        """What this rank resumed from, by save number. While it is None, the process's last point is used."""
+        self._own: dict[tuple[int, ...], ResumePoint] | None = None
+        """What this rank resumed from, by `_name_of`. While it is None, the process's last point is used."""
         self._run_has_checkpoints = False
         self._may_be_accepted = False
         self._refusal: tuple[tuple[ResumePoint, ...], str] | None = None
@@ -82,11 +82,11 @@ class Continuity:
         """The point is None if the restore has raised."""
         self._own = self._own or {}
         if point:
-            self._own[point.serial], self._refusal = point, None
+            self._own[_name_of(point)], self._refusal = point, None
             self._run_has_checkpoints |= bool(point.serial)
             self._memory.remember(point)
         if len(self._own) > RESUME_POINTS_MAX:
-            del self._own[min(self._own.values(), key=lambda each: (not each.is_stale, each.serial)).serial]
+            del self._own[_name_of(min(self._own.values(), key=lambda each: (not each.is_stale, _name_of(each))))]
 
     def note_save(self) -> None:
         self._may_be_accepted = True
@@ -96,8 +96,12 @@ class Continuity:
         if outcome.is_refused:
             self._may_be_accepted, self._refusal = False, (points, outcome.reason)
         elif outcome.point:
-            self._own = {outcome.point.serial: outcome.point}
+            self._own = {_name_of(outcome.point): outcome.point}
             self._memory.remember(outcome.point)
+
+
+def _name_of(point: ResumePoint) -> tuple[int, ...]:
+    return point.serial, point.epoch, point.sequence
 
 
 _memories: dict[tuple[frozenset[str], str], ProcessMemory] = {}

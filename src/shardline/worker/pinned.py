@@ -1,6 +1,7 @@
-"""A checkpoint that a launch has chosen, and that retention spares while it is read."""
+"""A checkpoint or a held snapshot that a launch has chosen, and that the store keeps while it is read."""
 
 import contextlib
+import logging
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property, partial
@@ -8,12 +9,13 @@ from typing import Any, NamedTuple, Unpack
 
 import numpy as np
 
-from shardline.errors import NotFoundError
-from shardline.format.records import Checkpoint
+from shardline.errors import NotFoundError, RefusedError, UnavailableError
+from shardline.format.records import Pin
 from shardline.format.tables import pack_layout
 from shardline.plan.boxes import VALUE, Tensor
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
+from shardline.rpc.host_channel import SharedMemory
 from shardline.state.names import Listing, is_outline
 from shardline.state.older import trees_of_outlines
 from shardline.state.saved import Saved
@@ -24,6 +26,17 @@ from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, num
 from shardline.worker.restore import RestoreTarget
 from shardline.worker.state import FlatState, PerRank, State, require_saved_keys
 from shardline.worker.wholes import WholeArrays
+
+
+log = logging.getLogger("shardline")
+
+
+class FallBackError(UnavailableError):
+    """The snapshot that was being read is gone. Every rank of the launch gets this error, with the same new pin."""
+
+    def __init__(self, lost_step: int, pin: Pin) -> None:
+        super().__init__(f"The snapshot of step {lost_step} was lost or taken back while it was being read. Restore again.")
+        self.pin = pin
 
 
 class SavedTensor(NamedTuple):
@@ -55,19 +68,22 @@ class Contents(Listing):
 class Pinned:
     """What `Checkpointer.pin` gives. It can be read until that `with` block ends."""
 
-    def __init__(
-        self, checkpoint: Checkpoint, number: int, link: AgentClient, timeout: float, expect: Callable[[Layout], None]
-    ) -> None:
+    def __init__(self, pin: Pin, link: AgentClient, timeout: float, expect: Callable[[Layout], None]) -> None:
         """`expect` is told the layout of each state that is about to be filled."""
-        self.step, self.world_size, self.committed_at = checkpoint.step, checkpoint.world_size, checkpoint.committed_at
-        self.report = RestoreReport(self.step)
-        """What the last `fill` has passed over."""
-        self._serial = checkpoint.serial
-        self.number = number
+        self.number = pin.number
         """Which of the launch's restores this is. It is the same on all ranks."""
         self._link = link
         self._timeout = timeout
         self._expect = expect
+        self._filled: dict[str, tuple[int, ...]] = {}
+        self._overwritten: dict[str, tuple[int, ...]] = {}
+        """The saved shapes of what was filled with options: at all, and from snapshots that were then lost."""
+        self._take(pin)
+
+    @property
+    def committed_at(self) -> float:
+        """In seconds since 1970, or 0 for a snapshot that is not known to be committed."""
+        return self.pin.checkpoint.committed_at if self.pin.checkpoint else 0
 
     @cached_property
     def tensors(self) -> Mapping[str, SavedTensor]:
@@ -137,6 +153,7 @@ class Pinned:
         missing, unexpected = list[str](), list[str]()
         if fitting.needs_contents:
             missing, unexpected = fitting.compare(flat, saved := fitting.renamed(self._saved))
+            self._require_nothing_left_over(flat, saved, missing)
         member = self._link.protocol.member
         with self.filling(flat.arrays):
             target = RestoreTarget(flat, member.rank, member.world_size, self.world_size, saved)
@@ -186,12 +203,54 @@ class Pinned:
     @cached_property
     def listed(self) -> list[Tensor]:
         """All entries, with those that Shardline has saved for itself."""
-        return self._link.ask_for(partial(api.AskContents, serial=self._serial), api.Contents, self._timeout).tensors
+        ask = partial(api.AskContents, serial=self._serial, number=self.number, round=self.pin.round)
+        return next(each for each, _ in self._ask(ask) if isinstance(each, api.Contents)).tensors
+
+    def settle(self) -> None:
+        """Tell the store that this rank has its bytes, and wait until it is certain that all ranks get this step."""
+        if self.pin.is_tentative:
+            ask = partial(api.Settle, number=self.number, round=self.pin.round)
+            self.pin = next(each for each, _ in self._ask(ask) if isinstance(each, api.Resolved)).pin
+
+    def fall_back(self, pin: Pin) -> None:
+        """Forget all that is known of the lost snapshot, and stand for what the ranks read in its place."""
+        for name in (name for name, each in vars(Pinned).items() if isinstance(each, cached_property)):
+            vars(self).pop(name, None)
+        self._overwritten |= self._filled
+        self._take(pin)
+
+    def _take(self, pin: Pin) -> None:
+        source = pin.source
+        assert source
+        self.pin, self.step, self.world_size, self._serial = pin, source.step, source.world_size, source.serial
+        self.report = RestoreReport(self.step)
+        """What the last `fill` has passed over."""
+
+    def _ask(self, make: Callable[[int], api.Ask]) -> Iterator[tuple[api.Content, SharedMemory | None]]:
+        with contextlib.closing(self._link.ask(make, self._timeout)) as answers:
+            for content, memory in answers:
+                if isinstance(content, api.Resolved):
+                    if content.pin.warning not in ("", self.pin.warning):
+                        log.warning("%s", content.pin.warning)
+                    if content.pin.round != self.pin.round:
+                        raise FallBackError(self.step, content.pin)
+                yield content, memory
+
+    def _require_nothing_left_over(self, flat: FlatState, saved: Mapping[str, Tensor], missing: list[str]) -> None:
+        """After a fall back, an array that this step fills less of would keep bytes of the lost snapshot."""
+        shapes = {box.name: saved[box.name].shape for box in flat.boxes if box.name in saved}
+        for name in (*missing, *shapes):
+            if self._overwritten.get(name, shapes.get(name)) != shapes.get(name):
+                raise RefusedError(
+                    f"{name!r} was filled from a snapshot that was then lost, and step {self.step} cannot replace all "
+                    "of it. Make the state anew, and restore again."
+                )
+        self._filled |= shapes
 
     def _read(self, target: RestoreTarget, is_aside: bool = False) -> None:
         layout = pack_layout(target.layout)
         read = partial(api.Read, number=self.number, serial=self._serial, layout=layout, timeout=self._timeout)
-        for content, window in self._link.ask(partial(read, copied=target.copied, is_aside=is_aside), self._timeout):
+        for content, window in self._ask(partial(read, copied=target.copied, is_aside=is_aside, round=self.pin.round)):
             match content:
                 case api.RestorePlan():
                     target.begin(content, window)
@@ -200,4 +259,6 @@ class Pinned:
                 case api.BlocksCopied():
                     target.end(content)
                     break
+        if not is_aside:  # What follows may use collectives, which a rank that has fallen back must not join.
+            self.settle()
         target.finish()

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import logging
+import math
 import statistics
-from collections import deque
+from collections import Counter, deque
+from collections.abc import Sequence
 
 from shardline.agent.context import AgentContext
 from shardline.agent.restore.peer_server import checksum_of, verify
-from shardline.errors import DataLossError, ShardlineError, UnavailableError
+from shardline.errors import DataLossError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import pack_table
 from shardline.limits import CONTROL_SECONDS, SILENT_PEER_SECONDS_MIN, TRANSFER_SECONDS
@@ -21,6 +23,8 @@ log = logging.getLogger(__name__)
 
 _LOOK_SECONDS = SILENT_PEER_SECONDS_MIN / 4
 _TIMES_TYPICAL = 6
+_TIMES_THE_OTHER = 1.5
+"""A holder that takes this much longer than the part's other holder did is left for that one, once that is idle."""
 
 
 class _SilentPeerError(UnavailableError):
@@ -44,14 +48,31 @@ class PeerClient:
         """Peers that were silent and have delivered nothing since. They are not probed a second time."""
         self._probes = TaskScope()
         self._durations: deque[float] = deque([0.0], maxlen=16)
+        self._in_flight = Counter[str]()
+        self._last_duration: dict[str, float] = {}
 
-    async def fetch(self, owner: str, request: GetBlocks, planned: PlannedFetch, out: memoryview) -> bool:
+    async def fetch_from_any(
+        self, holders: Sequence[str], request: GetBlocks, planned: PlannedFetch, out: memoryview
+    ) -> bool:
+        """Begin with the holder that has the least to do for this host, so that a slow one gets less."""
+        holders = sorted(holders, key=self._in_flight.__getitem__)
+        for holder in holders:
+            if await self.fetch(holder, request, planned, out, [each for each in holders if each != holder]):
+                return True
+        return False
+
+    async def fetch(
+        self, owner: str, request: GetBlocks, planned: PlannedFetch, out: memoryview, others: Sequence[str] = ()
+    ) -> bool:
         """Fill `out` from that host, checked. Return False if it fails now, or has failed before."""
         if owner in self._shunned:
             return False
+        self._in_flight[owner] += 1
         try:
-            await self._fetch_checked(owner, request, planned, out)
+            await self._fetch_checked(owner, request, planned, out, others)
         except ShardlineError as error:
+            if request.if_in_memory and isinstance(error, NotFoundError):
+                return False
             if owner not in self._shunned:
                 log.warning("Going around the peer at %s: %s", owner, error)
                 if isinstance(error, _SilentPeerError) and owner not in self._probed:
@@ -59,6 +80,8 @@ class PeerClient:
                     self._probes.spawn(self._probe(owner, request.save))
             self._shunned.add(owner)
             return False
+        finally:
+            self._in_flight[owner] -= 1
         self.note_delivery()
         self._probed.discard(owner)
         return True
@@ -70,15 +93,15 @@ class PeerClient:
     async def close(self) -> None:
         await self._probes.close()
 
-    async def _fetch_checked(self, owner: str, request: GetBlocks, planned: PlannedFetch, out: memoryview) -> None:
+    async def _fetch_checked(self, owner: str, request: GetBlocks, planned: PlannedFetch, out: memoryview, others: Sequence[str]) -> None:
         if planned.strips is None:
             placement, blocks = request.segments.find(request.wanted)
             data = out[: placement.segment.plain_size(blocks)]
-            checksums = await self._ask(owner, request, data)
+            checksums = await self._ask(owner, request, data, others)
             await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
         else:
             request.strips = request.strips or pack_table(planned.strips)
-            checksum = await self._ask(owner, request, out[: planned.size])
+            checksum = await self._ask(owner, request, out[: planned.size], others)
             if checksum != await maybe_in_thread(planned.size, checksum_of, request, out[: planned.size]):
                 raise DataLossError("its strips fail their checksum")
 
@@ -89,8 +112,13 @@ class PeerClient:
                 return self._shunned.discard(owner)
             await asyncio.sleep(_LOOK_SECONDS)
 
-    async def _ask(self, owner: str, request: GetBlocks, into: memoryview) -> bytes:
-        """Wait while the peer says that it waits for storage, since going elsewhere would only lengthen the queue."""
+    async def _ask(self, owner: str, request: GetBlocks, into: memoryview, others: Sequence[str]) -> bytes:
+        """Wait while the peer says that it waits for storage, since going elsewhere would only lengthen the queue.
+
+        For a snapshot that is not stored, wait as long as bytes move, unless one of the `others` would be quicker.
+        """
+        is_stored = request.segments.placement_at(request.wanted[0][0]).stored_as(request.save) is not None
+        silence = TRANSFER_SECONDS if is_stored else CONTROL_SECONDS
         started = last_heard = last_looked = clock.now()
 
         def heard(_: object) -> None:
@@ -99,7 +127,7 @@ class PeerClient:
 
         call = asyncio.create_task(
             self._context.client.call(
-                owner, request, Served, into=into, silence_seconds=TRANSFER_SECONDS, on_heard=heard
+                owner, request, Served, into=into, silence_seconds=silence, on_heard=heard
             )
         )
         try:
@@ -108,16 +136,23 @@ class PeerClient:
                 now, usual = clock.now(), _TIMES_TYPICAL * statistics.median(self._durations)
                 # If this process was paused, that time does not count against the peer.
                 last_heard, last_looked = min(last_heard + max(now - last_looked - _LOOK_SECONDS, 0), now), now
-                is_silent = now - last_heard > max(SILENT_PEER_SECONDS_MIN, usual)
+                is_silent = is_stored and now - last_heard > max(SILENT_PEER_SECONDS_MIN, usual)
                 # Storage may take longer than any fixed time, so keep waiting while other owners deliver.
                 is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
-                if is_silent or is_stalled or owner in self._shunned:
+                is_outrun = any(now - started > self._seconds_to_beat(each) for each in others)
+                if is_silent or (is_stored and is_stalled) or is_outrun or owner in self._shunned:
                     raise (_SilentPeerError if is_silent else UnavailableError)(
                         f"no blocks after {now - started:.1f} s"
                     )
         finally:
             await cancel_all([call])
         served = call.result()
-        self._durations.append(clock.now() - started)
+        self._durations.append(seconds := clock.now() - started)
+        self._last_duration[owner] = seconds
         self._context.traffic.bytes_in += len(into)
         return served.checksums
+
+    def _seconds_to_beat(self, other: str) -> float:
+        if other in self._shunned or self._in_flight[other]:
+            return math.inf
+        return max(SILENT_PEER_SECONDS_MIN, _TIMES_THE_OTHER * self._last_duration.get(other, math.inf))

@@ -28,7 +28,7 @@ from shardline.limits import (
 from shardline.plan.restore.fetches import FEW_READERS, BlockRun, by_section, sections_of, size_of
 from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES_MAX
 from shardline.protocol.agent_api import AgentTraffic
-from shardline.protocol.coordinator_api import Locate, Placements, Progress, RestoreId, Watermark
+from shardline.protocol.coordinator_api import Locate, Placement, Placements, Progress, RestoreId, Watermark
 from shardline.protocol.messages import Queued
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments, Served
 from shardline.rpc.client import LeaderClient
@@ -89,6 +89,7 @@ class PeerServer:
                     connection.silence_seconds = CONTROL_SECONDS  # others wait for the buffer
                     await self._send(request, connection, parts_of(request.wanted, buffer), checksums)
                     return
+        _require_may_load(request)
         async with self._holding(request, reassure, None) as cached:
             checksums = b"" if request.strips is not None else cached.checksums_of(request.wanted)
             await self._send(request, connection, list(cached.parts(request.wanted)), checksums)
@@ -105,6 +106,7 @@ class PeerServer:
                     if cutter:
                         await maybe_in_thread(cutter.size, cutter.cut, parts_of(request.wanted, buffer), out)
                     return
+        _require_may_load(request)
         async with self._holding(request, go_on_waiting, request.segments) as cached:
             if cutter:
                 await maybe_in_thread(cutter.size, cutter.cut, cached.parts(request.wanted), out)
@@ -152,12 +154,12 @@ class PeerServer:
         (start, _), (_, stop) = request.wanted[0], request.wanted[-1]
         if request.partition.readers > FEW_READERS or start // SECTION_BYTES != (stop - 1) // SECTION_BYTES:
             return False
-        return self._warm_cache.has(request.save, request.segments.placement_at(start).segment)
+        return self._warm_cache.find(request.segments.placement_at(start).segment) is not None
 
     async def _read_own_warm_cache(self, request: GetBlocks, out: memoryview, must_verify: bool) -> bytes | None:
         placement, blocks = request.segments.find(request.wanted)
         data = out[: placement.segment.plain_size(blocks)]
-        if checksums := await self._warm_cache.read(request.save, placement.segment, blocks, data):
+        if checksums := await self._warm_cache.read(placement.segment, blocks, data):
             self._traffic.bytes_warm[request.save.run] = self._traffic.bytes_warm.get(request.save.run, 0) + len(data)
             if must_verify:
                 await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
@@ -264,36 +266,52 @@ class PeerServer:
             return located
 
     async def _load(self, cached: CachedPartition, runs: tuple[BlockRun, ...], segments: Segments) -> None:
-        """Load blocks from this host's warm cache, or else from another host's, or else from the nodes.
-
-        That is the order of `BlockFetcher.fetch` without the owner and fallbacks, since this host is acting as one.
-        """
         (placement, blocks), place = segments.find(runs), cached.place_of(runs[0][0])
-        out = cached.data[place:][: placement.segment.plain_size(blocks)]
-        request = GetBlocks(cached.save, segments.around(runs), Partition(runs, 1), runs, 1)
         async with self._loading:
-            checksums = None
-            with contextlib.suppress(DataLossError):
-                checksums = await self._read_own_warm_cache(request, out, must_verify=True)
-            if not checksums:
-                checksums = await self._load_from_peer_warm_cache(request, out)
-                checksums = checksums or (await self._reader.read(cached.save, placement, blocks, out)).tobytes()
-                self._traffic.bytes_in += len(out)
+            out = cached.data[place:][: placement.segment.plain_size(blocks)]
+            checksums = await self.read_from_holders(cached.save, segments, runs, out)
+            checksums = checksums or await self.read_from_storage(cached.save, placement, blocks, out)
         cached.checksums[place // BLOCK_BYTES :][: len(blocks)] = np.frombuffer(checksums, np.uint64)
         self._last_loaded = clock.now()
 
-    async def _load_from_peer_warm_cache(self, request: GetBlocks, out: memoryview) -> bytes | None:
-        placement, blocks = request.segments.find(request.wanted)
-        if placement.warm_address in ("", self.address) or placement.warm_address in self._failed_keepers:
-            return None
-        try:
-            async with asyncio.timeout(_STORAGE_SILENT_SECONDS / 2):
-                served = await self._client.call(placement.warm_address, request, Served, into=out)
-            await maybe_in_thread(len(out), verify, placement.segment, blocks, served.checksums, out)
-        except (ShardlineError, TimeoutError):
-            self._failed_keepers.add([placement.warm_address])
-            return None
-        return served.checksums
+    async def read_from_holders(
+        self, save: SaveId, segments: Segments, runs: tuple[BlockRun, ...], out: memoryview
+    ) -> bytes | None:
+        """Fill `out` from this host's memory, or else from another's, and return the checksums."""
+        placement, blocks = segments.find(runs)
+        request = GetBlocks(save, segments.around(runs), Partition(runs, 1), runs, 1, if_in_memory=True)
+        out, is_stored = out[: placement.segment.plain_size(blocks)], placement.stored_as(save) is not None
+        with contextlib.suppress(DataLossError):
+            if checksums := await self._read_own_warm_cache(request, out, must_verify=True):
+                return checksums
+        for address in sorted(placement.in_memory_at, key=lambda each: each in self._failed_keepers):
+            if address == self.address or (is_stored and address in self._failed_keepers):
+                continue
+            try:
+                async with asyncio.timeout(_STORAGE_SILENT_SECONDS / 2 if is_stored else None):
+                    served = await self._client.call(address, request, Served, into=out)
+                await maybe_in_thread(len(out), verify, placement.segment, blocks, served.checksums, out)
+            except (ShardlineError, TimeoutError):
+                self._failed_keepers.add([address])
+            else:
+                self._traffic.bytes_in += len(out)
+                return served.checksums
+        return None
+
+    async def read_from_storage(self, save: SaveId, placement: Placement, blocks: Blocks, out: memoryview) -> bytes:
+        if (stored := placement.stored_as(save)) is None:
+            raise UnavailableError(
+                "No host that holds some part of the snapshot sends it intact, and it is not committed. This host must "
+                "reach the agents of the job that has made it, on the ports of SHARDLINE_PEER_PORTS."
+            )
+        checksums = await self._reader.read(stored, placement, blocks, out)
+        self._traffic.bytes_in += placement.segment.plain_size(blocks)
+        return checksums.tobytes()
+
+
+def _require_may_load(request: GetBlocks) -> None:
+    if request.if_in_memory:
+        raise NotFoundError("This host does not have that part in its memory.")
 
 
 def verify(segment: Segment, blocks: Blocks, checksums: bytes, data: memoryview) -> None:

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Callable
 from itertools import pairwise
 
 import numpy as np
+from msgspec.structs import replace
 
 from shardline.agent.context import AgentContext
 from shardline.agent.restore.cache import KEEP_SECONDS
@@ -142,7 +143,7 @@ class BlockFetcher:
             self._has_advanced.fire()
 
     def is_from_peer(self, fetch: Fetch) -> bool:
-        return fetch.partition != NO_PARTITION or self._warm_address_of(fetch) not in ("", self._context.peer_address)
+        return fetch.partition != NO_PARTITION or (bool(self._holders_of(fetch)) and not self._is_here(fetch))
 
     async def fetch(self, planned: PlannedFetch, out: memoryview) -> int:
         """Put the fetch's blocks or strips in `out`, checked. Return how many bytes they are.
@@ -154,11 +155,15 @@ class BlockFetcher:
         if planned.strips is None:
             placement, blocks = self._segments.find(fetch.runs)
             size = placement.segment.plain_size(blocks)
-        # 1. The warm cache, on this host or on another.
-        hosts = [warm_address] if (warm_address := self._warm_address_of(fetch)) else []
+        # 1. The hosts that have the sealed part in their memory, this one first.
+        if (is_here := self._is_here(fetch)) or self._holders_of(fetch):
+            request = replace(self._request_for(fetch), if_in_memory=True)
+            if is_here and await self._read_here(request, planned, out):
+                return size
+            if await self._peers.fetch_from_any(self._holders_of(fetch), request, planned, out):
+                return size
         # 2. The partition's owner, which loads it once for all its readers, and after that the fallbacks.
-        hosts += self._owners_of.get(fetch.partition, [])
-        if hosts:
+        if hosts := self._owners_of.get(fetch.partition):
             request = self._request_for(fetch)
             for host in hosts:
                 if host == self._context.peer_address:
@@ -240,12 +245,19 @@ class BlockFetcher:
             if self._owners_of[row][0] == self._context.peer_address
         ]
 
-    def _warm_address_of(self, fetch: Fetch) -> str:
-        """Return the warm cache to ask, or "". Blocks that many want go through the owner, to spare the caches."""
-        is_for_many = fetch.partition != NO_PARTITION and self._partitions[fetch.partition].readers > FEW_READERS
-        if is_for_many or not self._context.peer_address:
-            return ""
-        return self._segments.placement_at(fetch.runs[0][0]).warm_address
+    def _is_for_many(self, fetch: Fetch) -> bool:
+        """Such blocks go through their owner, since a few holders would otherwise have to serve the whole job."""
+        return fetch.partition != NO_PARTITION and self._partitions[fetch.partition].readers > FEW_READERS
+
+    def _is_here(self, fetch: Fetch) -> bool:
+        segment = self._segments.placement_at(fetch.runs[0][0]).segment
+        return not self._is_for_many(fetch) and self._context.warm_cache.find(segment) is not None
+
+    def _holders_of(self, fetch: Fetch) -> list[str]:
+        """Return the other hosts whose memory to ask."""
+        if self._is_for_many(fetch) or not (own := self._context.peer_address):
+            return []
+        return [each for each in self._segments.placement_at(fetch.runs[0][0]).in_memory_at if each != own]
 
     def _is_warm(self, partition: Partition) -> bool:
         """Whether the partition's readers may go to a warm cache, and never come to its owner."""
@@ -262,10 +274,11 @@ class BlockFetcher:
         )
 
     async def _read_from_storage(self, runs: tuple[BlockRun, ...], out: memoryview) -> None:
-        placement, blocks = self._segments.find(runs)
+        """For a snapshot that is not stored, its holders are the last resort too, however many hosts want the runs."""
+        (placement, blocks), server = self._segments.find(runs), self._context.peer_server
         try:
-            await self._context.reader.read(self._save, placement, blocks, out)
-            self._context.traffic.bytes_in += placement.segment.plain_size(blocks)
+            if placement.stored_as(self._save) or not await server.read_from_holders(self._save, self._segments, runs, out):
+                await server.read_from_storage(self._save, placement, blocks, out)
         except ShardlineError:
             async with self._locating:  # a fetch that went on meanwhile would use up its tries on the old placements
                 if clock.now() - self._located_at > _RELOCATE_SECONDS:
@@ -285,4 +298,4 @@ class BlockFetcher:
         self._locate_error = None
         self._context.peer_server.note_located(self._save, located)
         self._segments = Segments(located.placements, located.first_sections)
-        self._has_warm_caches = any(placement.warm_address for placement in located.placements)
+        self._has_warm_caches = any(placement.in_memory_at for placement in located.placements)

@@ -8,7 +8,6 @@ import numpy as np
 from shardline.agent.context import AgentContext
 from shardline.agent.save.sealed import InMemory, SealedPart, require_not_overwritten
 from shardline.agent.save.state import HostSaveState
-from shardline.agent.save.warm_cache import StagedSegment
 from shardline.errors import CatalogLostError, DataLossError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS, SEGMENTS_AT_ONCE
@@ -76,11 +75,8 @@ class Uploader:
     def _keep_warm(self, save: SaveId, sealed: SealedPart, written: list[Written]) -> str:
         if not (self._context.warm_address and isinstance(content := sealed.content, InMemory)):
             return ""
-        stored = {
-            segment: StagedSegment(content.spans(segment.address, segment.size), checksums)
-            for segment, _, checksums in written
-        }
-        self._context.warm_cache.keep(self._launch, save, content.arenas, stored)
+        checksums = np.concatenate([np.zeros(0, np.uint64), *(each.checksums for each in written)])
+        self._context.warm_cache.keep(self._launch, save, SealedPart(sealed.seal, content, checksums))
         return self._context.warm_address
 
     async def _assignment(self, request: GetUploadAssignment) -> UploadAssignmentReply:

@@ -1,15 +1,13 @@
-"""Keeps each run's last save where it was staged, so that a restart need not read it from storage."""
+"""Finds the sealed parts in this host's memory for restores, and keeps each run's last save there after its commit."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from typing import NamedTuple
+from itertools import chain
 
-import numpy as np
-from numpy.typing import NDArray
-
+from shardline.agent.save.sealed import CopyLostError, SealedPart
 from shardline.format.records import SaveId, SaveOutcome
 from shardline.format.segments import Blocks, Segment, gather
-from shardline.plan.boxes import Ints
+from shardline.limits import BLOCK_BYTES
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.host_channel import Arena
 from shardline.runtime import clock
@@ -17,37 +15,32 @@ from shardline.runtime.memory import available_bytes
 from shardline.runtime.tasks import maybe_in_thread
 
 
-class StagedSegment(NamedTuple):
-    spans: Ints
-    checksums: NDArray[np.uint64]
-    """The checksums that were stored with the segment's blocks."""
-
-
 @dataclass
 class _Kept:
     launch: LaunchId
-    generations: dict[Arena, int]
-    segments: Mapping[Segment, StagedSegment]
+    parts: list[SealedPart]
     launch_ended_at: float | None = None
 
     @property
+    def arenas(self) -> set[Arena]:
+        return {arena for part in self.parts for arena in part.content.arenas}
+
+    @property
     def is_unchanged(self) -> bool:
-        return all(arena.generation == generation for arena, generation in self.generations.items())
+        return not any(part.content.is_overwritten for part in self.parts)
 
 
 class WarmCache:
     """Holds a save from its upload on. The previous save stays until the new one commits, since restores want it."""
 
     def __init__(self) -> None:
+        self.snapshots: Callable[[], Iterable[SealedPart]] = tuple
+        """Lists the parts and mirrors that the host's launches hold. They are served in the same way."""
         self._kept: dict[SaveId, _Kept] = {}
 
-    def keep(
-        self, launch: LaunchId, save: SaveId, arenas: Sequence[Arena], segments: Mapping[Segment, StagedSegment]
-    ) -> None:
+    def keep(self, launch: LaunchId, save: SaveId, part: SealedPart) -> None:
         """A host that has also uploaded a mirror adds two parts of one save."""
-        kept = self._kept.setdefault(save, _Kept(launch, {}, {}))
-        kept.generations |= {arena: arena.generation for arena in arenas}
-        kept.segments = {**kept.segments, **segments}
+        self._kept.setdefault(save, _Kept(launch, [])).parts.append(part)
 
     def settle(self, save: SaveId, outcome: SaveOutcome, has_successor: bool = False) -> None:
         """Evict a failed save, or those older than a committed one.
@@ -60,18 +53,31 @@ class WarmCache:
         for useless in older if outcome.status == "committed" else [save]:
             self._kept.pop(useless, None)
 
-    def has(self, save: SaveId, segment: Segment | None = None) -> bool:
-        kept = self._kept.get(save)
-        return bool(kept and (segment is None or segment in kept.segments) and kept.is_unchanged)
+    def has(self, save: SaveId) -> bool:
+        return save in self._kept and self._kept[save].is_unchanged
 
-    async def read(self, save: SaveId, segment: Segment, blocks: Blocks, out: memoryview) -> bytes | None:
+    def find(self, segment: Segment) -> SealedPart | None:
+        """Return the part that the segment is cut from. A peer may have made the segment up."""
+        for part in chain(self.snapshots(), *(kept.parts for kept in self._kept.values())):
+            fits = not segment.address % BLOCK_BYTES and segment.address + segment.size <= part.seal.size
+            if part.seal.id == segment.seal and fits and not part.content.is_overwritten:
+                return part
+        return None
+
+    async def read(self, segment: Segment, blocks: Blocks, out: memoryview) -> bytes | None:
         """Fill `out` with the blocks and return their checksums, if they are still here."""
-        if not self.has(save, segment):
+        if (part := self.find(segment)) is None or part.checksums is None:
             return None
-        kept = self._kept[save]
-        await maybe_in_thread(len(out), gather, segment, kept.segments[segment].spans, blocks, out)
+        start, content = segment.address + blocks[0] * BLOCK_BYTES, part.content
+        span = Segment(0, segment.plain_size(range(blocks[0], blocks[-1] + 1)), 1, 1)
+        try:
+            data = await content.read(start, span.size)
+        except CopyLostError:
+            return None
+        await maybe_in_thread(len(out), gather, span, data.spans, [block - blocks[0] for block in blocks], out)
+        checksums = part.checksums[segment.address // BLOCK_BYTES :]
         # A worker may have begun to overwrite the arena during the copy, so check again.
-        return kept.segments[segment].checksums[list(blocks)].tobytes() if kept.is_unchanged else None
+        return None if content.is_overwritten else checksums[list(blocks)].tobytes()
 
     def mark_launch_ended(self, launch: LaunchId) -> None:
         """Mark the saves of a launch that has ended. Only the cache holds their memory now, so it may evict them."""
@@ -86,7 +92,7 @@ class WarmCache:
         def is_spent(kept: _Kept) -> bool:
             if kept.launch_ended_at is None:
                 return False
-            size = sum(arena.capacity for arena in kept.generations)
+            size = sum(arena.capacity for arena in kept.arenas)
             return clock.now() - kept.launch_ended_at > seconds_after_launch or available_bytes() < 2 * size
 
         self._kept = {save: kept for save, kept in self._kept.items() if kept.is_unchanged and not is_spent(kept)}

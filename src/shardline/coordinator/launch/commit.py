@@ -14,8 +14,8 @@ from shardline.protocol.coordinator_api import Fingerprints, UploadResult
 from shardline.runtime import clock
 from shardline.runtime.tasks import maybe_in_thread
 
-CommitRule = Callable[[Run, Checkpoint, tuple[str, ...]], None]
-"""Adds the checkpoint to the run's record, with the warnings that its ranks should hear."""
+CommitRule = Callable[[Run, Checkpoint, tuple[str, ...], bytes], None]
+"""Adds the checkpoint to the run's record. It is given the warnings that its ranks should hear, and the plan's digest."""
 
 
 async def commit(
@@ -48,7 +48,7 @@ async def commit(
     )
     # The commit point is in `update`, which returns once the change is durable.
     save.move(StateOnLeader.RECORDING)
-    await context.records.update(run, lambda record: rule(record, checkpoint, warnings))
+    await context.records.update(run, lambda record: rule(record, checkpoint, warnings, plan.digest))
     save.move(StateOnLeader.COMMITTED)
 
 

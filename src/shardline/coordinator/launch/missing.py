@@ -60,8 +60,8 @@ class Missing:
     def may_hide_work(self, now: float) -> bool:
         """Like `awaits_hosts`, but it never gives up hosts that may have the rest of a snapshot, or a later one."""
         is_unheard = self._hosts_due is not None and self._membership.digest != self._ledger.record.roster
-        is_fenced = rules.why_fenced(self._ledger.run, self._ledger.record)
-        return is_unheard and not is_fenced and (self.awaits_hosts(now) or bool(self._ledger.uncommitted_snapshots()))
+        is_void = rules.is_void(self._ledger.run, self._ledger.record)
+        return is_unheard and not is_void and (self.awaits_hosts(now) or bool(self._ledger.uncommitted_snapshots()))
 
     def may_hide_a_save(self, before: float) -> bool:
         """Whether all ranks may have staged a save by then that no host has reported. Any one host would know of it."""
@@ -77,8 +77,12 @@ class Missing:
     def summon_hosts(self, now: float) -> None:
         """Call this as a wait begins. The hosts of a live job then show at once that they hide no save."""
         if self.may_hide_a_save(now) or self._ledger.in_flight():
-            self.summons += 1
-            self._wake()
+            self.summon_holders()
+
+    def summon_holders(self) -> None:
+        """End the hosts' held calls. Those that live call again at once."""
+        self.summons += 1
+        self._wake()
 
     def give_up_hidden_work(self) -> None:
         """A restart goes on without word from the hosts. Others need not wait either, until some host calls."""
@@ -104,7 +108,7 @@ class Missing:
     def lost_snapshot(self) -> Unsaved | None:
         """The launch's newest snapshot, if that can never commit, and nothing later has taken its place."""
         lost, record = self._unsaved, self._ledger.record
-        if lost is None or not lost.reason or rules.why_fenced(self._ledger.run, record):
+        if lost is None or not lost.reason or rules.is_void(self._ledger.run, record):
             return None
         later = max([record.committed_sequence, *(each.sequence for each in self._ledger.uncommitted_snapshots())])
         return lost if lost.sequence > later else None

@@ -26,7 +26,7 @@ log = logging.getLogger(__name__)
 Launches = Callable[[], Mapping[str, Saves]]
 """Gives the launches of one run by their tokens, among them all whose hosts may have work that can commit."""
 
-_LAST_WORD_SECONDS = 0.5
+LAST_WORD_SECONDS = 0.5
 """Agents batch their news, so a save that seems to lack ranks gets this long to show that it is whole."""
 _HOLD_SECONDS = 5.0
 """Long enough to hear from every worker that lives, and shorter than a reader waits for one answer."""
@@ -53,6 +53,25 @@ class Rescue:
         """What the restore waits for, unless that is making progress."""
         return next((each.hindrance for each in self._waits.values() if each.hindrance), "")
 
+    def awaits(self, token: str) -> bool:
+        return token in self._waits
+
+    def lacks_word(self, token: str) -> bool:
+        """Whether that launch's hosts have yet to say what they hold."""
+        return token in self._waits and self._waits[token].deadlines is None
+
+    def has_requested(self, token: str) -> bool:
+        """Whether that launch is failing, and its snapshot is being committed for this restore."""
+        return token in self._waits and self._waits[token].has_requested
+
+    def awaits_a_save(self) -> bool:
+        """Whether some launch has a save in flight that is newer than all its snapshots."""
+        for wait in self._waits.values():
+            newest = max((each.sequence for each in wait.saves.ledger.uncommitted_snapshots()), default=0)
+            if any(not (each.is_snapshot or 0 < each.sequence < newest) for each in wait.deadlines or ()):
+                return True
+        return False
+
     def is_over(self, is_heard: bool, now: float) -> bool:
         """`is_heard` says whether all the hosts that wait reach the store."""
         launches = self._launches()
@@ -76,12 +95,12 @@ class _Wait:
         self.hindrance = ""
         self._began = self._news_due_at = now
         self._streak = Streak()
-        self._deadlines: dict[LeaderSave, float] | None = None
+        self.deadlines: dict[LeaderSave, float] | None = None
         """The deadlines of the saves in flight when the wait began.
 
         They are copied, since an import extends its own.
         """
-        self._has_requested = False
+        self.has_requested = False
         self._given_up: Unsaved | None = None
         saves.missing.summon_hosts(now)
 
@@ -90,23 +109,23 @@ class _Wait:
         is_readable = saves.timekeeper.is_readable(self.step)
         self._streak.look(is_heard and is_readable, now)
         saves.timekeeper.pass_time(now, is_awaited=is_heard)
-        if self._deadlines is None and not self._awaits_hosts(now):
+        if self.deadlines is None and not self._awaits_hosts(now):
             wanted = saves.ledger.in_flight()
-            if now - self._began > _LAST_WORD_SECONDS:  # what the hosts said at first is old by now
+            if now - self._began > LAST_WORD_SECONDS:  # what the hosts said at first is old by now
                 self._began = now
                 saves.missing.summon_hosts(now)
-            self._deadlines = {each: each.deadline for each in wanted if self.step in (None, each.attempt.step)}
+            self.deadlines = {each: each.deadline for each in wanted if self.step in (None, each.attempt.step)}
         awaits_snapshot = self._awaits_snapshot(is_heard, now)  # its upload need not wait for hosts that may never call
-        if self._deadlines:
-            self._deadlines = {each: end for each, end in self._deadlines.items() if self._awaits_save(each, end, now)}
-        if awaits_more := awaits_snapshot or self._deadlines is None:
+        if self.deadlines:
+            self.deadlines = {each: end for each, end in self.deadlines.items() if self._awaits_save(each, end, now)}
+        if awaits_more := awaits_snapshot or self.deadlines is None:
             trouble = saves.timekeeper.trouble or (
                 _FITFUL if self._streak.is_fitful and not saves.timekeeper.is_uploading else ""
             )
             self.hindrance = self._describe(_UNREADABLE if not is_readable else trouble if is_heard else _UNHEARD)
         else:
             self.hindrance = ""
-        return awaits_more or bool(self._deadlines)
+        return awaits_more or bool(self.deadlines)
 
     def warning(self) -> str:
         saves = self.saves
@@ -144,7 +163,7 @@ class _Wait:
         # A read-only launch is usually an evaluator beside a live job, so it waits only for one that fails or hangs.
         if self.is_read_only and len(saves.membership.heard_ranks(self._began)) == saves.ledger.record.world_size:
             return False
-        if save.state in (StateOnLeader.COMMITTING, StateOnLeader.RECORDING) or now - self._began < _LAST_WORD_SECONDS:
+        if save.state in (StateOnLeader.COMMITTING, StateOnLeader.RECORDING) or now - self._began < LAST_WORD_SECONDS:
             return True
         if now > deadline:
             return False
@@ -152,7 +171,7 @@ class _Wait:
             # An agent that was paused may call before it has read what its workers sent, so it too gets a last word.
             if saves.membership.may_have_untold_news(save.barrier.unstaged_ranks, self._began):
                 self._news_due_at = now
-            return now - self._news_due_at < _LAST_WORD_SECONDS and not self._streak.is_long(now)
+            return now - self._news_due_at < LAST_WORD_SECONDS and not self._streak.is_long(now)
         if silent := self._streak.is_long(now) and save.lost_ranks(now):
             step, ranks = save.attempt.step, name_ranks(silent)
             log.warning("A restore did not wait for step %d: the host of %s is silent.", step, ranks)
@@ -168,13 +187,14 @@ class _Wait:
         """
         saves, membership, world_size = self.saves, self.saves.membership, self.saves.ledger.record.world_size
         wanted = self._wanted()
-        if self._given_up or not wanted or len(membership.heard_ranks(self._began)) == world_size:
+        is_adopted = bool(saves.ledger.record.adopted)
+        if self._given_up or not wanted or (len(membership.heard_ranks(self._began)) == world_size and not is_adopted):
             return False
         newest = wanted[-1]
-        if not self._has_requested:
-            if not membership.are_workers_failing(world_size, now):
+        if not self.has_requested:
+            if not (is_adopted or membership.are_workers_failing(world_size, now)):
                 return True
-            self._has_requested = True
+            self.has_requested = True
             saves.schedule.request(newest.sequence, True, now)
             saves.timekeeper.pass_time(now)
         if is_gone := self._streak.is_long(now) and all(is_lost(each, now) for each in wanted):
@@ -240,7 +260,7 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     may_return = (wanted or owner.missing.may_hide_work(now)) and not waits[target[0]].is_long(now)
     if is_out_of_reach and not (may_be_copying or may_return):
         cause = f"{_SILENT} {_IF_GONE}" if wanted else owner.missing.why_last_failed()
-        raise _not_saved(run, rules.why_fenced(run, record) or cause)
+        raise _not_saved(run, cause if record and record.adopted else rules.why_fenced(run, record) or cause)
     if not later and (why := owner.timekeeper.why_hopeless("flush")):
         raise _not_saved(run, why)
     if not later and not owner.schedule.is_requested:  # the leader has changed, or the save has failed

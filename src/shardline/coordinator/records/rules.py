@@ -6,7 +6,8 @@
 A save's bytes live exactly as long as its serial is in `live_serials`, and serials are never used again.
 
 Joining and restoring change nothing for other launches. A launch takes the run over, and fences the older ones, only
-when it opens a save or rewinds. Its first save must continue the run (`require_continuation`).
+when it opens a save or rewinds. Its first save must continue the run (`require_continuation`). If it has
+restored a snapshot from memory, it then adopts that one, which can still commit until a newer commit or a rewind.
 """
 
 from collections.abc import Collection
@@ -20,6 +21,7 @@ from shardline.errors import InvalidInputError, LaunchError, NotFoundError, Refu
 from shardline.format.records import (
     Attempt,
     Checkpoint,
+    Held,
     Launch,
     OpenSave,
     Pin,
@@ -30,6 +32,7 @@ from shardline.format.records import (
     SaveOutcome,
     Turn,
     Unsaved,
+    Want,
     describer_of,
 )
 from shardline.format.resuming import STALE_COMMITS, why_not_continuing
@@ -80,9 +83,14 @@ def require_step(run: Run, step: int | None) -> Checkpoint:
 def why_fenced(run: Run, launch: Launch | None) -> str:
     if launch is None:
         return f"This launch of run {run.name!r} is so old that the store has forgotten it."
-    if not launch.read_only and _seniority(launch) < (run.writer_job or run.writer_epoch, run.writer_epoch):
+    if not launch.read_only and seniority(launch) < (run.writer_job or run.writer_epoch, run.writer_epoch):
         return f"Launch {launch.token!r} is fenced: a newer launch or a rewind has taken over run {run.name!r}."
     return ""
+
+
+def is_void(run: Run, launch: Launch) -> bool:
+    """Whether it can commit nothing more: it is fenced, and no newer launch has adopted a snapshot of it."""
+    return bool(why_fenced(run, launch)) and not launch.adopted
 
 
 def why_undone(launch: Launch, attempt: Attempt) -> str:
@@ -94,7 +102,7 @@ def why_undone(launch: Launch, attempt: Attempt) -> str:
 
 def may_have_staged_work(run: Run, launch: Launch) -> bool:
     """Whether its hosts may hold a save or a snapshot that can still commit."""
-    return launch.roster is not None and not (launch.read_only or launch.has_ended or why_fenced(run, launch))
+    return launch.roster is not None and not (launch.read_only or launch.has_ended or is_void(run, launch))
 
 
 def successors(run: Run, launch: Launch) -> list[Launch]:
@@ -107,6 +115,7 @@ def begin_launch(run: Run, token: str, world_size: int, read_only: bool, active:
         return
     # A launch is remembered while anyone may yet ask what became of its saves or restores.
     needed = {run.writer_epoch, *(checkpoint.epoch for checkpoint in run.checkpoints)}
+    needed.update(old.epoch for old in run.launches if old.adopted)
     # A silent launch may only be cut off. A writer's `has_ended` does not rule that out, as a reader's does.
     silent = [old for old in run.launches if old.roster is not None and old.token not in active]
     needed.update([old.epoch for old in silent if old.read_only and not old.has_ended][-_LAUNCHES_KEPT:])
@@ -140,7 +149,7 @@ def require_continuation(run: Run, launch: Launch, step: int, intent: Intent) ->
             raise NotContinuingError(f"Run {run.name!r} has a step {step}. Choose another --step.")
         return
     for points in () if intent.overwrite else sorted(intent.resumed, key=len):
-        judged = [msgspec.structs.replace(each, is_stale=_is_stale(run, launch, each.serial)) for each in points]
+        judged = [msgspec.structs.replace(each, is_stale=_is_stale(run, launch, _serial_of(run, each))) for each in points]
         if reason := why_not_continuing(run.name, step, judged):
             raise NotContinuingError(reason)
 
@@ -160,10 +169,18 @@ def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
         if why_fenced(run, launch):
             return False
     require_continuation(run, launch, attempt.step, intent)
-    launch.is_accepted, launch.marks = True, b""
+    if not launch.is_accepted:
+        _adopt(run, launch, [each for points in intent.resumed for each in points])
+    launch.is_accepted, launch.marks, launch.restored = True, b"", None
     launch.takes_snapshots |= attempt.is_snapshot
-    _take_over(run, launch.job, launch.epoch)
+    _fence(run, launch.job, launch.epoch)
     return True
+
+
+def disown(run: Run, token: str) -> None:
+    """Give up the launch's adopted snapshot."""
+    if (launch := find_launch(run, token)) and launch.adopted:
+        launch.adopted, launch.open = 0, None
 
 
 def open_save(
@@ -179,10 +196,11 @@ def open_save(
 
     A launch has one open save at a time, so this aborts any other.
     """
-    if not accept(run, token, attempt, intent):
-        return None
+    if not (launch := _with_adopted(run, token, attempt, sequence)):
+        if not accept(run, token, attempt, intent):
+            return None
+        launch = _unfenced(run, token)
     require_replaceable(run, attempt.step, intent)
-    launch = _unfenced(run, token)
     if launch.committed_sequence and sequence <= launch.committed_sequence:
         raise RefusedError(f"Step {attempt.step} is not committed, since a later save or snapshot has been.")
     if launch.open and launch.open.attempt != attempt:
@@ -194,8 +212,11 @@ def open_save(
     return launch.open.serial
 
 
-def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[str, ...], intent: Intent) -> None:
-    launch = _unfenced(run, token)
+def commit_save(
+    run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[str, ...], intent: Intent, plan_digest: bytes = b""
+) -> None:
+    if not ((launch := find_launch(run, token)) and launch.adopted):
+        launch = _unfenced(run, token)
     if launch.open is None or launch.open.serial != checkpoint.serial:
         raise LaunchError("The save was aborted before it could commit.")
     _require_not_undone(launch, launch.open.attempt)
@@ -218,6 +239,10 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
     else:
         launch.last_commit, launch.last_snapshot_commit = outcome, None
     launch.committed_sequence, launch.open = launch.open.sequence, None
+    for each in run.launches:
+        each.pins = [_with_commit(pin, checkpoint, launch.committed_sequence, plan_digest) for pin in each.pins]
+        if seniority(each) < seniority(launch) or (each is launch and launch.committed_sequence >= launch.adopted):
+            disown(run, each.token)
 
 
 def set_kept(run: Run, step: int, is_kept: bool) -> None:
@@ -278,7 +303,7 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
 
 def may_have_left_a_snapshot(run: Run, vanished: Collection[str]) -> bool:
     """Whether hosts may still keep a snapshot of a dead job, which only a fence would let them free."""
-    return any(each.takes_snapshots and each.token in vanished and not why_fenced(run, each) for each in run.launches)
+    return any(each.takes_snapshots and each.token in vanished and not is_void(run, each) for each in run.launches)
 
 
 def is_removed(run: Run) -> bool:
@@ -304,11 +329,11 @@ def set_ended(run: Run, token: str, has_ended: bool, unsaved: Unsaved | None = N
 
 def has_left_unsaved(run: Run, launch: Launch) -> bool:
     """Whether it has ended with a snapshot that a restart must wait for, or warn of."""
-    return launch.unsaved is not None and not why_fenced(run, launch)
+    return launch.unsaved is not None and not is_void(run, launch)
 
 
 def warn_restore(run: Run, token: str, number: int, warning: str) -> None:
-    if launch := find_launch(run, token):
+    if warning and (launch := find_launch(run, token)):
         warned = (msgspec.structs.replace(pin, warning=warning) if pin.number == number else pin for pin in launch.pins)
         launch.pins = list(warned)
 
@@ -329,6 +354,8 @@ def pin_restore(
     rewinds: bool = False,
     overwrite: bool = False,
     store_refusal: str = "",
+    want: Want = "commit",
+    held: Held | None = None,
 ) -> None:
     """Choose and pin the checkpoint for a launch's n-th restore. This happens once, even if the pin has since gone.
 
@@ -339,15 +366,64 @@ def pin_restore(
         return
     checkpoint = find_step(run, step) or (None if rewinds else _find_described(run, launch, step))
     refusal = store_refusal or (_rewind_launch(run, launch, number, step, overwrite) if rewinds else "")
-    found, serial = (checkpoint.step, checkpoint.serial) if checkpoint else (0, 0)
-    point = ResumePoint(found, serial, _job_of(launch), _is_stale(run, launch, serial))
-    pin = Pin(number, step, None if refusal else checkpoint, rewinds, refusal, point, bool(store_refusal))
-    _add_pin(run, launch, pin)
+    pin = Pin(number, step, None, rewinds, refusal, is_refused_by_store=bool(store_refusal), want=want)
+    _add_pin(run, launch, _answered(run, launch, pin, checkpoint, held))
     unasked = [*launch.unasked, *range(launch.restores, number)[-_UNASKED_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_UNASKED_MAX:]
     launch.restores = max(launch.restores, number + 1)
     if launch.open and launch.open.attempt.is_snapshot and launch.open.attempt.restores <= number:
         launch.open = None  # The snapshot stays, and is opened again unless it was a timer that began this commit.
+
+
+def settle_pin(run: Run, token: str, number: int, refusal: str = "") -> None:
+    """Let all ranks return the snapshot that they have read, or with a `refusal` have all raise."""
+    for launch, place, pin in _tentative(run, token, number):
+        launch.pins[place] = msgspec.structs.replace(
+            pin, is_tentative=False, refusal=refusal, is_refused_by_store=bool(refusal)
+        )
+
+
+def pin_anew(run: Run, token: str, number: int, held: Held | None, warning: str) -> None:
+    """Answer a tentative restore with this snapshot, or else with the latest commit.
+
+    If that is the commit of what the ranks have been reading, they keep their bytes.
+    """
+    for launch, place, pin in _tentative(run, token, number):
+        assert pin.held
+        latest, replace = find_step(run, None), msgspec.structs.replace
+        if held is None and latest is None:
+            refusal = (
+                f"The snapshot of step {pin.held.step} was lost while it was being read, and run {run.name!r} has no "
+                f"commit. The state may have been overwritten in part, so make it anew. {warning}"
+            )
+            settle_pin(run, token, number, refusal.strip())
+        elif held is None and latest and pin.checkpoint and pin.checkpoint.serial == latest.serial:
+            launch.pins[place] = replace(_answered(run, launch, pin, latest, None), held=pin.held, warning=warning)
+        elif held != pin.held:
+            if pin.want == "held" and not warning:
+                warning = f"A restore did not wait for the snapshot of step {pin.held.step}, which was lost or taken back."
+            launch.pins[place] = replace(_answered(run, launch, pin, latest, held), round=pin.round + 1, warning=warning)
+
+
+def find_held(run: Run, serial: int) -> Pin | None:
+    return next((pin for each in run.launches for pin in each.pins if pin.held and pin.held.serial == serial), None)
+
+
+def pinned_snapshots(run: Run, lender: Launch) -> list[Held]:
+    """Those of the launch's snapshots that restores read, and can find nowhere but in the hosts' memory."""
+    pins = (pin for launch in run.launches for pin in launch.pins if not (pin.checkpoint or pin.refusal))
+    return [pin.held for pin in pins if pin.held and pin.held.epoch == lender.epoch]
+
+
+def wanted_snapshots(run: Run, lender: Launch) -> list[Held]:
+    """Those that are pinned, and those that a newer launch is about to adopt."""
+    restored = (each.restored for each in run.launches if each.restored and may_have_staged_work(run, each))
+    awaited = (each for each in restored if each.epoch == lender.epoch and each.sequence > lender.committed_sequence)
+    return [*pinned_snapshots(run, lender), *awaited]
+
+
+def described_snapshot(run: Run, launch: Launch) -> Held | None:
+    return next((pin.held for pin in _described(run, launch) if pin.held), None)
 
 
 def rewind(run: Run, step: int, overwrite: bool) -> None:
@@ -394,7 +470,7 @@ def _add_pin(run: Run, launch: Launch, pin: Pin) -> None:
     pins, replace = list(launch.pins), msgspec.structs.replace
     for place, (old, new) in enumerate(pairwise(pins) if len(pins) >= _SPARE_PINS_MAX else ()):
         is_next = old.number + 1 == new.number - new.repeats
-        if is_next and replace(old, number=new.number, repeats=new.repeats) == new:
+        if is_next and not new.held and replace(old, number=new.number, repeats=new.repeats) == new:
             pins[place : place + 2] = [replace(new, repeats=old.repeats + 1 + new.repeats)]
             break
     listed = {each.serial for each in run.checkpoints}
@@ -408,8 +484,74 @@ def _add_pin(run: Run, launch: Launch, pin: Pin) -> None:
 
 def _find_described(run: Run, launch: Launch, step: int | None) -> Checkpoint | None:
     """A checkpoint that the launch has described stays pinned for its next restore, even if it has been retired."""
-    pins = (pin for each in run.launches if each.token.startswith(describer_of(launch.epoch)) for pin in each.pins)
+    pins = _described(run, launch)
     return next((pin.checkpoint for pin in pins if pin.checkpoint and pin.checkpoint.step == step), None)
+
+
+def _described(run: Run, launch: Launch) -> list[Pin]:
+    return [pin for each in run.launches if each.token.startswith(describer_of(launch.epoch)) for pin in each.pins]
+
+
+def _tentative(run: Run, token: str, number: int) -> list[tuple[Launch, int, Pin]]:
+    """Find the pin and its place, if it is still tentative."""
+    pins = ((launch, place, pin) for launch in run.launches if launch.token == token for place, pin in enumerate(launch.pins))
+    return [(launch, place, pin) for launch, place, pin in pins if pin.number == number and pin.is_tentative]
+
+
+def _answered(run: Run, launch: Launch, pin: Pin, checkpoint: Checkpoint | None, held: Held | None) -> Pin:
+    """Return the pin with the snapshot to read, or else the checkpoint. A snapshot may have just been committed."""
+    found, serial = (checkpoint.step, checkpoint.serial) if checkpoint else (0, 0)
+    point = ResumePoint(found, serial, _job_of(launch), _is_stale(run, launch, serial))
+    if held:
+        point = msgspec.structs.replace(point, step=held.step, epoch=held.epoch, sequence=held.sequence)
+        if checkpoint and _serial_of(run, msgspec.structs.replace(point, serial=0)) == checkpoint.serial:
+            return _answered(run, launch, pin, checkpoint, None)
+        if not (launch.read_only or launch.is_accepted):
+            launch.restored = held
+    readable = None if held or pin.refusal else checkpoint
+    return msgspec.structs.replace(pin, checkpoint=readable, point=point, held=held, is_tentative=held is not None)
+
+
+def _with_commit(pin: Pin, checkpoint: Checkpoint, sequence: int, plan_digest: bytes) -> Pin:
+    """Once a snapshot is committed its bytes cannot be lost, so its readers need not wait for each other."""
+    held = pin.held
+    if held is None or (held.epoch, held.sequence, held.plan_digest) != (checkpoint.epoch, sequence, plan_digest):
+        return pin
+    return msgspec.structs.replace(pin, checkpoint=checkpoint, is_tentative=pin.is_tentative and pin.want == "early")
+
+
+def _serial_of(run: Run, point: ResumePoint) -> int:
+    """A snapshot that was restored from memory counts as its own commit, if it has one by now."""
+    for lender in (each for each in run.launches if each.epoch == point.epoch):
+        commit = lender.last_snapshot_commit
+        if commit and commit.point and lender.committed_sequence == point.sequence:
+            return commit.point.serial
+    return point.serial
+
+
+def _adopt(run: Run, heir: Launch, points: list[ResumePoint]) -> None:
+    """Spare the snapshot that the heir has restored from its fence, and what that snapshot's launch had adopted."""
+    lenders = [each for each in run.launches if seniority(each) < seniority(heir) and not is_void(run, each)]
+    restored = [
+        (lender, point.sequence)
+        for lender in lenders
+        for point in points
+        if point.epoch == lender.epoch and lender.committed_sequence < point.sequence <= (lender.adopted or point.sequence)
+    ]
+    parent, sequence = max(restored, key=lambda each: (seniority(each[0]), each[1]), default=(None, 0))
+    for launch in run.launches:
+        if parent is None or seniority(launch) > seniority(parent):
+            disown(run, launch.token)
+    if parent:
+        parent.adopted, parent.failures = sequence, []
+        if parent.open and (parent.open.sequence, parent.open.attempt.is_snapshot) != (sequence, True):
+            parent.open = None
+
+
+def _with_adopted(run: Run, token: str, attempt: Attempt, sequence: int) -> Launch | None:
+    """Return the launch if this is its adopted snapshot, or the one that stands in for that."""
+    launch = find_launch(run, token)
+    return launch if launch and attempt.is_snapshot and 0 < sequence <= launch.adopted else None
 
 
 def _rewind_launch(run: Run, launch: Launch, number: int, step: int | None, overwrite: bool) -> str:
@@ -489,10 +631,16 @@ def _give_up_latest(run: Run, remaining: list[Checkpoint], vanished: Collection[
 
 
 def _take_over(run: Run, job: int, epoch: int) -> None:
+    for launch in run.launches:
+        disown(run, launch.token)
+    _fence(run, job, epoch)
+
+
+def _fence(run: Run, job: int, epoch: int) -> None:
     run.writer_job, run.writer_epoch = job, epoch
     for launch in run.launches:
-        if why_fenced(run, launch):
-            launch.open, launch.failures = None, []
+        if is_void(run, launch):
+            launch.open, launch.failures, launch.restored = None, [], None
 
 
 def _drop_texts(launch: Launch) -> None:
@@ -511,7 +659,7 @@ def _job_of(launch: Launch) -> int:
     return launch.job or launch.epoch
 
 
-def _seniority(launch: Launch) -> tuple[int, int]:
+def seniority(launch: Launch) -> tuple[int, int]:
     return _job_of(launch), launch.epoch
 
 

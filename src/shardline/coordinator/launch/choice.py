@@ -1,0 +1,126 @@
+"""Chooses what a restore reads: the snapshot that the hosts hold, or the latest commit once any rescue is over."""
+
+from collections.abc import Iterable
+from enum import Enum, auto
+from typing import NamedTuple
+
+from shardline.coordinator.launch.rescue import LAST_WORD_SECONDS, Launches, Rescue
+from shardline.coordinator.launch.save import LeaderSave
+from shardline.coordinator.launch.saves import Saves
+from shardline.coordinator.records import rules
+from shardline.format.records import Want
+from shardline.limits import LOST_HOST_SECONDS, SILENT_MIRROR_SECONDS
+
+_TURN_SECONDS = 60.0
+"""How long a reader waits for the readers of an older snapshot, before it has that one taken from them."""
+
+
+class Offer(NamedTuple):
+    lender: Saves
+    snapshot: LeaderSave
+
+
+class Otherwise(Enum):
+    WAIT = auto()
+    COMMIT = auto()
+
+
+class Choice:
+    """One restore's wait for its answer."""
+
+    def __init__(self, launches: Launches, own: Saves, want: Want, step: int | None, now: float) -> None:
+        record = own.ledger.record
+        self.rescue = Rescue(launches, record.token, step, record.read_only, now)
+        self._launches, self._own, self._want, self._began = launches, own, want, now
+        self._warning = ""
+        self._floors: dict[str, int] = {}
+        """By launch, the sequence of the first snapshot that would have done. Any later one does too."""
+        for saves in self._lenders() if want != "commit" else ():
+            saves.missing.summon_holders()
+
+    @property
+    def warning(self) -> str:
+        return " ".join(self.rescue.warnings[-2:]) or self._warning
+
+    def look(self, now: float) -> Offer | Otherwise:
+        is_over = self.rescue.is_over(self._own.membership.reaches_the_store(now), now)
+        if self._want == "commit" or (self._want == "early" and is_over):
+            return Otherwise.COMMIT if is_over else Otherwise.WAIT
+        found = self._newest(now)
+        if not isinstance(found, Offer):
+            return found if is_over else Otherwise.WAIT
+        if self._want == "held":
+            return self._in_turn(found, now)
+        # If its commit failed and there were no other, the state would be overwritten with nothing to put back.
+        is_rescued = self.rescue.has_requested(found.lender.ledger.record.token)
+        return found if is_rescued and self._own.ledger.run.checkpoints else Otherwise.WAIT
+
+    def _lenders(self) -> list[Saves]:
+        """The launches that may have a snapshot which is newer than the latest commit, newest first."""
+        ledgers = ((saves, saves.ledger.record) for saves in self._launches().values())
+        run = self._own.ledger.run
+        lenders = [saves for saves, record in ledgers if record.takes_snapshots and not rules.is_void(run, record)]
+        return sorted(lenders, key=lambda saves: rules.seniority(saves.ledger.record), reverse=True)
+
+    def _newest(self, now: float) -> Offer | Otherwise:
+        lenders = self._lenders()
+        if self.rescue.awaits_a_save():
+            return Otherwise.WAIT
+        for place, saves in enumerate(lenders):
+            if self.rescue.lacks_word(saves.ledger.record.token) or (
+                saves is self._own and saves.missing.awaits_hosts(now)
+            ):
+                return Otherwise.WAIT
+            snapshots = saves.ledger.uncommitted_snapshots()
+            is_live = not saves.membership.are_workers_failing(saves.ledger.record.world_size, now)
+            while snapshots:
+                if not (snapshot := snapshots.pop()).is_sound or (is_live and not snapshot.outcome):
+                    continue
+                if saves.lending.is_at_hand(snapshot, self._began):
+                    return Offer(saves, snapshot)
+                older = [*snapshots, *_snapshots_of(lenders[place + 1 :])]
+                if not self._passes_over(saves, snapshot, older, now):
+                    return Otherwise.WAIT
+        return Otherwise.COMMIT
+
+    def _passes_over(self, saves: Saves, snapshot: LeaderSave, older: list[LeaderSave], now: float) -> bool:
+        """A held snapshot is waited for as a rescue waits for it. One with no mirror must not hold the held one up."""
+        token, seconds = saves.ledger.record.token, now - self._began
+        if snapshot.outcome != "held" and any(each.outcome == "held" for each in older) and seconds > LAST_WORD_SECONDS:
+            if not snapshot.outcome or snapshot.barrier.silent_ranks(now, SILENT_MIRROR_SECONDS):
+                return True
+        if self.rescue.awaits(token) or seconds < LOST_HOST_SECONDS:
+            return False
+        self._warning = (
+            f"A restore did not wait for the snapshot of step {snapshot.attempt.step} that launch {token!r} has left. "
+            "No host that has some part of it answers."
+        )
+        return True
+
+    def _in_turn(self, newest: Offer, now: float) -> Offer | Otherwise:
+        """A job lends one snapshot at a time, so readers join those who have a recent one, or else wait for them."""
+        lender, run, own = newest.lender, self._own.ledger.run, self._own.ledger.record
+        floor = self._floors.setdefault(lender.ledger.record.token, newest.snapshot.sequence)
+        if (described := rules.described_snapshot(run, own)) and described.epoch == lender.ledger.record.epoch:
+            floor = described.sequence
+        being_read = lender.lending.being_read()
+        for snapshot in (each for each in being_read if each.sequence >= floor):
+            return Offer(lender, snapshot)
+        return Otherwise.WAIT if being_read and own.read_only and now - self._began < _TURN_SECONDS else newest
+
+
+def _snapshots_of(launches: Iterable[Saves]) -> list[LeaderSave]:
+    return [each for saves in launches for each in saves.ledger.uncommitted_snapshots()]
+
+
+def is_passed_by(adopted: Saves, launches: Iterable[Saves]) -> bool:
+    """Whether this launch's adopted snapshot can go, which bounds the memory of a job that crashes again and again.
+
+    The oldest stays, since its commit has got furthest. So does the newest, and the newest that is held.
+    """
+    own = rules.seniority(adopted.ledger.record)
+    others = [(saves, rules.seniority(saves.ledger.record)) for saves in launches]
+    newer = _snapshots_of(saves for saves, seniority in others if seniority > own)
+    is_held = any(each.outcome == "held" for each in adopted.ledger.uncommitted_snapshots())
+    has_better = any(each.is_sound and (each.outcome == "held" or (each.outcome and not is_held)) for each in newer)
+    return has_better and bool(_snapshots_of(saves for saves, seniority in others if seniority < own))

@@ -1,0 +1,118 @@
+"""Lends one launch's snapshots to restores, which read them from the hosts' memory.
+
+The run's record says which are lent, so a new leader keeps them too. The job comes first: it lends one snapshot besides
+those that it needs itself, and takes even that back if it would have no arena left for its next.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+from collections.abc import Iterator, Sequence
+
+from shardline.coordinator.launch.ledger import Ledger
+from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.planner import Planner
+from shardline.coordinator.launch.save import CachedPlan, LeaderSave
+from shardline.coordinator.records import rules
+from shardline.errors import UnavailableError
+from shardline.format.manifest import Manifest
+from shardline.format.records import HELD_SERIALS, Held
+from shardline.format.segments import Segment
+from shardline.limits import ARENAS
+from shardline.plan.save import segment_starts
+from shardline.protocol.coordinator_api import Placement
+from shardline.runtime import clock
+
+
+class Loan:
+    """A snapshot as a restore sees it: a manifest whose segments are in the memory of their parts' holders."""
+
+    def __init__(self, snapshot: LeaderSave, plan: CachedPlan, membership: Membership) -> None:
+        self.snapshot, self.plan, self._membership = snapshot, plan, membership
+        segments, self._part_of = list[Segment](), list[bytes]()
+        for digest, share in plan.assignments.items():
+            for start in (starts := segment_starts(share.size)):
+                segments.append(Segment(0, min(starts.step, share.size - start), 1, 1, address=start))
+                self._part_of.append(digest)
+        self.manifest = Manifest(segments, plan.page_index)
+
+    def locate(self, numbers: Sequence[int]) -> list[Placement]:
+        return [self._placement(self.manifest.segments[number], self._part_of[number]) for number in numbers]
+
+    def _placement(self, segment: Segment, digest: bytes) -> Placement:
+        """An agent that has replaced a dead one seals the part anew, so the seal is that of the holder heard last."""
+        barrier, membership, now = self.snapshot.barrier, self._membership, clock.now()
+        if (part := barrier.parts.get(digest)) is None:
+            raise UnavailableError(f"The hosts have yet to say who holds step {barrier.attempt.step}.")
+        holders = sorted(barrier.able_holders(part), key=lambda each: (membership.silence(each.agent, now), each))
+        seal = next((part.seals[each] for each in holders if part.sealed_for[each] == self.plan.digest), 0)
+        # An owner says that it has sealed its part only with its next status.
+        addresses = [membership.address(each.agent) for each in holders if part.seals[each] in (seal, 0)]
+        first, second, *_ = [*dict.fromkeys(filter(None, addresses)), "", ""]
+        sealed = Segment((seal + segment.address) % (1 << 63), segment.size, 1, 1, seal, segment.address)
+        return Placement(sealed, [], first, other_address=second)
+
+
+class Lending:
+    def __init__(self, ledger: Ledger, membership: Membership, planner: Planner) -> None:
+        self._ledger = ledger
+        self._membership = membership
+        self._planner = planner
+        self._offered: list[int] = []
+        self._loan: Loan | None = None
+        self._planning = asyncio.Lock()
+
+    def find(self, sequence: int) -> LeaderSave | None:
+        return next((each for each in self._ledger.snapshots() if each.sequence == sequence and each.is_sound), None)
+
+    def is_at_hand(self, snapshot: LeaderSave, since: float) -> bool:
+        """Whether each part is sealed on a host that has called since then."""
+        barrier, has_called = snapshot.barrier, self._membership.has_called
+        return barrier.is_complete and all(
+            any(
+                part.sealed_for[each] == barrier.plan_digest() and has_called(each.agent, since)
+                for each in barrier.able_holders(part)
+            )
+            for part in barrier.parts.values()
+        )
+
+    def being_read(self) -> list[LeaderSave]:
+        pinned = {each.sequence for each in rules.pinned_snapshots(self._ledger.run, self._ledger.record)}
+        return [each for each in self._ledger.snapshots() if each.sequence in pinned and each.is_sound]
+
+    @contextlib.contextmanager
+    def offering(self, snapshot: LeaderSave) -> Iterator[Held]:
+        """Keep the snapshot until the record has its pin."""
+        record, digest, sequence = self._ledger.record, snapshot.barrier.plan_digest(), snapshot.sequence
+        name = hashlib.blake2b(f"{record.roster} {sequence}".encode() + digest, digest_size=7).digest()
+        serial = HELD_SERIALS + int.from_bytes(name)
+        self._offered.append(sequence)
+        try:
+            yield Held(serial, snapshot.attempt.step, record.world_size, record.epoch, sequence, digest)
+        finally:
+            self._offered.remove(sequence)
+
+    def spare(self, needless: list[LeaderSave]) -> list[LeaderSave]:
+        """Return those of the snapshots that the job no longer needs which no restore gets to keep either."""
+        ledger, run, record = self._ledger, self._ledger.run, self._ledger.record
+        if self._loan and self._loan.snapshot.attempt not in ledger.live:
+            self._loan = None
+        if not needless:
+            return needless
+        wanted = {*self._offered, *(each.sequence for each in rules.wanted_snapshots(run, record))}
+        lent = [each for each in needless if each.sequence in wanted and each.is_sound and not each.stopping_agents]
+        lasting = (each for each in ledger.live.values() if each.outcome or not each.is_snapshot)
+        needed = [each for each in lasting if each not in needless or ledger.is_open(each)]
+        has_room = len(needed) + 1 < ARENAS or bool(self._membership.departed)
+        return [each for each in needless if not (has_room and each in lent[-1:])]
+
+    async def loan(self, held: Held) -> Loan:
+        """A new leader can make the manifest only once the hosts have sent their layouts again."""
+        async with self._planning:
+            snapshot = self.find(held.sequence)
+            plan = snapshot and await self._planner.plan(snapshot, self._ledger.live.values())
+            if not (snapshot and plan and plan.digest == held.plan_digest):
+                raise UnavailableError(f"Some host that holds the snapshot of step {held.step} does not answer.")
+            if not (self._loan and self._loan.snapshot is snapshot and self._loan.plan is plan):
+                self._loan = Loan(snapshot, plan, self._membership)
+            return self._loan

@@ -1,0 +1,158 @@
+"""Answers a launch's restores with pins, and settles those that read a snapshot from the hosts' memory.
+
+Such a pin is tentative, and no rank returns while it is. It ends in one of three ways, each a single change to the
+run's record: it is settled, it is refused on all ranks, or it goes into a new round with something else to read. So no
+two ranks can return different steps, whoever leads.
+"""
+
+import contextlib
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+from shardline.coordinator.launch.choice import Choice, Offer, Otherwise
+from shardline.coordinator.launch.rescue import Launches
+from shardline.coordinator.launch.saves import Saves
+from shardline.coordinator.records import rules
+from shardline.errors import RefusedError, UnavailableError
+from shardline.format.records import Held, Launch, Pin, Run, Want
+from shardline.limits import LOST_HOST_SECONDS
+from shardline.plan.ranks import name_ranks
+from shardline.protocol.coordinator_api import HostStatus
+from shardline.runtime import clock
+
+_ROUNDS_MAX = 2
+"""A restore that has lost this many snapshots takes the latest commit, which nothing can take from it."""
+
+
+class _Asked(NamedTuple):
+    step: int | None
+    """None asks for the latest."""
+    rewinds: bool
+    want: Want
+
+
+class Restores:
+    def __init__(self, saves: Saves, launches: Launches, hindrance: Callable[[], str]) -> None:
+        """`hindrance` says why the record cannot change, if so."""
+        self._saves, self._ledger, self._membership = saves, saves.ledger, saves.membership
+        self._launches = launches
+        self._why_no_change = hindrance
+        self._asked: dict[int, _Asked] = {}
+        """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
+        self._choices: dict[int, Choice] = {}
+        """By number, for the restores that wait."""
+        self._awaits_voters = False
+
+    @property
+    def is_waiting(self) -> bool:
+        return bool(self._choices or self._why_restores_wait())
+
+    @property
+    def hindrance(self) -> str:
+        return next((each.rescue.hindrance for each in self._choices.values() if each.rescue.hindrance), "")
+
+    def hear(self, host_status: HostStatus) -> None:
+        for number, step in host_status.restores.items():
+            rewinds, want = number in host_status.rewinds, host_status.wants.get(number, "commit")
+            self._asked.setdefault(number, _Asked(step, rewinds, "commit" if rewinds or step is not None else want))
+
+    async def advance(self) -> None:
+        """Without a majority, no pin begins. Afterwards the hosts ask anew, so a rewind that gave up never happens."""
+        did_await, self._awaits_voters = self._awaits_voters, bool(self._why_restores_wait())
+        if did_await and not self._awaits_voters:
+            self._asked, self._choices = {}, {}
+            self._saves.missing.summons += 1
+        if self._awaits_voters:
+            return
+        with contextlib.suppress(UnavailableError):
+            while self._asked and await self._answer(min(self._asked)):
+                pass
+            for pin in self._tentative():
+                await self._follow(pin)
+        needed = {*self._asked, *(pin.number for pin in self._tentative())}
+        self._choices = {number: choice for number, choice in self._choices.items() if number in needed}
+
+    @property
+    def _launch(self) -> Launch | None:
+        return rules.find_launch(self._ledger.run, self._ledger.launch.token)
+
+    def _tentative(self) -> list[Pin]:
+        return [pin for pin in self._ledger.record.pins if pin.is_tentative]
+
+    def _why_restores_wait(self) -> str:
+        return self._why_no_change() if self._asked or self._tentative() or not self._launch else ""
+
+    async def _answer(self, number: int) -> bool:
+        """Pin the restore and return True, unless it must wait for the work that other launches had in flight."""
+        launch, asked, first = self._launch, self._asked[number], self._membership.members.get(0)
+        is_known = launch is None or (number < launch.restores and number not in launch.unasked)
+        is_late = launch is not None and number < launch.restores and asked.want != "held"
+        if is_known or is_late or asked.rewinds or (first and not first.awaits_rescue):
+            found: Offer | Otherwise = Otherwise.COMMIT
+        elif (found := self._look(number, asked.want, asked.step)) is Otherwise.WAIT:
+            return False
+        token, overwrite = self._ledger.launch.token, self._membership.may_overwrite()
+
+        def pin(held: Held | None, warning: str, refusal: str, run: Run) -> None:
+            rules.pin_restore(run, token, number, asked.step, asked.rewinds, overwrite, refusal, asked.want, held)
+            rules.warn_restore(run, token, number, warning)
+
+        try:
+            await self._record(number, found, lambda held, warning, run: pin(held, warning, "", run))
+        except RefusedError as error:  # The refusal is the answer for every rank, however late it asks.
+            await self._ledger.update(partial(pin, None, "", str(error)))
+        del self._asked[number]
+        if not is_known and (asked.want != "early" or found is Otherwise.COMMIT):
+            self._choices.pop(number, None)
+        return True
+
+    async def _follow(self, pin: Pin) -> None:
+        """By default a restore ends as if it had waited for the rescue first. With "held" it ends once all have read."""
+        token, number = self._ledger.launch.token, pin.number
+        if pin.want == "early":
+            if (found := self._look(number, "commit", None)) is not Otherwise.COMMIT:
+                return
+        elif (refusal := self._verdict_of_ranks(pin)) is not None:
+            return await self._ledger.update(lambda run: rules.settle_pin(run, token, number, refusal), True)
+        elif self._is_still_held(pin):
+            self._choices.pop(number, None)
+            return
+        elif (found := self._look(number, "held" if pin.round + 1 < _ROUNDS_MAX else "commit", None)) is Otherwise.WAIT:
+            return
+        await self._record(number, found, lambda held, warning, run: rules.pin_anew(run, token, number, held, warning))
+        self._choices.pop(number, None)
+
+    def _look(self, number: int, want: Want, step: int | None) -> Offer | Otherwise:
+        if number not in self._choices:
+            self._choices[number] = Choice(self._launches, self._saves, want, step, clock.now())
+        return self._choices[number].look(clock.now())
+
+    async def _record(
+        self, number: int, found: Offer | Otherwise, rule: Callable[[Held | None, str, Run], None]
+    ) -> None:
+        warning = self._choices[number].warning if number in self._choices else ""
+        is_lent = isinstance(found, Offer)
+        with found.lender.lending.offering(found.snapshot) if is_lent else contextlib.nullcontext() as held:  # type: ignore[union-attr]
+            await self._ledger.update(partial(rule, held, warning), caller_repeats=True)
+
+    def _verdict_of_ranks(self, pin: Pin) -> str | None:
+        """Return "" once all ranks have their bytes, or why all must raise. Return None while some still read."""
+        members = self._membership.members
+        lacking = [each for each in members.values() if each.has_read != (pin.number, pin.round)]
+        gone = [each.rank for each in lacking if each.restores_done > pin.number or (each.left and not each.has_hung_up)]
+        if gone and pin.held:
+            return (
+                f"The restore of the snapshot of step {pin.held.step} has ended on {name_ranks(gone)} without its "
+                "bytes, so no rank returns it."
+            )
+        return None if lacking or len(members) < self._ledger.record.world_size else ""
+
+    def _is_still_held(self, pin: Pin) -> bool:
+        assert pin.held
+        for saves in (each for each in self._launches().values() if each.ledger.record.epoch == pin.held.epoch):
+            if snapshot := saves.lending.find(pin.held.sequence):
+                barrier = snapshot.barrier
+                is_replanned = barrier.is_complete and barrier.plan_digest() != pin.held.plan_digest
+                return not (is_replanned or barrier.silent_ranks(clock.now(), LOST_HOST_SECONDS))
+        return False
