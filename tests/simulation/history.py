@@ -109,6 +109,8 @@ class Restore:
     has_found_nothing: bool = False
     """Whether it has raised because its step is not there."""
     has_raised: bool = False
+    is_held: bool = False
+    """Whether it has asked for "held", and so may return a snapshot that is not committed."""
 
 
 @dataclass
@@ -202,9 +204,9 @@ class History:
         # A version is known to be committed once a rank has heard so, or a restore has read it.
         known = {version: version.confirmed for version in self.committed()}
         for restore in returned:
-            if restore.version:
+            if restore.version and not restore.is_held:
                 known[restore.version] = min(restore.ended, known.get(restore.version, math.inf))
-        for version, since in known.items():
+        for version, since in [*known.items(), *((each.version, each.ended) for each in returned if each.version)]:
             if version.earliest_commit > since:
                 yield "final outcome", f"{version} is visible, though a rank left it out or heard that it was not saved"
 
@@ -258,6 +260,8 @@ def _check_freshness(restore: Restore, asked: float, writes: list[_Write]) -> It
         if each.what is version or (isinstance(each.what, Rewind) and version and each.step == version.step)
         if each.earliest < restore.ended
     ]
+    if restore.is_held and version:  # a snapshot is the newest from when it is whole, which is before any rank hears so
+        causes += [call.heard for call in version.calls if call.is_snapshot and call.status not in ("failed", "skipped")]
     for later in writes:
         if later.what is not version and later.latest < asked and all(cause < later.earliest for cause in causes):
             yield "stale restore", f"restore {restore.number} of {restore.launch} got {version}, not {later.what}"

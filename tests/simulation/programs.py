@@ -60,6 +60,8 @@ class Action:
     """The rank that closes in place of this call, as one does whose share of the data has run out."""
     step: int | None = None
     """For a restore by name. The first rank to get there chooses it for all."""
+    is_held: bool = False
+    """For a "restore", whether it asks for "held"."""
 
 
 @dataclass
@@ -281,6 +283,7 @@ class Job:
         if action.verb != "restore" and action.step is None:
             action.step = cluster.random.choice([each.step for each in history.committed(launch.run)[-3:]] or [1])
         restore = Restore(launch, worker.protocol.member.restores_done, action.step, cluster.loop.now)
+        restore.is_held = action.is_held and action.verb == "restore"
         history.restores.append(restore)
 
         def stop() -> None:
@@ -292,9 +295,9 @@ class Job:
             rank.rewound = restore.number + 1
             rewind = history.note_rewind(launch, restore.number, action.step or 0, cluster.loop.now)
         state = self._state(self._axes[1], rank, 0)
-        cluster.note(f"{action.verb} {action.step or 'latest'}")
+        cluster.note(f"{action.verb} {action.step or ('held' if restore.is_held else 'latest')}")
         try:
-            step = await worker.restore(state, action.step, action.verb == "rewind")
+            step = await worker.restore(state, action.step, action.verb == "rewind", "held" if restore.is_held else "early")
         except errors.ShardlineError as error:
             restore.has_raised, restore.has_found_nothing = True, isinstance(error, errors.NotFoundError)
             detail = f"restore {restore.number} of {launch} raised {error!r}"
@@ -359,6 +362,7 @@ class Scheduler:
                 case "evaluator" | "forgets read_only" as visitor:
                     program.actions = [Action(random.choice(["restore", "restore", "restore older"]))]
                     program.read_only = visitor == "evaluator"
+                    program.actions[0].is_held = self._has_snapshots and random.random() < 0.6
                 case "forgets restore":
                     program.actions, program.first_step = program.actions[1:5], random.choice([0, 0, 100])
                 case "old name" if admitted := [job.launch for job in self.jobs if job.launch.admitted < math.inf]:
@@ -404,6 +408,8 @@ class Scheduler:
                 action,
                 *(Action("snapshot", pause, random.random() < waits) for _ in range(random.randrange(4))),
             ]
+        for action in actions:
+            action.is_held = random.random() < 0.5
         program.actions, program.mirror = actions, random.random() < 0.8
         program.commit_every, program.uses_all_hosts = random.choice([0.01, 1, 4, 1200]), random.random() < 0.5
         return program

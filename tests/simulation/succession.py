@@ -18,6 +18,8 @@ class Succession:
         self._pinned: dict[tuple[Launch | None, int], tuple[int, int | None]] = {}
         self._committed: defaultdict[Launch | None, list[tuple[int, int | None]]] = defaultdict(list)
         """Both have serials and steps. A restore that found nothing has serial 0 and no step."""
+        self._snapshots: dict[tuple[Launch | None, int], tuple[int, int]] = {}
+        """The epoch and sequence of each that was pinned. It counts as the commit before it, until it has its own."""
         self._accepted: set[Launch] = set()
 
     def follow(self, before: Run, run: Run) -> Iterator[str]:
@@ -27,6 +29,10 @@ class Succession:
             for pin in record.pins:
                 found = pin.checkpoint
                 self._pinned[launch, pin.number] = (found.serial, found.step) if found else (0, None)
+                if pin.held:
+                    self._snapshots[launch, pin.number] = pin.held.epoch, pin.held.sequence
+                if pin.held and not found:
+                    self._pinned[launch, pin.number] = pin.point.serial, pin.held.step
             if launch and (record.open or record.is_accepted) and launch not in self._accepted:
                 self._accepted.add(launch)
                 step = record.open.attempt.step if record.open else self._highest_step(launch)
@@ -36,7 +42,11 @@ class Succession:
             latest, writer = run.checkpoints[-1], self._launch(run, run.writer_epoch)
             self._latest[run.name].append((latest.serial, writer if latest in before.checkpoints else "commit"))
             if latest not in before.checkpoints:
-                self._committed[writer].append((latest.serial, latest.step))
+                self._committed[self._launch(run, latest.epoch)].append((latest.serial, latest.step))
+                made = [(each.epoch, each.committed_sequence) for each in run.launches if each.epoch == latest.epoch]
+                for (launch, number), snapshot in self._snapshots.items():
+                    if launch and launch.run == run.name and snapshot in made:
+                        self._pinned[launch, number] = latest.serial, latest.step
 
     def start_over(self, run: Run) -> None:
         """The catalog was lost or recovered, so the account of what came before the run's latest step is void."""

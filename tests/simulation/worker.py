@@ -12,7 +12,7 @@ import msgspec
 
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import NotFoundError, ShardlineError, UnavailableError
-from shardline.format.records import Attempt, SaveOutcome
+from shardline.format.records import Attempt, Pin, SaveOutcome, Want
 from shardline.format.tables import pack_layout
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
@@ -140,25 +140,38 @@ class Worker:
         if closing := self.protocol.begin_closing():
             await self._news.until(lambda: closing._is_over.is_set, seconds)
 
-    async def restore(self, state: State, step: int | None, rewind: bool) -> int | None:
+    async def restore(self, state: State, step: int | None, rewind: bool, want: Want = "early") -> int | None:
         number, member, restored = self.protocol.begin_restore(), self.protocol.member, None
+        want = "commit" if want == "early" and (step is not None or rewind or member.read_only) else want
         try:
-            resolve = partial(api.Resolve, number=number, step=step, rewind=rewind)
+            resolve = partial(api.Resolve, number=number, step=step, rewind=rewind, want=want)
             pin = (await self._ask(resolve, api.Resolved)).pin
+            while pin.source and (read := await self._read(state, pin)).round != pin.round:
+                self._cluster.note(f"falls back from step {pin.source.step}")
+                pin = read
+            pin = read if pin.source else pin
             if pin.warning:
                 self._cluster.note(pin.warning)
-            if found := pin.checkpoint:
-                filling = RestoreTarget(state, member.rank, member.world_size, found.world_size)
-                layout = pack_layout(filling.layout)
-                read = partial(api.Read, number=number, serial=found.serial, layout=layout, timeout=self._timeout)
-                filling.end(await self._ask(partial(read, copied=filling.copied), api.BlocksCopied, filling))
-                filling.finish()
-            elif step is not None:
+            if step is not None and not pin.source:
                 raise NotFoundError(f"The run has no committed step {step}.")
             restored = pin
         finally:
             self.protocol.end_restore(restored)
-        return found.step if found else None
+        return pin.source.step if pin.source else None
+
+    async def _read(self, state: State, pin: Pin) -> Pin:
+        """Return the pin as it stands afterwards. The state is filled unless that is of a later round."""
+        member, found = self.protocol.member, pin.source
+        assert found
+        filling = RestoreTarget(state, member.rank, member.world_size, found.world_size)
+        layout, named = pack_layout(filling.layout), {"number": pin.number, "round": pin.round}
+        read = partial(api.Read, serial=found.serial, layout=layout, timeout=self._timeout, **named)
+        ending = await self._ask(partial(read, copied=filling.copied), api.BlocksCopied | api.Resolved, filling)
+        if isinstance(ending, api.Resolved):
+            return ending.pin
+        filling.end(ending)
+        filling.finish()
+        return (await self._ask(partial(api.Settle, **named), api.Resolved)).pin if pin.is_tentative else pin
 
     async def _ask(self, make: Callable[[int], api.Ask], kind: type[C], filling: RestoreTarget | None = None) -> C:
         self._calls += 1

@@ -10,6 +10,7 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 from unittest import mock
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -18,7 +19,8 @@ from proxy import PUT, before_nodes, holding
 from trainer import Trainer
 
 from shardline.agent.save import warm_cache as keeper_module
-from shardline.agent.save.warm_cache import StagedSegment, WarmCache
+from shardline.agent.save.sealed import InMemory, SealedPart
+from shardline.agent.save.warm_cache import WarmCache
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of
 from shardline.protocol.coordinator_api import LaunchId
@@ -177,20 +179,20 @@ def test_it_waits_for_an_agent_that_needs_some_seconds_to_free_that(cluster: Clu
 
 
 def kept_save() -> tuple[WarmCache, Arena, Segment]:
-    warm_cache, arena, segment = WarmCache(), Arena.create("test", 200_000), Segment(1, 100_000, 1, 1)
+    warm_cache, arena, segment = WarmCache(), Arena.create("test", 200_000), Segment(1, 100_000, 1, 1, seal=7)
     arena.view[: segment.size] = random.randbytes(segment.size)
-    staged = StagedSegment(spans_of(arena.view[: segment.size]), np.zeros(2, np.uint64))
-    warm_cache.keep(LAUNCH, SAVE, [arena], {segment: staged})
+    seal = SimpleNamespace(id=segment.seal, size=segment.size)
+    warm_cache.keep(LAUNCH, SAVE, SealedPart(seal, InMemory.end_to_end(arena, segment.size), np.zeros(2, np.uint64)))
     return warm_cache, arena, segment
 
 
 def test_a_copy_that_begins_in_the_middle_of_a_read_voids_it(monkeypatch: pytest.MonkeyPatch) -> None:
     warm_cache, arena, segment = kept_save()
     out = memoryview(bytearray(segment.size))
-    assert asyncio.run(warm_cache.read(SAVE, segment, [0, 1], out))
+    assert asyncio.run(warm_cache.read(segment, [0, 1], out))
     assert out == arena.view[: segment.size]
     monkeypatch.setattr(keeper_module, "gather", lambda *_: arena.begin_overwriting())
-    assert asyncio.run(warm_cache.read(SAVE, segment, [0, 1], out)) is None
+    assert asyncio.run(warm_cache.read(segment, [0, 1], out)) is None
 
 
 @pytest.mark.parametrize(("seconds", "available"), [(0, 1 << 40), (PATIENCE, 300_000)], ids=["old", "short of memory"])
