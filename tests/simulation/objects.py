@@ -83,8 +83,11 @@ class FakeObjects:
 
         return await self._ask("create", effect, self.write_error or self._bucket.write_error)
 
-    async def put(self, name, content):
-        data = b"".join([bytes(piece) async for piece in content()])
+    async def put(self, name, sizes, fill):
+        pieces = [bytearray(size) for size in sizes]
+        for number, piece in enumerate(pieces):
+            await fill(number, memoryview(piece))
+        data = b"".join(pieces)
         await self._ask("put", lambda: self._bucket.write(name, data), self.write_error or self._bucket.write_error)
 
     async def get(self, name):
@@ -112,6 +115,9 @@ class FakeObjects:
             self._bucket.random.shuffle(names)
             some, names = names[len(names) // 2 :], names[: len(names) // 2]
             await self._ask("delete", lambda some=some: self._bucket.remove(some), self.write_error)
+
+    async def abort_uploads(self, folder, is_dead):
+        pass
 
     async def _ask(self, verb, effect, error=None):
         bucket, answers = self._bucket, []
