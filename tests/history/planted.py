@@ -17,17 +17,8 @@ class Bug(NamedTuple):
     """Edits to other files, without which the bug would only make the store hang."""
 
 
-_STORED = "kept.segments[segment].checksums[list(blocks)].tobytes()"
-_FRESH = "_checksum_anew(segment, kept.segments[segment].spans)[list(blocks)].tobytes()"
-_CHECKSUM_ANEW = {
-    "class WarmCache:": """def _checksum_anew(segment, spans):
-    from shardline.format.segments import checksums_in, encode
-    fragments = [memoryview(bytearray(segment.fragment_size)) for _ in range(segment.width)]
-    encode(segment, spans, fragments)
-    return checksums_in(segment, fragments[0])
-
-class WarmCache:"""
-}
+_STORED = "checksums[list(blocks)].tobytes()"
+_FRESH = "(await part.checksum(start, span.size))[[each - blocks[0] for each in blocks]].tobytes()"
 
 BUGS = {
     "no-fencing": Bug(
@@ -62,14 +53,13 @@ BUGS = {
     "overwritten-memory": Bug(
         "bytes",
         "agent/save/warm_cache.py",
-        _CHECKSUM_ANEW
-        | {
-            " and kept.is_unchanged": "",
-            "if kept.is_unchanged and not": "if not",
-            "if kept.is_unchanged else None": f"if kept.is_unchanged else {_FRESH}",
+        {
+            "not any(part.content.is_overwritten for part in self.parts)": "True",
+            " and not part.content.is_overwritten": "",
+            "return None if content.is_overwritten": f"return {_FRESH} if content.is_overwritten",
         },
     ),
-    "rotten-memory": Bug("bytes", "agent/save/warm_cache.py", _CHECKSUM_ANEW | {_STORED: _FRESH}),
+    "rotten-memory": Bug("bytes", "agent/save/warm_cache.py", {_STORED: _FRESH}),
     "blend-after-rollback": Bug("final", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}),
     "restore-leaves-partial-save": Bug(
         "rollback", "agent/calls.py", {"not launch.has_unaccepted_save(worker, request.number)": "True"}

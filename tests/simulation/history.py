@@ -261,7 +261,9 @@ def _check_freshness(restore: Restore, asked: float, writes: list[_Write]) -> It
         if each.earliest < restore.ended
     ]
     if restore.is_held and version:  # a snapshot is the newest from when it is whole, which is before any rank hears so
-        causes += [call.heard for call in version.calls if call.is_snapshot and call.status not in ("failed", "skipped")]
+        causes += [
+            call.heard for call in version.calls if call.is_snapshot and call.status not in ("failed", "skipped")
+        ]
     for later in writes:
         if later.what is not version and later.latest < asked and all(cause < later.earliest for cause in causes):
             yield "stale restore", f"restore {restore.number} of {restore.launch} got {version}, not {later.what}"

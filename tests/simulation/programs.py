@@ -297,7 +297,9 @@ class Job:
         state = self._state(self._axes[1], rank, 0)
         cluster.note(f"{action.verb} {action.step or ('held' if restore.is_held else 'latest')}")
         try:
-            step = await worker.restore(state, action.step, action.verb == "rewind", "held" if restore.is_held else "early")
+            step = await worker.restore(
+                state, action.step, action.verb == "rewind", "held" if restore.is_held else "early"
+            )
         except errors.ShardlineError as error:
             restore.has_raised, restore.has_found_nothing = True, isinstance(error, errors.NotFoundError)
             detail = f"restore {restore.number} of {launch} raised {error!r}"

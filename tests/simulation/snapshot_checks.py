@@ -6,6 +6,7 @@ docs/simulator.md lists the promises. The excuses rest on the faults that were r
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 from shardline.agent.launch import HostLaunch
@@ -47,7 +48,7 @@ def bytes_held_on(cluster: Cluster, host: str, run: str) -> int:
     saves = [each.saves for each in launches_on(cluster, host) if each.id.run == run]
     own = [arena for each in saves for part in each.own.values() for arena in part.arenas]
     in_cache = (kept for save, kept in agent._context.warm_cache._kept.items() if save.run == run and saves)
-    cached = [arena for kept in in_cache for arena in kept.generations]
+    cached = [arena for kept in in_cache for arena in kept.arenas]
     return sum(arena.capacity for arena in {*own, *cached}) + sum(each.mirrors.size for each in saves)
 
 
@@ -104,6 +105,10 @@ class SnapshotChecks:
         self.catalog_lost_at = -math.inf
         self._cluster, self._history = cluster, history
         self._fenced: dict[Launch, float] = {}
+        self._adopted: dict[Launch, Version] = {}
+        """For a fenced launch, its snapshot that the job has restored from memory, and so has not moved on from."""
+        self._adoptions: dict[tuple[Launch, Launch, int], Version] = {}
+        """The same by the launch and number of each later restore, as it was when that was last pinned."""
         self._flushed: dict[str, float] = {}
         """By run, when an operator last asked for a flush."""
         self._unreachable = defaultdict[str, list[_Sample]](list)
@@ -129,6 +134,13 @@ class SnapshotChecks:
                 continue
             if before.writer_epoch == record.epoch != run.writer_epoch:
                 self._fenced.setdefault(launch, now)
+            if record.epoch == run.writer_epoch != before.writer_epoch:
+                self._note_adoption(launch)
+            for pin in record.pins:
+                self._adoptions = {
+                    key: each for key, each in self._adoptions.items() if key[1:] != (launch, pin.number)
+                }
+                self._adoptions |= {(old, launch, pin.number): each for old, each in self._adopted.items()}
             latest, outcome = run.checkpoints[-1:], record.last_snapshot_commit or record.last_commit
             if outcome and latest and latest[0].epoch == record.epoch and latest[0] not in before.checkpoints:
                 self._history.commits.append(Commit(launch, outcome.attempt, now, latest[0].is_rescue))
@@ -140,6 +152,36 @@ class SnapshotChecks:
                 most = max(each.keep_last for _, each in [*run.earlier_retentions, (0, run.retention)])
                 if len(rescued) > most + 1:  # a rewind may rank the latest below the others
                     self._violate("retention", f"{run.name} keeps {len(rescued)} rescued commits")
+
+    def _note_adoption(self, heir: Launch) -> None:
+        """A launch that takes the run over without a snapshot from memory moves on from all that were adopted."""
+        versions = [
+            each
+            for each in self._restored_from_memory(heir.job)
+            if each.launch not in self._fenced
+            or self._fenced[each.launch] == self._cluster.loop.now
+            or each.launch in self._adopted
+        ]
+        parent = max(versions, key=lambda each: each.number, default=None)
+        for old in [each for each in self._adopted if each.run == heir.run]:
+            if parent is None or old.started > parent.launch.started:
+                del self._adopted[old]
+        if parent:
+            self._adopted[parent.launch] = parent
+
+    def _restored_from_memory(self, job: Launch | None = None) -> list[Version]:
+        restores = (each for each in self._history.restores if each.is_held and job in (None, each.launch.job))
+        return [each.version for each in restores if each.version and each.version.launch is not job]
+
+    def _is_adopted(self, commit: Commit, own: list[SaveCall]) -> bool:
+        """The snapshot itself may commit behind a fence, and so may an earlier one if that has never been held."""
+        for version in (each for each in self._restored_from_memory() if each.launch is commit.launch):
+            is_held = all(call.status == "held" for call in version.calls)
+            if any(call.attempt == commit.attempt for call in version.calls) or (
+                not is_held and min(call.began for call in own) < version.calls[0].began
+            ):
+                return True
+        return False
 
     def _check_cause(self, launch: Launch, attempt: Attempt) -> None:
         """No timer may commit a snapshot from before the launch's last restore, so it needs another cause."""
@@ -179,8 +221,8 @@ class SnapshotChecks:
             if commit.attempt.is_snapshot:
                 self._check_commit(commit, own, calls)
         for restore in self._first_calls():
-            for launch in (each for each in calls if each.run == restore.launch.run and each.failed < restore.began):
-                if launch is not restore.launch:
+            for launch in (each for each in calls if each.run == restore.launch.run):
+                if launch is not restore.launch and (launch.failed < restore.began or restore.is_held):
                     self._check_resumption(restore, launch, calls[launch])
 
     def _check_held(self, version: Version, call: SaveCall) -> None:
@@ -206,7 +248,9 @@ class SnapshotChecks:
         for newer in (each for each in calls if each.run == launch.run and launch.job.admitted < each.job.started):
             for version, call in calls[newer]:
                 is_after = call.status in _WHOLE and call.heard < commit.time
-                if is_after and not self._was_catalog_lost(newer.started, commit.time):
+                if is_after and not (
+                    self._is_adopted(commit, own) or self._was_catalog_lost(newer.started, commit.time)
+                ):
                     self._violate("fence", f"{what} after {version} was {call.status}")
 
     def _first_calls(self) -> Iterator[Restore]:
@@ -214,20 +258,22 @@ class SnapshotChecks:
         by_number = defaultdict[tuple[Launch, int], list[Restore]](list)
         for restore in self._history.restores:
             by_number[restore.launch, restore.number].append(restore)
-        for (launch, number), calls in by_number.items():
+        for calls in by_number.values():
             first = min(calls, key=lambda each: each.ended)
             if first.asked_step is None and first.ended < math.inf:
-                yield Restore(launch, number, None, min(each.began for each in calls), first.ended, first.version)
+                yield replace(first, began=min(each.began for each in calls))
 
     def _check_resumption(self, restore: Restore, old: Launch, calls: list[tuple[Version, SaveCall]]) -> None:
         """The fifth promise. A snapshot that is only staged must be resumed from too, as long as no host is lost."""
         if self._fenced.get(old, math.inf) < restore.ended:
-            return
+            if (adopted := self._still_adopted(old, restore)) is None:
+                return
+            calls = [each for each in calls if each[0] is adopted]
         rewinds = [each.number for each in self._history.rewinds if each.launch is old and each.began < restore.ended]
         heard = [
             each for each in calls if each[1].heard < restore.began and each[0].restores > max(rewinds, default=-1)
         ]
-        for status in _WHOLE:
+        for status in _WHOLE[:1] if restore.is_held else _WHOLE:
             if not (whole := [each for each in heard if each[1].status == status]):
                 continue
             version, call = max(whole, key=lambda each: each[1].began)
@@ -239,6 +285,22 @@ class SnapshotChecks:
                     f"{version} was {status}, and restore {restore.number} of {restore.launch} got {restore.version}"
                 )
                 self._violate("fifth promise", detail)
+
+    def _still_adopted(self, old: Launch, restore: Restore) -> Version | None:
+        """The snapshot must be found again until a newer launch has one of its own, or somebody rewinds."""
+        since, adopted = self._fenced[old], self._adoptions.get((old, restore.launch, restore.number))
+        newer = (each for each in self._history.versions.values() if each.launch.run == old.run)
+        newer = [each for each in newer if each.launch.started > old.started]
+        has_moved_on = restore.version in newer or any(
+            call.status in (*_WHOLE, "committed") and call.heard < restore.ended and call.heard > since
+            for each in newer
+            for call in each.calls
+        )
+        is_rewound = any(
+            each.run == old.run and each.began < restore.ended and each.ended > since for each in self._history.rewinds
+        )
+        self.checked["restored after an adoption"] += bool(adopted and not (has_moved_on or is_rewound))
+        return None if has_moved_on or is_rewound else adopted
 
     def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
@@ -253,11 +315,17 @@ class SnapshotChecks:
         is_kept = self._kept_until.get((old.run, version.step), -math.inf) >= began
         is_kept = is_kept and any(f"An operator has kept step {version.step} " in text for text in said)
         unable_seconds = _SAMPLE_SECONDS * len(_between(self._cannot_commit, began, restore.ended))
+        is_taken_back = restore.is_held and old.failed > restore.began and self._was_taken_back(restore)
         return (
-            cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
+            cluster.excuses("a live job took its snapshot back from a reader", is_taken_back)
+            or cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
             or cluster.excuses("snapshot would replace a kept step", is_kept)
             or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
         )
+
+    def _was_taken_back(self, restore: Restore) -> bool:
+        said = (text for time, _, text in self._cluster.trace if restore.began <= time <= restore.ended)
+        return any("lost or taken back" in text for text in said)
 
     def _was_out_of_reach(self, host: str, old: Launch, restore: Restore) -> bool:
         """Only a restore or an agent that must stop may give up a silent host, and only while it reaches the store."""

@@ -78,7 +78,9 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
         if trouble := _passing_trouble(launch):
             call.still_waiting(trouble)
     pin = _require_pin(launch, worker, request.number)
-    ours, theirs = ("held" if want == "held" else step for want, step in ((request.want, request.step), (pin.want, pin.asked_step)))
+    ours, theirs = (
+        "held" if want == "held" else step for want, step in ((request.want, request.step), (pin.want, pin.asked_step))
+    )
     if (theirs, pin.is_rewind) != (ours, request.rewind):
         raise InvalidInputError(
             f"Rank {worker.member.rank} asks to restore step={ours!r}, rewind={request.rewind}, but another "
@@ -115,6 +117,8 @@ async def unless_pinned_anew(
             if launch.view and launch.view.awaits_upload and not (launch.trouble or launch.view.hindrance):
                 call.still_waiting(None)
 
+    if not SaveId(launch.id.run, request.serial).is_held:
+        return await reading
     tasks = asyncio.create_task(reading), asyncio.create_task(watch())
     try:
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

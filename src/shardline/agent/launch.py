@@ -247,6 +247,7 @@ class HostLaunch:
             forgotten_until=self._forgotten_until,
             restores={number: each.step for number, each in restores.items()},
             rewinds={number for number, each in restores.items() if each.rewind},
+            wants={number: each.want for number, each in restores.items()},
             layouts=layouts,
             asks_who_is_absent=self._asks_who_is_absent,
             host=self._context.host[:NAME_LENGTH_MAX],

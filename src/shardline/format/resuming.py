@@ -28,6 +28,10 @@ def why_not_continuing(run: str, step: int, points: Collection[ResumePoint]) -> 
         cause = f"This job has resumed from step {min(each.step for each in fresh)}, which is higher."
     else:
         point = max(points, key=lambda each: each.serial)
-        since = f"step {point.step}, which this job resumed from, was its latest" if point.serial or point.epoch else "it was empty"
+        since = (
+            f"step {point.step}, which this job resumed from, was its latest"
+            if point.serial or point.epoch
+            else "it was empty"
+        )
         cause = f"The run has had {STALE_COMMITS} or more commits, or somebody else's rewind, since {since}."
     return f"Step {step} would not continue run {run!r}. {cause} {_REMEDY}"

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from shardline.format.records import Attempt, Natural, Pin, ResumePoint, SaveOutcome
+from shardline.format.records import Attempt, Natural, Pin, ResumePoint, SaveOutcome, Want
 from shardline.plan.boxes import Tensor
 from shardline.protocol.coordinator_api import (
     CommitFailure,
@@ -123,6 +123,14 @@ class Resolve(Ask):
     number: int
     step: int | None
     rewind: bool = False
+    want: Want = "commit"
+
+
+class Settle(Ask):
+    """The worker has the bytes of a tentative pin. Answered by `Resolved` once that is settled or in a later round."""
+
+    number: int
+    round: int
 
 
 class Read(Ask):
@@ -139,6 +147,8 @@ class Read(Ask):
     """
     is_aside: bool = False
     """Whether it is a small read ahead of the restore's main one. Hosts share their blocks only in that one."""
+    round: int = 0
+    """That of the pin. If the ranks fall back meanwhile, the agent answers with `Resolved`."""
 
 
 class AskSteps(Ask):
@@ -147,6 +157,9 @@ class AskSteps(Ask):
 
 class AskContents(Ask):
     serial: int
+    number: int = 0
+    round: int = 0
+    """As in `Read`."""
 
 
 class MakeRoom(Ask):
@@ -288,7 +301,7 @@ class AgentTraffic(Message):
     """By run. Read from a save kept in memory, for peers or for this host."""
 
 
-Question = Join | Resolve | Read | AskSteps | AskContents | MakeRoom
+Question = Join | Resolve | Settle | Read | AskSteps | AskContents | MakeRoom
 FromWorker = (
     GetTraffic
     | Hello

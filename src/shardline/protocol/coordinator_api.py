@@ -19,8 +19,9 @@ from shardline.format.records import (
     SaveId,
     SaveOutcome,
     Step,
+    Want,
 )
-from shardline.format.segments import Segment
+from shardline.format.segments import RandomId, Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
 from shardline.protocol.messages import Failure, Message
@@ -70,6 +71,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """It has left only since its connection failed, so it will call again unless it dies first."""
     awaits_rescue: bool = True
     """False for `verify`, which only looks at what is committed, and so need not wait for another launch's work."""
+    has_read: tuple[int, int] | None = None
+    """The number and round of the last tentative pin whose bytes the worker has, checked."""
     rack: Name = ""
     """As the worker names it, or else its agent."""
     switch: Name = ""
@@ -160,6 +163,8 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """A snapshot's. They come with its `layout_digest`, until the host hears that the snapshot is whole."""
     sealed_for: bytes = b""
     """The digest of the plan, once this host has the whole part sealed, and in its files if it keeps any."""
+    seal: RandomId = 0
+    """The id under which it is sealed."""
 
 
 class SlowHost(msgspec.Struct):
@@ -185,6 +190,8 @@ class HostStatus(Message):
     """The agent's name, for people to read."""
     rewinds: set[Natural] = set()
     """Those of `restores` that also make their step the latest."""
+    wants: dict[Natural, Want] = {}
+    """What each of `restores` may read."""
     agent: int = 0
     """A random number, which tells this agent from one that it has replaced."""
     address: PeerAddress = ""
@@ -336,6 +343,8 @@ class LaunchView(msgspec.Struct):
     """As in the launch's record. It tells a new agent whether the parts that it has found are of this launch."""
     hindrance: str = ""
     """What the restore in `awaits_upload` waits for, unless that is making progress."""
+    adopted: int = 0
+    """As in the launch's record. The fence spares the snapshots up to this sequence."""
     held_back: str = ""
     """A sentence that names the hosts which hold the launch's snapshots back, if any do."""
 
@@ -411,6 +420,19 @@ class Placement(msgspec.Struct, array_like=True):
     """An agent that had the segment in memory a moment ago."""
     is_complete: bool = True
     """False while a node is silent, since that node may hold fragments which are not listed here."""
+    other_address: str = ""
+    """For a snapshot in memory, the second holder of the part."""
+    commit: Natural = 0
+    """For a snapshot in memory, the serial under which the segment is stored by now."""
+
+    @property
+    def in_memory_at(self) -> list[str]:
+        return [each for each in (self.warm_address, self.other_address) if each]
+
+    def stored_as(self, save: SaveId) -> SaveId | None:
+        if not save.is_held:
+            return save
+        return SaveId(save.run, self.commit) if self.commit else None
 
 
 class Placements(Message):
@@ -423,6 +445,7 @@ class RestoreId(msgspec.Struct, frozen=True, array_like=True):
     launch: LaunchId
     number: Natural
     world_size: WorldSize
+    round: Natural = 0
 
 
 class Demand(Message):

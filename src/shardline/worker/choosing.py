@@ -79,7 +79,7 @@ class Chooser:
         if described and self.is_described(step) and not (rewind and step == "held"):
             step, pin = described.step, None if rewind else described.pin
             if described.is_held and not (pin or rewind):
-                step, promised = "held", step
+                step, promised = "held", described.step
         if pin or (described and not described.pin):
             self._described = None
         self.forget_description()

@@ -27,7 +27,6 @@ from shardline.worker.restore import RestoreTarget
 from shardline.worker.state import FlatState, PerRank, State, require_saved_keys
 from shardline.worker.wholes import WholeArrays
 
-
 log = logging.getLogger("shardline")
 
 
@@ -35,7 +34,9 @@ class FallBackError(UnavailableError):
     """The snapshot that was being read is gone. Every rank of the launch gets this error, with the same new pin."""
 
     def __init__(self, lost_step: int, pin: Pin) -> None:
-        super().__init__(f"The snapshot of step {lost_step} was lost or taken back while it was being read. Restore again.")
+        super().__init__(
+            f"The snapshot of step {lost_step} was lost or taken back while it was being read. Restore again."
+        )
         self.pin = pin
 
 
@@ -222,19 +223,21 @@ class Pinned:
     def _take(self, pin: Pin) -> None:
         source = pin.source
         assert source
-        self.pin, self.step, self.world_size, self._serial = pin, source.step, source.world_size, source.serial
+        self.pin: Pin = pin
+        self.step: int = source.step
+        self.world_size: int = source.world_size
+        self._serial = source.serial
         self.report = RestoreReport(self.step)
         """What the last `fill` has passed over."""
 
     def _ask(self, make: Callable[[int], api.Ask]) -> Iterator[tuple[api.Content, SharedMemory | None]]:
-        with contextlib.closing(self._link.ask(make, self._timeout)) as answers:
-            for content, memory in answers:
-                if isinstance(content, api.Resolved):
-                    if content.pin.warning not in ("", self.pin.warning):
-                        log.warning("%s", content.pin.warning)
-                    if content.pin.round != self.pin.round:
-                        raise FallBackError(self.step, content.pin)
-                yield content, memory
+        for content, memory in self._link.ask(make, self._timeout):
+            if isinstance(content, api.Resolved):
+                if content.pin.warning not in ("", self.pin.warning):
+                    log.warning("%s", content.pin.warning)
+                if content.pin.round != self.pin.round:
+                    raise FallBackError(self.step, content.pin)
+            yield content, memory
 
     def _require_nothing_left_over(self, flat: FlatState, saved: Mapping[str, Tensor], missing: list[str]) -> None:
         """After a fall back, an array that this step fills less of would keep bytes of the lost snapshot."""

@@ -9,8 +9,8 @@ import signal
 import threading
 from collections.abc import Iterator
 from pathlib import Path
-from unittest import mock
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -22,7 +22,7 @@ from shardline.agent.save import warm_cache as keeper_module
 from shardline.agent.save.sealed import InMemory, SealedPart
 from shardline.agent.save.warm_cache import WarmCache
 from shardline.format.records import SaveId
-from shardline.format.segments import Segment, spans_of
+from shardline.format.segments import Segment
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.host_channel import Arena, agent_traffic, stop_agent
 from shardline.worker import arenas

@@ -93,7 +93,9 @@ class PeerClient:
     async def close(self) -> None:
         await self._probes.close()
 
-    async def _fetch_checked(self, owner: str, request: GetBlocks, planned: PlannedFetch, out: memoryview, others: Sequence[str]) -> None:
+    async def _fetch_checked(
+        self, owner: str, request: GetBlocks, planned: PlannedFetch, out: memoryview, others: Sequence[str]
+    ) -> None:
         if planned.strips is None:
             placement, blocks = request.segments.find(request.wanted)
             data = out[: placement.segment.plain_size(blocks)]
@@ -126,9 +128,7 @@ class PeerClient:
             last_heard = clock.now()
 
         call = asyncio.create_task(
-            self._context.client.call(
-                owner, request, Served, into=into, silence_seconds=silence, on_heard=heard
-            )
+            self._context.client.call(owner, request, Served, into=into, silence_seconds=silence, on_heard=heard)
         )
         try:
             while not (await asyncio.wait([call], timeout=_LOOK_SECONDS))[0]:

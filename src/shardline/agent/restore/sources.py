@@ -277,7 +277,9 @@ class BlockFetcher:
         """For a snapshot that is not stored, its holders are the last resort too, however many hosts want the runs."""
         (placement, blocks), server = self._segments.find(runs), self._context.peer_server
         try:
-            if placement.stored_as(self._save) or not await server.read_from_holders(self._save, self._segments, runs, out):
+            if placement.stored_as(self._save) or not await server.read_from_holders(
+                self._save, self._segments, runs, out
+            ):
                 await server.read_from_storage(self._save, placement, blocks, out)
         except ShardlineError:
             async with self._locating:  # a fetch that went on meanwhile would use up its tries on the old placements

@@ -230,7 +230,8 @@ class HostSaves:
     def _conclude_decided(self, view: LaunchView, snapshots: bool) -> None:
         outcomes = {outcome.attempt: outcome for outcome in reversed(view.outcomes)}
         for part in self.parts():
-            if part.attempt.is_snapshot == snapshots and (part.attempt in outcomes or view.fenced):
+            is_fenced = view.fenced and not (part.status and part.status.sequence <= view.adopted)
+            if part.attempt.is_snapshot == snapshots and (part.attempt in outcomes or is_fenced):
                 self._conclude(part, outcomes.get(part.attempt) or SaveOutcome(part.attempt, "failed", view.fenced))
 
     def _adopt(self, found: FoundPart) -> None:

@@ -261,4 +261,5 @@ class HostSaveState:
             is_urgent=is_urgent,
             fingerprints=None if self.status else self.fingerprints,
             sealed_for=self.sealed_for,
+            seal=self.sealed.seal.id if self.sealed and self.sealed_for else 0,
         )

@@ -45,6 +45,7 @@ class Part:
     """Each holder's last. A partner keeps repeating that of an earlier upload, which must not hide the owner's."""
     fingerprints: Fingerprints | None = None
     sealed_for: dict[PartHolder, bytes] = field(default_factory=dict)
+    seals: dict[PartHolder, int] = field(default_factory=dict)
     failed_partners: dict[int, list[str]] = field(default_factory=dict)
     """By agent, the addresses to which it could not mirror the part."""
 
@@ -104,6 +105,7 @@ class SaveBarrier:
         if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
             part.holders.add(holder)
             part.fingerprints, part.sealed_for[holder] = save.fingerprints, save.sealed_for
+            part.seals[holder] = save.seal
             if save.failed_partners:
                 part.failed_partners[agent] = save.failed_partners
             if save.report:

@@ -30,7 +30,8 @@ class Choice:
 
     def __init__(self, launches: Launches, own: Saves, want: Want, step: int | None, now: float) -> None:
         record = own.ledger.record
-        self.rescue = Rescue(launches, record.token, step, record.read_only, now)
+        hosts = () if record.read_only else set(own.membership.hosts.values())
+        self.rescue = Rescue(launches, record.token, step, record.read_only, now, hosts)
         self._launches, self._own, self._want, self._began = launches, own, want, now
         self._warning = ""
         self._floors: dict[str, int] = {}
@@ -76,20 +77,32 @@ class Choice:
             while snapshots:
                 if not (snapshot := snapshots.pop()).is_sound or (is_live and not snapshot.outcome):
                     continue
+                older = [*snapshots, *_snapshots_of(lenders[place + 1 :])]
+                if any(each.outcome == "held" for each in older) and self._would_be_slower(saves, snapshot, now):
+                    continue
                 if saves.lending.is_at_hand(snapshot, self._began):
                     return Offer(saves, snapshot)
-                older = [*snapshots, *_snapshots_of(lenders[place + 1 :])]
-                if not self._passes_over(saves, snapshot, older, now):
+                if not self._gives_up(saves, snapshot, now):
                     return Otherwise.WAIT
         return Otherwise.COMMIT
 
-    def _passes_over(self, saves: Saves, snapshot: LeaderSave, older: list[LeaderSave], now: float) -> bool:
-        """A held snapshot is waited for as a rescue waits for it. One with no mirror must not hold the held one up."""
-        token, seconds = saves.ledger.record.token, now - self._began
-        if snapshot.outcome != "held" and any(each.outcome == "held" for each in older) and seconds > LAST_WORD_SECONDS:
-            if not snapshot.outcome or snapshot.barrier.silent_ranks(now, SILENT_MIRROR_SECONDS):
-                return True
-        if self.rescue.awaits(token) or seconds < LOST_HOST_SECONDS:
+    def _would_be_slower(self, saves: Saves, snapshot: LeaderSave, now: float) -> bool:
+        """A snapshot that lacks mirrors must not hold up the held one before it, by needing a host that may be sick."""
+        barrier, membership = snapshot.barrier, saves.membership
+        if snapshot.outcome == "held":
+            return False
+        if snapshot.outcome:
+            return bool(snapshot.parts_on_slow_hosts(membership) or barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
+        needed = {
+            membership.hosts.get(each.ranks[0]) for each in barrier.parts.values() if not barrier.has_mirror(each)
+        }
+        if self._want == "held" and not needed <= set(self._own.membership.hosts.values()):
+            return True
+        return now - self._began > LAST_WORD_SECONDS and not saves.lending.is_at_hand(snapshot, self._began)
+
+    def _gives_up(self, saves: Saves, snapshot: LeaderSave, now: float) -> bool:
+        """The hosts of a snapshot get as much time to call as they get for its rescue."""
+        if self.rescue.awaits(token := saves.ledger.record.token) or now - self._began < LOST_HOST_SECONDS:
             return False
         self._warning = (
             f"A restore did not wait for the snapshot of step {snapshot.attempt.step} that launch {token!r} has left. "

@@ -15,7 +15,7 @@ from shardline.runtime import clock
 from shardline.runtime.tasks import maybe_in_thread
 
 CommitRule = Callable[[Run, Checkpoint, tuple[str, ...], bytes], None]
-"""Adds the checkpoint to the run's record. It is given the warnings that its ranks should hear, and the plan's digest."""
+"""Adds the checkpoint to the run's record. It is given the warnings for its ranks, and the plan's digest."""
 
 
 async def commit(

@@ -9,6 +9,7 @@ import contextlib
 import hashlib
 from collections.abc import Iterator, Sequence
 
+from shardline.coordinator.launch.barrier import PartHolder
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import Planner
@@ -18,7 +19,7 @@ from shardline.errors import UnavailableError
 from shardline.format.manifest import Manifest
 from shardline.format.records import HELD_SERIALS, Held
 from shardline.format.segments import Segment
-from shardline.limits import ARENAS
+from shardline.limits import ARENAS, FALLBACK_SECONDS
 from shardline.plan.save import segment_starts
 from shardline.protocol.coordinator_api import Placement
 from shardline.runtime import clock
@@ -40,11 +41,16 @@ class Loan:
         return [self._placement(self.manifest.segments[number], self._part_of[number]) for number in numbers]
 
     def _placement(self, segment: Segment, digest: bytes) -> Placement:
-        """An agent that has replaced a dead one seals the part anew, so the seal is that of the holder heard last."""
+        """An agent that has replaced a dead one seals the part anew, so the seal is that of the best holder."""
         barrier, membership, now = self.snapshot.barrier, self._membership, clock.now()
         if (part := barrier.parts.get(digest)) is None:
             raise UnavailableError(f"The hosts have yet to say who holds step {barrier.attempt.step}.")
-        holders = sorted(barrier.able_holders(part), key=lambda each: (membership.silence(each.agent, now), each))
+
+        def reluctance(holder: PartHolder) -> tuple[bool, bool, PartHolder]:
+            is_silent = membership.silence(holder.agent, now) > FALLBACK_SECONDS
+            return is_silent or membership.is_replaced(holder.agent), holder.agent in membership.slow_agents, holder
+
+        holders = sorted(barrier.able_holders(part), key=reluctance)
         seal = next((part.seals[each] for each in holders if part.sealed_for[each] == self.plan.digest), 0)
         # An owner says that it has sealed its part only with its next status.
         addresses = [membership.address(each.agent) for each in holders if part.seals[each] in (seal, 0)]
@@ -61,6 +67,11 @@ class Lending:
         self._offered: list[int] = []
         self._loan: Loan | None = None
         self._planning = asyncio.Lock()
+
+    @property
+    def size(self) -> int:
+        """That of the snapshot whose manifest was last asked for."""
+        return sum(share.size for share in self._loan.plan.assignments.values()) if self._loan else 0
 
     def find(self, sequence: int) -> LeaderSave | None:
         return next((each for each in self._ledger.snapshots() if each.sequence == sequence and each.is_sound), None)

@@ -26,6 +26,8 @@ class _Agent:
     is_cut_off_from_nodes: bool = False
     told_until: float = -math.inf
     """The leader has heard of all that happened on its host before this."""
+    alive_at: float = -math.inf
+    """When it last got an answer after which it has called again."""
     last_status: int = 0
     is_replaced: bool = False
     """Another agent has taken its workers over."""
@@ -144,6 +146,7 @@ class Membership:
         if it had just been heard, and a restart would not wait for its snapshot.
         """
         self._hold_seconds = hold_seconds
+        self._agents[watch.agent].alive_at = watch.last_answered_at
         self._agents[watch.agent].told_until = watch.last_answered_at - watch.untold_seconds
         for rank in watch.worker_silence.keys() & self._workers_heard.keys():
             self._workers_heard[rank] = watch.last_answered_at - watch.worker_silence[rank]
@@ -166,6 +169,10 @@ class Membership:
     def silence(self, agent: int, now: float) -> float:
         self.stalled_seconds(now)
         return now - self._agents[agent].heard_until if agent in self._agents else math.inf
+
+    def has_called(self, agent: int, since: float) -> bool:
+        """Unlike a short `silence`, this proves that the agent was alive then."""
+        return agent in self._agents and self._agents[agent].alive_at >= since
 
     def address(self, agent: int) -> str:
         return self._agents[agent].address if agent in self._agents else ""

@@ -108,13 +108,14 @@ class Restores:
         return True
 
     async def _follow(self, pin: Pin) -> None:
-        """By default a restore ends as if it had waited for the rescue first. With "held" it ends once all have read."""
+        """By default a restore ends as if it had waited for the rescue first, and with "held" once all have read."""
         token, number = self._ledger.launch.token, pin.number
         if pin.want == "early":
             if (found := self._look(number, "commit", None)) is not Otherwise.COMMIT:
                 return
         elif (refusal := self._verdict_of_ranks(pin)) is not None:
-            return await self._ledger.update(lambda run: rules.settle_pin(run, token, number, refusal), True)
+            await self._ledger.update(lambda run: rules.settle_pin(run, token, number, refusal), caller_repeats=True)
+            return
         elif self._is_still_held(pin):
             self._choices.pop(number, None)
             return
@@ -132,15 +133,19 @@ class Restores:
         self, number: int, found: Offer | Otherwise, rule: Callable[[Held | None, str, Run], None]
     ) -> None:
         warning = self._choices[number].warning if number in self._choices else ""
-        is_lent = isinstance(found, Offer)
-        with found.lender.lending.offering(found.snapshot) if is_lent else contextlib.nullcontext() as held:  # type: ignore[union-attr]
+        with contextlib.ExitStack() as stack:
+            held = (
+                stack.enter_context(found.lender.lending.offering(found.snapshot)) if isinstance(found, Offer) else None
+            )
             await self._ledger.update(partial(rule, held, warning), caller_repeats=True)
 
     def _verdict_of_ranks(self, pin: Pin) -> str | None:
         """Return "" once all ranks have their bytes, or why all must raise. Return None while some still read."""
         members = self._membership.members
         lacking = [each for each in members.values() if each.has_read != (pin.number, pin.round)]
-        gone = [each.rank for each in lacking if each.restores_done > pin.number or (each.left and not each.has_hung_up)]
+        gone = [
+            each.rank for each in lacking if each.restores_done > pin.number or (each.left and not each.has_hung_up)
+        ]
         if gone and pin.held:
             return (
                 f"The restore of the snapshot of step {pin.held.step} has ended on {name_ranks(gone)} without its "

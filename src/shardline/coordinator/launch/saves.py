@@ -10,6 +10,7 @@ from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.commit import compare_copies
 from shardline.coordinator.launch.intake import Intake
 from shardline.coordinator.launch.ledger import Ledger
+from shardline.coordinator.launch.lending import Lending
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.mirroring import Mirroring
 from shardline.coordinator.launch.missing import Missing
@@ -45,6 +46,7 @@ class Saves:
         self.timekeeper = Timekeeper(ledger, self.missing, membership, schedule, context)
         self.intake = Intake(ledger, self.missing, membership, schedule, planner)
         self.uploads = Uploads(ledger, self.timekeeper, membership, schedule, planner, context, wake)
+        self.lending = Lending(ledger, membership, planner)
         self._context = context
         self._keeps_all_snapshots = False
         self._advancing: LeaderSave | None = None
@@ -96,9 +98,12 @@ class Saves:
     async def advance(self, fenced: str) -> None:
         for save in list(self.ledger.live.values()):
             self._advancing = save
-            await self._step(save, fenced)
+            if not ((adopted := self.ledger.record.adopted) and save.is_snapshot and save.sequence <= adopted):
+                await self._step(save, fenced)
+            elif save.state is not StateOnLeader.COLLECTING:  # otherwise the hosts have yet to say which one it is
+                await self._step(save)
         self._advancing = None
-        if not fenced:
+        if not fenced or self.ledger.record.adopted:
             await self._advance_snapshots()
         self.uploads.note_stalled()
 
@@ -192,7 +197,8 @@ class Saves:
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         self._keeps_all_snapshots = self.missing.awaits_hosts(now)
         committed = self.ledger.record.committed_sequence
-        for snapshot in [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, now):
+        needless = [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, now)
+        for snapshot in self.lending.spare(needless):
             if snapshot is not opened and snapshot is not self._advancing and not snapshot.committing:
                 self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))
 
@@ -203,6 +209,9 @@ class Saves:
             not each.is_snapshot and each.state is not StateOnLeader.COLLECTING for each in self.ledger.live.values()
         )
         self.schedule.restores = self.ledger.record.restores
+        if self.ledger.record.adopted and not (self.schedule.is_requested and self.schedule.is_rescue):
+            for newest in self.ledger.uncommitted_snapshots()[-1:]:
+                self.schedule.request(newest.sequence, True, now)
         chosen = self.schedule.choose(self.ledger.uncommitted_snapshots(), None if is_saving else opened, now)
         # A snapshot whose commit was superseded in this round cannot be opened again before the next one.
         if chosen and chosen.state is StateOnLeader.STAGED and not is_saving:

@@ -3,21 +3,21 @@
 import asyncio
 import contextlib
 from collections.abc import Mapping
-from functools import partial
-from typing import NamedTuple
 
 import msgspec
 
 from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.choice import is_passed_by
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.mirroring import describe_laggards
 from shardline.coordinator.launch.owners import OwnerAssignment, linger_seconds
-from shardline.coordinator.launch.rescue import Launches, Rescue
+from shardline.coordinator.launch.rescue import Launches
+from shardline.coordinator.launch.restores import Restores
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import parts_for_partners
 from shardline.coordinator.records import rules
-from shardline.errors import LaunchError, RefusedError, UnavailableError
-from shardline.format.records import Launch, Run
+from shardline.errors import LaunchError
+from shardline.format.records import Launch, Pin
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
     Demand,
@@ -27,6 +27,7 @@ from shardline.protocol.coordinator_api import (
     LaunchView,
     Owners,
     Progress,
+    RestoreId,
     Successor,
     Watch,
     Watched,
@@ -43,12 +44,6 @@ IDLE_SECONDS = 60.0
 """A launch whose hosts have all been silent for this long has vanished."""
 _HOLD_SECONDS_MAX = 30.0
 _RANKS_LISTED_PER_SECOND = 10_000
-
-
-class _AskedRestore(NamedTuple):
-    step: int | None
-    """None asks for the latest."""
-    rewinds: bool
 
 
 class LaunchState:
@@ -71,12 +66,9 @@ class LaunchState:
         self._membership = Membership()
         self.saves = Saves(launch, self._membership, context, self._has_news.set)
         self.saves.ledger.meanwhile = self._keep_holding_snapshots
-        self._owner_assignments: dict[int, OwnerAssignment] = {}
+        self._owner_assignments: dict[tuple[int, int], OwnerAssignment] = {}
         self._background = TaskScope()
-        self._asked_restores: dict[int, _AskedRestore] = {}
-        """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
-        self._rescue: Rescue | None = None
-        self._awaits_rescue = self._awaits_voters = False
+        self._restores = Restores(self.saves, launches, lambda: context.records.fence.hindrance())
         self._began = self._agents_heard = self._workers_heard = clock.now()
         self._is_known_to_hosts = self._has_had_workers = self._is_watched = False
         self._absent_ranks, self._absent_until = "", 0.0
@@ -138,14 +130,12 @@ class LaunchState:
                 status_reply.admitted.append(member.nonce)
             elif launch and host_status.asks_who_is_absent:
                 status_reply.absent = self._absent(launch)
-        if launch and not fenced:
+        if launch and (launch.adopted or not fenced):
             if is_first and any(member.epoch for member in members):
                 self.saves.intake.note_newly_heard(host_status, now)
             status_reply.unknown_layouts = self.saves.intake.hear(host_status)
         if host_status.restores:
-            for number, step in host_status.restores.items():
-                asked = _AskedRestore(step, number in host_status.rewinds)
-                self._asked_restores.setdefault(number, asked)
+            self._restores.hear(host_status)
             self._workers_heard = clock.now()
         return status_reply
 
@@ -171,22 +161,27 @@ class LaunchState:
         return Watched(view, partners, clock.now(), self.saves.timekeeper.time_counts)
 
     async def demand(self, demand: Demand) -> Owners:
-        owner_assignment = self._owner_assignment(demand.restore.number)
+        owner_assignment = self._owner_assignment(demand.restore)
         return await owner_assignment.ask(demand) if owner_assignment else Owners(is_ready=True)
 
     async def progress(self, progress: Progress) -> Watermark:
-        owner_assignment = self._owner_assignment(progress.restore.number)
+        owner_assignment = self._owner_assignment(progress.restore)
         return await owner_assignment.hear(progress) if owner_assignment else Watermark(DUE_MAX)
 
-    def _owner_assignment(self, number: int) -> OwnerAssignment | None:
-        launch = self._launch
-        pin = next((pin for pin in launch.pins if pin.number == number), None) if launch else None
-        if not (launch and pin and pin.checkpoint):  # the pin has expired, so the other hosts have long finished
+    def _owner_assignment(self, restore: RestoreId) -> OwnerAssignment | None:
+        launch, key = self._launch, (restore.number, restore.round)
+        pin = next((pin for pin in launch.pins if (pin.number, pin.round) == key), None) if launch else None
+        if not (launch and pin and pin.source):  # the pin has expired, so the other hosts have long finished
             return None
-        if number not in self._owner_assignments:
-            linger = linger_seconds(launch.world_size, pin.checkpoint.size)
-            self._owner_assignments[number] = OwnerAssignment(launch.world_size, linger, self._background)
-        return self._owner_assignments[number]
+        if key not in self._owner_assignments:
+            linger = linger_seconds(launch.world_size, self._size_of(pin))
+            self._owner_assignments[key] = OwnerAssignment(launch.world_size, linger, self._background)
+        return self._owner_assignments[key]
+
+    def _size_of(self, pin: Pin) -> int:
+        if pin.checkpoint:
+            return pin.checkpoint.size
+        return max((saves.lending.size for saves in self._launches().values()), default=0)
 
     async def run(self) -> None:
         """Return when nobody needs this launch any more."""
@@ -199,6 +194,7 @@ class LaunchState:
             await self._settle_pins()
             if self._has_workers():
                 await self._set_ended(False)
+            await self._disown_if_passed_by()
             await self.saves.advance(self._why_fenced())
             await self._publish()
             if is_end_recorded := self._is_idle():
@@ -243,7 +239,7 @@ class LaunchState:
         """
         launch, token = self._launch, self._id.token
         unsaved = self.saves.missing.unsaved() if has_ended else None
-        is_writer = launch is not None and not launch.read_only and not self._why_fenced()
+        is_writer = launch is not None and not launch.read_only and bool(launch.adopted or not self._why_fenced())
         is_certain = launch and (not has_ended or self._membership.have_all_left_for_good(launch.world_size))
         if (
             launch
@@ -261,59 +257,20 @@ class LaunchState:
         with contextlib.suppress(LaunchError):  # fenced meanwhile, which the view will say
             await self.saves.ledger.update(lambda run: rules.complete_launch(run, token, roster, marks))
 
-    async def _pin_restores(self) -> None:
-        """Without a majority, no pin begins. Afterwards the hosts ask anew, so a rewind that gave up never happens."""
-        did_await, self._awaits_voters = self._awaits_voters, bool(self._why_restores_wait())
-        if did_await and not self._awaits_voters:
-            self._asked_restores, self._rescue, self._awaits_rescue = {}, None, False
-            self.saves.missing.summons += 1
-        while self._asked_restores and not self._awaits_voters:
-            number = min(self._asked_restores)
-            self._awaits_rescue = self._must_wait(number)
-            if self._awaits_rescue:
-                break
-            warning = " ".join(self._rescue.warnings[-2:]) if self._rescue else ""
-            try:
-                try:
-                    await self.saves.ledger.update(partial(self._pin, number, warning, ""), caller_repeats=True)
-                except RefusedError as error:  # The refusal is the answer for every rank, however late it asks.
-                    await self.saves.ledger.update(partial(self._pin, number, "", str(error)))
-            except UnavailableError:
-                break
-            del self._asked_restores[number]
-            self._rescue = None
-
-    def _why_restores_wait(self) -> str:
-        return self._records.fence.hindrance() if self._asked_restores or not self._launch else ""
-
     async def _settle_pins(self) -> None:
         token = self._id.token
-        await self._pin_restores()
+        await self._restores.advance()
         if launch := self._launch:
             are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
-            self._owner_assignments = {
-                number: self._owner_assignments[number] for number in self._owner_assignments.keys() & numbers
-            }
+            self._owner_assignments = {key: each for key, each in self._owner_assignments.items() if key[0] in numbers}
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
                 have_ended = not are_gone and self._membership.restores_done > max(spent)
                 await self.saves.ledger.update(lambda run: rules.release_pins(run, token, spent, have_ended))
 
-    def _pin(self, number: int, warning: str, refusal: str, run: Run) -> None:
-        token, asked = self._id.token, self._asked_restores[number]
-        rules.pin_restore(run, token, number, asked.step, asked.rewinds, self._membership.may_overwrite(), refusal)
-        if warning:
-            rules.warn_restore(run, token, number, warning)
-
-    def _must_wait(self, number: int) -> bool:
-        """Whether a restore should first let the saves commit that other launches had in flight when it was asked."""
-        launch, asked, now = self._launch, self._asked_restores[number], clock.now()
-        if launch is None or number < launch.restores or asked.rewinds:
-            return False
-        if (first := self._membership.members.get(0)) and not first.awaits_rescue:
-            return False
-        self._rescue = self._rescue or Rescue(self._launches, self._id.token, asked.step, launch.read_only, now)
-        return not self._rescue.is_over(self._membership.reaches_the_store(now), now)
+    async def _disown_if_passed_by(self) -> None:
+        if self.saves.ledger.record.adopted and is_passed_by(self.saves, self._launches().values()):
+            await self.saves.ledger.update(lambda run: rules.disown(run, self._id.token))
 
     def _absent(self, launch: Launch) -> str:
         """Cache the answer, since in a large launch it takes longer to work out and more hosts ask for it."""
@@ -357,7 +314,7 @@ class LaunchState:
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,
-            awaits_upload=self._awaits_rescue or bool(self._why_restores_wait()),
+            awaits_upload=self._restores.is_waiting,
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
             held_back=describe_laggards(self.saves.laggards(clock.now())),
@@ -371,5 +328,6 @@ class LaunchState:
             barred_sequence=self.saves.ledger.unawaited_sequence(clock.now()),
             summons=self.saves.missing.summons,
             roster=launch.roster,
-            hindrance=self._records.fence.hindrance() or (self._rescue.hindrance if self._rescue else ""),
+            hindrance=self._records.fence.hindrance() or self._restores.hindrance,
+            adopted=launch.adopted,
         )

@@ -150,8 +150,9 @@ class Uploads:
             self._schedule.is_rescue or save.attempt.restores < self._ledger.record.restores
         )
 
-        def rule(run: Run, checkpoint: Checkpoint, warnings: tuple[str, ...]) -> None:
-            rules.commit_save(run, token, msgspec.structs.replace(checkpoint, is_rescue=is_rescue), warnings, intent)
+        def rule(run: Run, checkpoint: Checkpoint, warnings: tuple[str, ...], plan_digest: bytes) -> None:
+            marked = msgspec.structs.replace(checkpoint, is_rescue=is_rescue)
+            rules.commit_save(run, token, marked, warnings, intent, plan_digest)
 
         async def run() -> SaveOutcome | None:
             try:

@@ -149,7 +149,9 @@ def require_continuation(run: Run, launch: Launch, step: int, intent: Intent) ->
             raise NotContinuingError(f"Run {run.name!r} has a step {step}. Choose another --step.")
         return
     for points in () if intent.overwrite else sorted(intent.resumed, key=len):
-        judged = [msgspec.structs.replace(each, is_stale=_is_stale(run, launch, _serial_of(run, each))) for each in points]
+        judged = [
+            msgspec.structs.replace(each, is_stale=_is_stale(run, launch, _serial_of(run, each))) for each in points
+        ]
         if reason := why_not_continuing(run.name, step, judged):
             raise NotContinuingError(reason)
 
@@ -401,8 +403,12 @@ def pin_anew(run: Run, token: str, number: int, held: Held | None, warning: str)
             launch.pins[place] = replace(_answered(run, launch, pin, latest, None), held=pin.held, warning=warning)
         elif held != pin.held:
             if pin.want == "held" and not warning:
-                warning = f"A restore did not wait for the snapshot of step {pin.held.step}, which was lost or taken back."
-            launch.pins[place] = replace(_answered(run, launch, pin, latest, held), round=pin.round + 1, warning=warning)
+                warning = (
+                    f"A restore did not wait for the snapshot of step {pin.held.step}, which was lost or taken back."
+                )
+            launch.pins[place] = replace(
+                _answered(run, launch, pin, latest, held), round=pin.round + 1, warning=warning
+            )
 
 
 def find_held(run: Run, serial: int) -> Pin | None:
@@ -494,7 +500,12 @@ def _described(run: Run, launch: Launch) -> list[Pin]:
 
 def _tentative(run: Run, token: str, number: int) -> list[tuple[Launch, int, Pin]]:
     """Find the pin and its place, if it is still tentative."""
-    pins = ((launch, place, pin) for launch in run.launches if launch.token == token for place, pin in enumerate(launch.pins))
+    pins = (
+        (launch, place, pin)
+        for launch in run.launches
+        if launch.token == token
+        for place, pin in enumerate(launch.pins)
+    )
     return [(launch, place, pin) for launch, place, pin in pins if pin.number == number and pin.is_tentative]
 
 
@@ -536,7 +547,8 @@ def _adopt(run: Run, heir: Launch, points: list[ResumePoint]) -> None:
         (lender, point.sequence)
         for lender in lenders
         for point in points
-        if point.epoch == lender.epoch and lender.committed_sequence < point.sequence <= (lender.adopted or point.sequence)
+        if point.epoch == lender.epoch
+        and lender.committed_sequence < point.sequence <= (lender.adopted or point.sequence)
     ]
     parent, sequence = max(restored, key=lambda each: (seniority(each[0]), each[1]), default=(None, 0))
     for launch in run.launches:
