@@ -204,7 +204,7 @@ class History:
         # A version is known to be committed once a rank has heard so, or a restore has read it.
         known = {version: version.confirmed for version in self.committed()}
         for restore in returned:
-            if restore.version and not restore.is_held:
+            if restore.version and not (restore.is_held and any(call.is_snapshot for call in restore.version.calls)):
                 known[restore.version] = min(restore.ended, known.get(restore.version, math.inf))
         for version, since in [*known.items(), *((each.version, each.ended) for each in returned if each.version)]:
             if version.earliest_commit > since:
@@ -261,6 +261,7 @@ def _check_freshness(restore: Restore, asked: float, writes: list[_Write]) -> It
         if each.earliest < restore.ended
     ]
     if restore.is_held and version:  # a snapshot is the newest from when it is whole, which is before any rank hears so
+        causes += [restore.ended for call in version.calls if not call.is_snapshot]
         causes += [
             call.heard for call in version.calls if call.is_snapshot and call.status not in ("failed", "skipped")
         ]

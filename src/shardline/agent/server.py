@@ -97,6 +97,12 @@ class Agent:
             for name, launch in self._launches.items()
             if name != own
         )
+        self._context.warm_cache.snapshots = lambda: (
+            part.sealed
+            for launch in self._launches.values()
+            for part in launch.saves.parts()
+            if part.sealed and part.is_sealed_snapshot
+        )
         self._context.room.dead_jobs = lambda: {
             name: launch.saves for name, launch in self._launches.items() if not launch.present()
         }
@@ -364,16 +370,20 @@ class Conversation:
                     # Even if the pin is known already, or the leader would take a slow restore for a missing one.
                     launch.report_status(urgently=False)
                     await calls.resolve(launch, self._worker, call, ask)
+                case api.Settle():
+                    await calls.settle(launch, self._worker, call, ask)
                 case api.Read():
                     member = self._worker.member
                     self._worker.last_read = self._worker.last_read if ask.is_aside else ask.number
-                    restore = RestoreId(launch.id, ask.number, member.world_size)
+                    restore = RestoreId(launch.id, ask.number, member.world_size, ask.round)
                     self._reader = Reader(call, member.rank, ask.layout, ask.timeout, ask.copied, ask.is_aside)
-                    await self._batches.read(launch, restore, SaveId(launch.id.run, ask.serial), self._reader)
+                    reading = self._batches.read(launch, restore, SaveId(launch.id.run, ask.serial), self._reader)
+                    await calls.unless_pinned_anew(launch, self._worker, call, ask, reading)
                 case api.AskSteps():
                     await calls.list_steps(self._context, launch.id.run, call)
                 case api.AskContents():
-                    await calls.list_contents(self._context, launch, ask.serial, call)
+                    reading = calls.list_contents(self._context, launch, ask.serial, call)
+                    await calls.unless_pinned_anew(launch, self._worker, call, ask, reading)
                 case api.MakeRoom():
                     call.still_waiting(StagingError(self._context.room.describe_spilling()))
                     obstacle = await self._context.room.make()

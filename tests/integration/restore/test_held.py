@@ -1,0 +1,119 @@
+"""Restores from the hosts' memory on real processes. The simulator has the cases with faults and slow commits."""
+
+import os
+import signal
+import threading
+
+import numpy as np
+import pytest
+from harness import Cluster, as_in_a_new_process, eventually, split, tensor_of
+
+from integration.save.test_snapshots import crashing, snapshot
+from shardline import InvalidInputError, RefusedError, UnavailableError
+
+
+def assert_gets(job, step, asked="held"):
+    found, restored = job.restore_tensor(tensor_of(step), asked)
+    assert found == step and np.array_equal(restored, tensor_of(step))
+
+
+def test_a_reader_gets_a_live_job_s_newest_snapshot_with_no_disk_between(healthy: Cluster):
+    with healthy.launch("live", 4) as job, healthy.launch("live", 3, site="reader", read_only=True) as readers:
+        assert readers.restore_tensor(tensor_of(1), "held")[0] is None
+        job.commit(1)
+        assert_gets(readers, 1)
+        for step in (2, 3, 4):
+            assert snapshot(job, step) == {"held"}
+            assert_gets(readers, step)
+        assert_gets(readers, 1, asked=None)
+        assert healthy.steps("live") == [1] and len(healthy.stored_serials("live")) == 1
+
+
+def test_a_restore_reads_the_snapshot_that_was_described(healthy: Cluster):
+    with healthy.launch("described", 2) as job, healthy.launch("described", 2, site="reader", read_only=True) as readers:
+        assert snapshot(job, 1) == {"held"}
+        for described in readers.each(lambda ckpt: ckpt.describe("held")):
+            assert (described.step, described.world_size, described.tensors["w"].shape) == (1, 2, tensor_of(1).shape)
+        assert snapshot(job, 2, 3, 4, 5) == {"held"}
+        assert_gets(readers, 1)
+        assert_gets(readers, 5)
+        assert [each.step for each in job.each(lambda ckpt: ckpt.describe("held"))] == [5, 5]
+        assert_gets(job, 5)
+
+
+def test_a_launch_adopts_the_snapshot_that_it_restored_and_no_other(healthy: Cluster):
+    with crashing(healthy.launch("adopted", 2)) as old:
+        assert snapshot(old, 1, 2) == {"held"}
+        as_in_a_new_process()
+        with healthy.launch("adopted", 3, site="spare") as new:
+            assert_gets(new, 2)
+            assert snapshot(old, 3, 4) == {"held"} and healthy.steps("adopted") == []
+            assert snapshot(new, 7) == {"held"}
+            old.assert_is_fenced()
+            eventually(lambda: healthy.steps("adopted") == [2])
+    assert [(each.step, each.rescued) for each in healthy.listing("adopted")] == [(2, True), (7, False)]
+    healthy.assert_restores("adopted", 2, named=True)
+
+
+@pytest.mark.parametrize("asked", ["held", None])
+def test_a_spare_reads_from_the_partner_of_a_lost_host(cluster: Cluster, asked):
+    with crashing(cluster.launch("run", 6, hosts=3)) as job:
+        job.commit(1)
+        assert snapshot(job, 2, 3) == {"held"}
+        os.kill(cluster.agent("host-1"), signal.SIGSTOP)
+    before = cluster.bytes_out_of_nodes()
+    with cluster.launch("run", 4, site="spare") as restart:
+        assert_gets(restart, 3, asked)
+        assert asked or cluster.steps("run") == [1, 3]
+    assert cluster.bytes_out_of_nodes() == before
+    eventually(lambda: cluster.steps("run") == [1, 3])
+
+
+@pytest.mark.parametrize("how", ["restore_with", "pin", "with an entry that the older step lacks"])
+def test_all_ranks_fall_back_or_raise_if_the_snapshot_goes_in_the_middle(healthy: Cluster, how):
+    run, halfway = f"taken-{how[:3]}", threading.Barrier(2)
+    shards = [split(np.zeros_like(tensor_of(1)), rank, 2, axis=1) for rank in range(2)]
+
+    def restore(ckpt):
+        def fill(pinned):
+            if pinned.step == 2:
+                if ckpt.rank == 0:
+                    halfway.wait()
+                else:  # rank 0 has its bytes, and waits for this one
+                    halfway.wait()
+                    eventually(lambda: shards[0].data.all())
+                    job.each(lambda each: each.restore({"w": split(tensor_of(1), each.rank, 2)}, 1, rewind=True))
+            pinned.fill({"w": shards[ckpt.rank], "late": np.zeros(3)}, missing="skip" if "lacks" in how else "error")
+
+        try:
+            if how != "pin":
+                return ckpt.restore_with(fill, "held")
+            with ckpt.pin("held") as pinned:
+                return fill(pinned)
+        except (RefusedError, UnavailableError) as error:
+            return error
+
+    def state_of(step, rank):
+        return {"w": split(tensor_of(step), rank, 2)} | ({} if "lacks" in how and step == 1 else {"late": np.ones(3)})
+
+    with healthy.launch(run, 2) as job, healthy.launch(run, 2, site="reader", read_only=True) as readers:
+        job.each(lambda ckpt: ckpt.commit(1, state_of(1, ckpt.rank)))
+        assert job.each(lambda ckpt: ckpt.snapshot(2, state_of(2, ckpt.rank)).wait().status) == ["held"] * 2
+        results = readers.each(restore)
+    if how == "restore_with":
+        assert results == [1, 1] and np.array_equal(np.hstack([each.data for each in shards]), tensor_of(1))
+    else:
+        assert all(("lost or taken back" if how == "pin" else "Make the state anew") in str(each) for each in results)
+
+
+def test_wrong_ways_to_ask_are_refused(healthy: Cluster):
+    with healthy.launch("asking", 1) as job:
+        (ckpt,) = job.ranks
+        with pytest.raises(InvalidInputError, match='an integer, None or "held"'):
+            ckpt.restore({}, "latest")
+        with pytest.raises(InvalidInputError, match="A rewind needs a committed step"):
+            ckpt.restore({}, "held", rewind=True)
+    with healthy.launch("asking", 2) as job:
+        assert job.ranks[0].restore({}, "held") is None
+        with pytest.raises(InvalidInputError, match="asks to restore step=None.*step='held'"):
+            job.ranks[1].restore({})
