@@ -4,7 +4,7 @@ import glob
 import logging
 from collections.abc import Mapping
 from itertools import chain
-from typing import Any, NoReturn
+from typing import Any, Literal, NoReturn
 
 import torch
 import torch.distributed as dist
@@ -90,7 +90,12 @@ class Checkpointer(shardline.torch.Checkpointer):
 
     # `rewind` and `cast` are off for the reasons that `shardline.Checkpointer.restore` and `RestoreOptions` give.
     def load(
-        self, state: Mapping[str, Any], step: int | None = None, *, rewind: bool = False, cast: bool = False
+        self,
+        state: Mapping[str, Any],
+        step: int | Literal["held"] | None = None,
+        *,
+        rewind: bool = False,
+        cast: bool = False,
     ) -> dict[str, Any] | None:
         """Fill the state's tensors in place, and return the loaded state dict, or None if the run has no checkpoint.
 
@@ -98,8 +103,9 @@ class Checkpointer(shardline.torch.Checkpointer):
         The result also has all that was saved and is not sharded, so `load({})` reads just that part.
         `step`, `rewind` and `cast` are as in `shardline.Checkpointer.restore`.
         """
-        with self.pin(step, rewind=rewind) as pinned:
-            return self._load(pinned, state, cast) if pinned else None
+        loaded = list[dict[str, Any]]()
+        self.restore_with(lambda pinned: loaded.append(self._load(pinned, state, cast)), step, rewind=rewind)
+        return loaded[-1] if loaded else None
 
     def restore(self, *_: Any, **__: Any) -> NoReturn:
         """A sharded state dict cannot be filled in place, since its ShardedObjects and factories must be replaced."""

@@ -509,6 +509,18 @@ class Found(Message):
     checkpoint: Checkpoint
 
 
+class ListHeld(Message):
+    """Answered by `HeldListing`. It pins nothing, so a restore may get another step."""
+
+    run: str
+
+
+class HeldListing(Message):
+    snapshot: Checkpoint | None = None
+    """The run's newest that is not committed, if the leader knows of one. It has no manifest."""
+    tensor_pages: list[bytes] = []
+
+
 class OperationId(msgspec.Struct, frozen=True, array_like=True):
     """A save or a restore."""
 

@@ -56,6 +56,12 @@ class CheckpointManager(stock.CheckpointManager):
         snapshot_interval: int = 0
         """Take a snapshot every so many steps between saves. 0 takes none."""
 
+        # A restart then trains again in seconds, and not only after its last snapshot's commit, which took 30 s on 16
+        # hosts. It is off because that step can still be lost, if a host and its partner fail before the commit. Turn
+        # it on with `snapshot_interval`. See journal/restoring-from-memory.md.
+        resume_from_held: bool = False
+        """Resume from the snapshot in the hosts' memory without waiting for its commit."""
+
         # This lets a job resume although its loader cannot be resharded. It is off because the job then trains on data
         # that it has seen. Turn it on if that is better than not resuming. Its gain was not measured. See
         # journal/torchtitan.md.
@@ -100,7 +106,9 @@ class CheckpointManager(stock.CheckpointManager):
     @torch.no_grad()
     def _load(self, step: int = -1) -> bool:
         try:
-            saved = self.checkpointer.describe(None if step == -1 else step)
+            saved = self.checkpointer.describe(
+                step if step != -1 else "held" if self._config.resume_from_held else None
+            )
         except NotFoundError:
             if self.checkpointer.steps():
                 raise
@@ -258,8 +266,9 @@ def _check(config: CheckpointManager.Config, store: str) -> None:
         raise InvalidInputError("Shardline needs a `run`, and either a `store` or the variable SHARDLINE_STORE.")
     if type(config.snapshot_interval) is not int or config.snapshot_interval < 0:
         raise InvalidInputError(f"`snapshot_interval` must be a number of steps, and is {config.snapshot_interval!r}.")
-    if type(config.restart_data_on_resize) is not bool:  # The string "false" would count as consent.
-        raise InvalidInputError("`restart_data_on_resize` must be true or false.")
+    for switch in ("restart_data_on_resize", "resume_from_held"):
+        if type(getattr(config, switch)) is not bool:  # The string "false" would count as consent.
+            raise InvalidInputError(f"`{switch}` must be true or false.")
     for ours, theirs in _SET_ELSEWHERE.items():
         if ours in config.options:
             raise InvalidInputError(f"Set checkpoint.{theirs} instead of the option `{ours}`.")

@@ -79,6 +79,7 @@ class Pinned:
         self._filled: dict[str, tuple[int, ...]] = {}
         self._overwritten: dict[str, tuple[int, ...]] = {}
         """The saved shapes of what was filled with options: at all, and from snapshots that were then lost."""
+        self.pin: Pin
         self._take(pin)
 
     @property
@@ -223,7 +224,7 @@ class Pinned:
     def _take(self, pin: Pin) -> None:
         source = pin.source
         assert source
-        self.pin: Pin = pin
+        self.pin = pin
         self.step: int = source.step
         self.world_size: int = source.world_size
         self._serial = source.serial

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import threading
 
 import numpy as np
 import pytest
@@ -30,7 +29,10 @@ def test_a_reader_gets_a_live_job_s_newest_snapshot_with_no_disk_between(healthy
 
 
 def test_a_restore_reads_the_snapshot_that_was_described(healthy: Cluster):
-    with healthy.launch("described", 2) as job, healthy.launch("described", 2, site="reader", read_only=True) as readers:
+    with (
+        healthy.launch("described", 2) as job,
+        healthy.launch("described", 2, site="reader", read_only=True) as readers,
+    ):
         assert snapshot(job, 1) == {"held"}
         for described in readers.each(lambda ckpt: ckpt.describe("held")):
             assert (described.step, described.world_size, described.tensors["w"].shape) == (1, 2, tensor_of(1).shape)
@@ -71,19 +73,15 @@ def test_a_spare_reads_from_the_partner_of_a_lost_host(cluster: Cluster, asked):
 
 @pytest.mark.parametrize("how", ["restore_with", "pin", "with an entry that the older step lacks"])
 def test_all_ranks_fall_back_or_raise_if_the_snapshot_goes_in_the_middle(healthy: Cluster, how):
-    run, halfway = f"taken-{how[:3]}", threading.Barrier(2)
+    run = f"taken-{how[:3]}"
     shards = [split(np.zeros_like(tensor_of(1)), rank, 2, axis=1) for rank in range(2)]
 
     def restore(ckpt):
         def fill(pinned):
-            if pinned.step == 2:
-                if ckpt.rank == 0:
-                    halfway.wait()
-                else:  # rank 0 has its bytes, and waits for this one
-                    halfway.wait()
-                    eventually(lambda: shards[0].data.all())
-                    job.each(lambda each: each.restore({"w": split(tensor_of(1), each.rank, 2)}, 1, rewind=True))
-            pinned.fill({"w": shards[ckpt.rank], "late": np.zeros(3)}, missing="skip" if "lacks" in how else "error")
+            if (pinned.step, ckpt.rank) == (2, 1):  # rank 0 gets its bytes, and waits for this one
+                eventually(lambda: shards[0].data.all())
+                job.each(lambda each: each.restore({"w": split(tensor_of(1), each.rank, 2)}, 1, rewind=True))
+            pinned.fill({"w": shards[ckpt.rank], "late": np.zeros(3)}, missing="skip" if "lacks" in how else "raise")
 
         try:
             if how != "pin":
@@ -102,8 +100,10 @@ def test_all_ranks_fall_back_or_raise_if_the_snapshot_goes_in_the_middle(healthy
         results = readers.each(restore)
     if how == "restore_with":
         assert results == [1, 1] and np.array_equal(np.hstack([each.data for each in shards]), tensor_of(1))
+    elif how == "pin":
+        assert all("lost or taken back" in str(each) for each in results)
     else:
-        assert all(("lost or taken back" if how == "pin" else "Make the state anew") in str(each) for each in results)
+        assert "'late' was filled from a snapshot that was then lost" in str(results[0])
 
 
 def test_wrong_ways_to_ask_are_refused(healthy: Cluster):
@@ -115,5 +115,5 @@ def test_wrong_ways_to_ask_are_refused(healthy: Cluster):
             ckpt.restore({}, "held", rewind=True)
     with healthy.launch("asking", 2) as job:
         assert job.ranks[0].restore({}, "held") is None
-        with pytest.raises(InvalidInputError, match="asks to restore step=None.*step='held'"):
+        with pytest.raises(InvalidInputError, match=r"asks to restore step=None.*step='held'"):
             job.ranks[1].restore({})

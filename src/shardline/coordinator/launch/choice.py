@@ -8,8 +8,9 @@ from shardline.coordinator.launch.rescue import LAST_WORD_SECONDS, Launches, Res
 from shardline.coordinator.launch.save import LeaderSave
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.records import rules
-from shardline.format.records import Want
+from shardline.format.records import Checkpoint, Want
 from shardline.limits import LOST_HOST_SECONDS, SILENT_MIRROR_SECONDS
+from shardline.protocol.coordinator_api import HeldListing
 
 _TURN_SECONDS = 60.0
 """How long a reader waits for the readers of an older snapshot, before it has that one taken from them."""
@@ -18,6 +19,8 @@ _TURN_SECONDS = 60.0
 class Offer(NamedTuple):
     lender: Saves
     snapshot: LeaderSave
+    since: float
+    """When its holders were summoned."""
 
 
 class Otherwise(Enum):
@@ -81,7 +84,7 @@ class Choice:
                 if any(each.outcome == "held" for each in older) and self._would_be_slower(saves, snapshot, now):
                     continue
                 if saves.lending.is_at_hand(snapshot, self._began):
-                    return Offer(saves, snapshot)
+                    return Offer(saves, snapshot, self._began)
                 if not self._gives_up(saves, snapshot, now):
                     return Otherwise.WAIT
         return Otherwise.COMMIT
@@ -118,12 +121,23 @@ class Choice:
             floor = described.sequence
         being_read = lender.lending.being_read()
         for snapshot in (each for each in being_read if each.sequence >= floor):
-            return Offer(lender, snapshot)
+            return newest._replace(snapshot=snapshot)
         return Otherwise.WAIT if being_read and own.read_only and now - self._began < _TURN_SECONDS else newest
 
 
 def _snapshots_of(launches: Iterable[Saves]) -> list[LeaderSave]:
     return [each for saves in launches for each in saves.ledger.uncommitted_snapshots()]
+
+
+def list_newest(launches: Iterable[Saves]) -> HeldListing:
+    """For a reader that must know the names before it can join a launch, as `dcp.load` must."""
+    for saves in sorted(launches, key=lambda saves: rules.seniority(saves.ledger.record), reverse=True):
+        for snapshot in reversed(saves.ledger.uncommitted_snapshots()):
+            if plan := snapshot.plan:
+                record, index = saves.ledger.record, plan.page_index
+                found = Checkpoint(0, snapshot.attempt.step, record.epoch, record.world_size, 0, ())
+                return HeldListing(found, index.pages[: len(index.root.first_names)])
+    return HeldListing()
 
 
 def is_passed_by(adopted: Saves, launches: Iterable[Saves]) -> bool:

@@ -7,6 +7,7 @@ those that it needs itself, and takes even that back if it would have no arena l
 import asyncio
 import contextlib
 import hashlib
+import math
 from collections.abc import Iterator, Sequence
 
 from shardline.coordinator.launch.barrier import PartHolder
@@ -28,8 +29,9 @@ from shardline.runtime import clock
 class Loan:
     """A snapshot as a restore sees it: a manifest whose segments are in the memory of their parts' holders."""
 
-    def __init__(self, snapshot: LeaderSave, plan: CachedPlan, membership: Membership) -> None:
-        self.snapshot, self.plan, self._membership = snapshot, plan, membership
+    def __init__(self, snapshot: LeaderSave, plan: CachedPlan, membership: Membership, since: float) -> None:
+        """The holders were summoned at the time `since`."""
+        self.snapshot, self.plan, self._membership, self._since = snapshot, plan, membership, since
         segments, self._part_of = list[Segment](), list[bytes]()
         for digest, share in plan.assignments.items():
             for start in (starts := segment_starts(share.size)):
@@ -46,11 +48,12 @@ class Loan:
         if (part := barrier.parts.get(digest)) is None:
             raise UnavailableError(f"The hosts have yet to say who holds step {barrier.attempt.step}.")
 
-        def reluctance(holder: PartHolder) -> tuple[bool, bool, PartHolder]:
-            is_silent = membership.silence(holder.agent, now) > FALLBACK_SECONDS
-            return is_silent or membership.is_replaced(holder.agent), holder.agent in membership.slow_agents, holder
+        def is_alive(holder: PartHolder) -> bool:
+            is_heard = membership.has_called(holder.agent, self._since) and not membership.is_replaced(holder.agent)
+            return is_heard and membership.silence(holder.agent, now) < FALLBACK_SECONDS
 
-        holders = sorted(barrier.able_holders(part), key=reluctance)
+        able = sorted(barrier.able_holders(part), key=lambda each: (each.agent in membership.slow_agents, each))
+        holders = list(filter(is_alive, able)) or able
         seal = next((part.seals[each] for each in holders if part.sealed_for[each] == self.plan.digest), 0)
         # An owner says that it has sealed its part only with its next status.
         addresses = [membership.address(each.agent) for each in holders if part.seals[each] in (seal, 0)]
@@ -65,6 +68,7 @@ class Lending:
         self._membership = membership
         self._planner = planner
         self._offered: list[int] = []
+        self._offered_since = -math.inf
         self._loan: Loan | None = None
         self._planning = asyncio.Lock()
 
@@ -92,8 +96,9 @@ class Lending:
         return [each for each in self._ledger.snapshots() if each.sequence in pinned and each.is_sound]
 
     @contextlib.contextmanager
-    def offering(self, snapshot: LeaderSave) -> Iterator[Held]:
-        """Keep the snapshot until the record has its pin."""
+    def offering(self, snapshot: LeaderSave, since: float) -> Iterator[Held]:
+        """Keep the snapshot until the record has its pin. Its holders were summoned at the time `since`."""
+        self._offered_since, self._loan = since, None
         record, digest, sequence = self._ledger.record, snapshot.barrier.plan_digest(), snapshot.sequence
         name = hashlib.blake2b(f"{record.roster} {sequence}".encode() + digest, digest_size=7).digest()
         serial = HELD_SERIALS + int.from_bytes(name)
@@ -125,5 +130,5 @@ class Lending:
             if not (snapshot and plan and plan.digest == held.plan_digest):
                 raise UnavailableError(f"Some host that holds the snapshot of step {held.step} does not answer.")
             if not (self._loan and self._loan.snapshot is snapshot and self._loan.plan is plan):
-                self._loan = Loan(snapshot, plan, self._membership)
+                self._loan = Loan(snapshot, plan, self._membership, self._offered_since)
             return self._loan

@@ -135,7 +135,9 @@ class Restores:
         warning = self._choices[number].warning if number in self._choices else ""
         with contextlib.ExitStack() as stack:
             held = (
-                stack.enter_context(found.lender.lending.offering(found.snapshot)) if isinstance(found, Offer) else None
+                stack.enter_context(found.lender.lending.offering(found.snapshot, found.since))
+                if isinstance(found, Offer)
+                else None
             )
             await self._ledger.update(partial(rule, held, warning), caller_repeats=True)
 
