@@ -20,6 +20,7 @@ from shardline.admin.arguments import (
     refuse,
 )
 from shardline.errors import NotFoundError, RefusedError, UnavailableError
+from shardline.format.manifest import read_tensor_pages
 from shardline.format.records import Checkpoint, SaveId, check_run_name
 from shardline.format.timeline import Timeline, unpack_timeline
 from shardline.limits import RETRY_SECONDS, TRANSFER_SECONDS
@@ -31,6 +32,8 @@ from shardline.protocol.coordinator_api import (
     Find,
     Found,
     GetTrace,
+    HeldListing,
+    ListHeld,
     ListSteps,
     Steps,
     TraceReply,
@@ -122,6 +125,12 @@ class Admin:
             return checkpoint, await list_tensors(leader, save)
 
         return self.converse(lambda leader: look_at(leader, run, step, partial(look, leader)))
+
+    def held_contents(self, run: str) -> tuple[Checkpoint, list[Tensor]] | None:
+        """Do as `contents` does for the newest snapshot in the hosts' memory. Return None if no leader knows of one."""
+        listing = self._ask(ListHeld(check_run_name(run)), HeldListing)
+        tensors = read_tensor_pages(dict(enumerate(listing.tensor_pages))).tensors
+        return (listing.snapshot, tensors) if listing.snapshot else None
 
     def await_rescue(self, run: str, step: int | None = None, seconds: float = 600) -> None:
         """Return once the store has committed what a job that has failed left in its hosts' memory, if anything."""

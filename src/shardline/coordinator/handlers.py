@@ -12,7 +12,9 @@ from typing import TypeVar
 import numpy as np
 
 from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.choice import list_newest
 from shardline.coordinator.launch.keeping import Keeping
+from shardline.coordinator.launch.lending import Loan
 from shardline.coordinator.launch.rescue import Readers, flush
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.state import IDLE_SECONDS, LaunchState
@@ -46,7 +48,7 @@ log = logging.getLogger(__name__)
 
 _OfLaunch = api.HostStatus | api.Watch | api.GetUploadAssignment | api.Demand | api.Progress | api.PutTrace
 _OfManifest = api.GetManifestHeader | api.GetPages | api.GetListings | api.Locate | api.Describe
-_Listing = api.ListSteps | api.Find | api.GetTrace | api.ListCheckpoints | operator_api.AwaitRescue
+_Listing = api.ListSteps | api.ListHeld | api.Find | api.GetTrace | api.ListCheckpoints | operator_api.AwaitRescue
 _OfOperator = (
     operator_api.GetTicket
     | operator_api.LocateAll
@@ -152,8 +154,10 @@ class Handlers(abc.ABC):
                 return Done()
 
     async def _read_manifest(self, request: _OfManifest) -> Message:
-        save, keepers = request.save, self._context.warm_lookup
-        manifest = await self._manifest_store.manifest(save)
+        save, keepers, loan = request.save, self._context.warm_lookup, None
+        if save.is_held:
+            save, loan = await self._find_held(save)
+        manifest = loan.manifest if loan else await self._manifest_store.manifest(save)
         match request:
             case api.GetManifestHeader():
                 keepers.begin_asking(save, manifest.keepers)
@@ -165,14 +169,26 @@ class Handlers(abc.ABC):
                 return api.Pages(_pick(manifest.index.pages, numbers))
             case api.Locate(sections=sections):
                 numbers = manifest.segments_with(sections)
+                if loan:
+                    return api.Placements(loan.locate(numbers), manifest.first_sections[numbers].tolist())
                 keepers.begin_asking(save, manifest.keepers)
                 warm_addresses = await keepers.of(save, numbers)
                 placements = await self._manifest_store.locate(save, numbers)
                 for placement, warm_address in zip(placements, warm_addresses, strict=True):
-                    placement.warm_address = warm_address
+                    placement.warm_address, placement.commit = warm_address, save.serial
                 return api.Placements(placements, manifest.first_sections[numbers].tolist())
             case api.Describe():
                 return api.Described(Counter(f"{each.k}+{each.m}" for each in manifest.segments), manifest.timeline)
+
+    async def _find_held(self, save: SaveId) -> tuple[SaveId, Loan | None]:
+        """Once a snapshot is committed, the commit answers for it. Both have the same addresses."""
+        if (pin := rules.find_held(self._records.run(save.run), save.serial)) and pin.held:
+            if pin.checkpoint:
+                return SaveId(save.run, pin.checkpoint.serial), None
+            for saves in self._launches(save.run).values():
+                if saves.ledger.record.epoch == pin.held.epoch:
+                    return save, await saves.lending.loan(pin.held)
+        raise UnavailableError(f"The hosts of run {save.run!r} no longer hold that snapshot.")
 
     async def _list(self, request: _Listing) -> Message:
         match request:
@@ -180,6 +196,8 @@ class Handlers(abc.ABC):
                 return await self._readers.await_rescue(run, step, partial(self._launches, run))
             case api.ListSteps(run):
                 return api.Steps([checkpoint.step for checkpoint in self._records.run(run).checkpoints])
+            case api.ListHeld(run):
+                return list_newest(self._launches(run).values())
             case api.GetTrace(run, kind):
                 trace_builder = self._context.recent_traces.last(run, kind)
                 return api.TraceReply(pack_timeline(trace_builder.timeline(self._context.node_addresses())))

@@ -2,7 +2,7 @@
 
 import secrets
 import struct
-from typing import TYPE_CHECKING, Any, TypeVar, Unpack
+from typing import TYPE_CHECKING, Any, Literal, TypeVar, Unpack
 
 import jax
 import numpy as np
@@ -43,7 +43,12 @@ class Checkpointer(shardline.Checkpointer):
 
     # `rewind` is off for the reasons that `shardline.Checkpointer.restore` gives.
     def restore(  # type: ignore[override]
-        self, like: Tree, step: int | None = None, *, rewind: bool = False, **options: Unpack[RestoreOptions]
+        self,
+        like: Tree,
+        step: int | Literal["held"] | None = None,
+        *,
+        rewind: bool = False,
+        **options: Unpack[RestoreOptions],
     ) -> tuple[int | None, Tree]:
         """Return a step and its pytree, or `(None, like)` if the run has no checkpoint. All ranks call this.
 
@@ -52,15 +57,18 @@ class Checkpointer(shardline.Checkpointer):
         """
         check_restore_options(**options)
         named_leaves(tree := like)  # This refuses names that clash, even while there is nothing to restore.
-        with self.pin(step, rewind=rewind) as pinned:
-            if pinned:
-                lost = (grown := Grown(pinned, like, options)).lost()
-                tree = jax.tree.unflatten(
-                    grown.structure, read_leaves(pinned, grown.leaves, grown.saved.is_exact, **options)
-                )
-                warn_of_passed_over(lost)
+
+        def read(pinned: shardline.Pinned) -> None:
+            nonlocal tree
+            lost = (grown := Grown(pinned, like, options)).lost()
+            tree = jax.tree.unflatten(
+                grown.structure, read_leaves(pinned, grown.leaves, grown.saved.is_exact, **options)
+            )
+            warn_of_passed_over(lost)
+
+        restored = self.restore_with(read, step, rewind=rewind)
         self.prepare_adapted(self.adapt(tree, False))
-        return pinned.step if pinned else None, tree
+        return restored, tree
 
     def commit(self, step: int, state: Any, *, generation: int = 0) -> None:
         """Wait for the steps that compute the state, and then do as `shardline.Checkpointer.commit` does.

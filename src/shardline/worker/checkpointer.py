@@ -39,7 +39,7 @@ from shardline.rpc.host_token import host_token
 from shardline.rpc.racks import named_rack, slurm_switch
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.alone import LoneClient
-from shardline.worker.choosing import Chooser
+from shardline.worker.choosing import Asked, Chooser, until_it_stands
 from shardline.worker.continuity import InvalidSaveError
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress, note_failed_close
@@ -296,11 +296,12 @@ class Checkpointer:
             save._has_raised = True
             raise self._protocol.continuity.not_saved(f"Step {step} {why}")
 
-    def describe(self, step: int | None = None) -> Description | None:
+    def describe(self, step: Asked = None) -> Description | None:
         """Return what a checkpoint holds, or None for a run with no checkpoint. All ranks call this.
 
-        They all get the same step: the latest, unless `step` names one. A `restore` that follows before the next save
-        reads that step, unless it names another. It does not count as resuming. `wait` first for a save in flight.
+        They all get the same step: the latest, unless `step` names one or is "held". A `restore` that follows before
+        the next save reads that step, unless it names another. It does not count as resuming. `wait` first for a save
+        in flight.
         """
         self._require_open()
         self._chooser.forget_description()
@@ -311,7 +312,7 @@ class Checkpointer:
                 reader = self._open_reader(launch=f"{describer_of(self.epoch)}{self._readers_opened}")
                 stack.callback(reader.close)
                 if description := reader.describe(step):
-                    self._chooser.remember(description, stack.pop_all().close)
+                    self._chooser.remember(reader._chooser, stack.pop_all().close)
             return description
         return self._chooser.describe(step, partial(self._before_choosing, step, False))
 
@@ -319,12 +320,16 @@ class Checkpointer:
     # Turn it on to go back for good, as after a spike in the loss. Its gain was not measured. See
     # journal/jobs-and-runs.md.
     def restore(
-        self, state: State, step: int | None = None, *, rewind: bool = False, **options: Unpack[RestoreOptions]
+        self, state: State, step: Asked = None, *, rewind: bool = False, **options: Unpack[RestoreOptions]
     ) -> int | None:
         """Fill the state in place and return its step, or None for a run with no checkpoint.
 
         All ranks call this, and all get the same step: the latest, unless `step` names one. If it raises, the arrays
         hold no usable state. The ranks' calls are matched by count, so after an error all must try again, or none.
+
+        After a failure the last snapshot is read from the hosts' memory, and this returns once that is committed too.
+        With `step="held"` it returns as soon as all ranks have their bytes, and a read-only launch gets a live job's
+        newest snapshot. If a part is lost meanwhile, all ranks get the same older step and a warning, or all raise.
 
         A plain restore only reads. If the job ends before its next snapshot or save, its last snapshot is committed.
         With `rewind` the step becomes the run's latest, so that the rollback lasts. That discards the run's snapshots
@@ -334,11 +339,9 @@ class Checkpointer:
         one. `RestoreOptions` describes them, and `last_restore` then has the names that were passed over.
         """
         check_restore_options(**options)
-        with self.pin(step, rewind=rewind) as pinned:
-            if pinned:
-                restore_state(pinned, state, options)
+        restored = self.restore_with(lambda pinned: restore_state(pinned, state, options), step, rewind=rewind)
         self.prepare_adapted(state)
-        return pinned.step if pinned else None
+        return restored
 
     def wait(self, timeout: float | None = None) -> Outcome | None:
         """Return when no save is in flight, with the outcome of the last one that was not skipped.
@@ -401,14 +404,38 @@ class Checkpointer:
 
     @contextlib.contextmanager
     # `rewind` is off for the reasons that `restore` gives.
-    def pin(self, step: int | None = None, *, rewind: bool = False) -> Iterator[Pinned | None]:
+    def pin(self, step: Asked = None, *, rewind: bool = False) -> Iterator[Pinned | None]:
         """Choose a checkpoint as `restore` does, and keep it readable for the `with` block. All ranks call this.
 
-        The block counts as one restore, which has succeeded unless the block raises.
+        The block counts as one restore, which has succeeded unless the block raises. It cannot run twice, so it begins
+        only after any rescue, and if a snapshot that was asked for with "held" is lost, all ranks raise.
         """
+        with self._pin(step, rewind, is_early=False) as pinned:
+            yield pinned
+
+    # `rewind` is off for the reasons that `restore` gives.
+    def restore_with(self, fill: Callable[[Pinned], object], step: Asked = None, *, rewind: bool = False) -> int | None:
+        """Do as `pin` does with `fill` as the block, and return the step. With no checkpoint, `fill` is not called.
+
+        It may be given a snapshot whose rescue is still running. If that is lost, `fill` is called again with an older
+        step, so it must leave the program's objects alone until its first `Pinned.fill` has returned.
+        """
+
+        def read(pinned: Pinned) -> None:
+            fill(pinned)
+            pinned.settle()
+
+        may_fall_back = not self._chooser.is_described(step)
+        with self._pin(step, rewind, may_fall_back) as pinned:
+            if pinned:
+                until_it_stands(pinned, read) if may_fall_back else read(pinned)
+        return pinned.step if pinned else None
+
+    @contextlib.contextmanager
+    def _pin(self, step: Asked, rewind: bool, is_early: bool) -> Iterator[Pinned | None]:
         self._require_open()
         check = partial(self._before_choosing, step, rewind)
-        with self._chooser.pin(step, rewind, check, self._begin_preparing) as pinned:
+        with self._chooser.pin(step, rewind, is_early, check, self._begin_preparing) as pinned:
             yield pinned
             self.last_restore = pinned.report if pinned else None
 
@@ -450,10 +477,15 @@ class Checkpointer:
             settle_other_saves(self._link, timeout)  # No other rank can then restore first, since all must join.
         self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
 
-    def _before_choosing(self, step: int | None, rewind: bool) -> None:
+    def _before_choosing(self, step: Asked, rewind: bool) -> None:
         if rewind:
             self._require_writer("rewind")
-        _if_named("step", step, _INT64)
+        if not isinstance(step, str):
+            _if_named("step", step, _INT64)
+        elif step != "held":
+            raise InvalidInputError(f'`step` must be an integer, None or "held", and is {step!r}.')
+        elif rewind:
+            raise InvalidInputError('A rewind needs a committed step, so it cannot go to "held".')
         self.wait_staged()
 
     def _begin_preparing(self, layout: Layout) -> None:

@@ -12,7 +12,7 @@ from collections.abc import Container, Iterable, Iterator, Mapping
 from dataclasses import replace
 from functools import cached_property, partial
 from itertools import chain
-from typing import Any, TypeVar, cast
+from typing import Any, Literal, TypeVar, cast
 
 import numpy as np
 import torch
@@ -189,9 +189,14 @@ class _PlannedLoad(Checkpointer):
 
 
 class StorageReader(dcp.StorageReader):
-    """Pass this as the `storage_reader` of `dcp.load`. It loads `step`, or else the latest, and then sets `step`."""
+    """Pass this as the `storage_reader` of `dcp.load`. It loads `step`, or else the latest, and then sets `step`.
 
-    def __init__(self, store: StoreAddress, run: str, step: int | None = None, **options: Any) -> None:
+    With `step="held"` it loads the snapshot in the hosts' memory, as `Checkpointer.restore` does.
+    """
+
+    def __init__(
+        self, store: StoreAddress, run: str, step: int | Literal["held"] | None = None, **options: Any
+    ) -> None:
         require_supported_torch()
         self.step = step
         self._store, self._run, self._asked_step = check_store(store), check_run_name(run), step
@@ -291,9 +296,12 @@ class StorageReader(dcp.StorageReader):
         while True:
             admin = Admin(self._store, timeout=min(seconds, _LISTING_SECONDS))
             try:
+                if self._asked_step == "held" and (held := admin.held_contents(self._run)):
+                    return held
+                step = None if self._asked_step == "held" else self._asked_step
                 # A job that has just failed may have left a newer step in its hosts' memory, which `read_data` gets.
-                admin.await_rescue(self._run, self._asked_step, seconds)
-                return admin.contents(self._run, self._asked_step)
+                admin.await_rescue(self._run, step, seconds)
+                return admin.contents(self._run, step)
             except UnavailableError:
                 if (seconds := deadline - time.monotonic()) <= 0:
                     raise
