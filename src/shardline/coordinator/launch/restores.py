@@ -46,11 +46,11 @@ class Restores:
 
     @property
     def is_waiting(self) -> bool:
-        return bool(self._choices or self._why_restores_wait())
+        return bool(self._waiting() or self._why_restores_wait())
 
     @property
     def hindrance(self) -> str:
-        return next((each.rescue.hindrance for each in self._choices.values() if each.rescue.hindrance), "")
+        return next((each.rescue.hindrance for each in self._waiting() if each.rescue.hindrance), "")
 
     def hear(self, host_status: HostStatus) -> None:
         for number, step in host_status.restores.items():
@@ -61,17 +61,19 @@ class Restores:
         """Without a majority, no pin begins. Afterwards the hosts ask anew, so a rewind that gave up never happens."""
         did_await, self._awaits_voters = self._awaits_voters, bool(self._why_restores_wait())
         if did_await and not self._awaits_voters:
-            self._asked, self._choices = {}, {}
+            self._asked = {}
             self._saves.missing.summons += 1
         if self._awaits_voters:
+            for choice in self._waiting():  # so that they see the break
+                choice.look(clock.now())
             return
         with contextlib.suppress(UnavailableError):
             while self._asked and await self._answer(min(self._asked)):
                 pass
             for pin in self._tentative():
                 await self._follow(pin)
-        needed = {*self._asked, *(pin.number for pin in self._tentative())}
-        self._choices = {number: choice for number, choice in self._choices.items() if number in needed}
+        needed, unpinned = self._unanswered(), max([self._ledger.record.restores, *self._asked])
+        self._choices = {each: choice for each, choice in self._choices.items() if each in needed or each >= unpinned}
 
     @property
     def _launch(self) -> Launch | None:
@@ -79,6 +81,12 @@ class Restores:
 
     def _tentative(self) -> list[Pin]:
         return [pin for pin in self._ledger.record.pins if pin.is_tentative]
+
+    def _unanswered(self) -> set[int]:
+        return {*self._asked, *(pin.number for pin in self._tentative())}
+
+    def _waiting(self) -> list[Choice]:
+        return [self._choices[number] for number in sorted(self._unanswered() & self._choices.keys())]
 
     def _why_restores_wait(self) -> str:
         return self._why_no_change() if self._asked or self._tentative() or not self._launch else ""
