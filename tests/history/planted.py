@@ -24,7 +24,7 @@ BUGS = {
     "no-fencing": Bug(
         "fence",
         "coordinator/records/rules.py",
-        {"if not launch.read_only and _seniority(launch) <": "if False and _seniority(launch) <"},
+        {"if not launch.read_only and seniority(launch) <": "if False and seniority(launch) <"},
     ),
     "no-pin": Bug("pin", "coordinator/records/rules.py", {"in (*run.checkpoints, *pinned)}": "in run.checkpoints}"}),
     "no-checksum": Bug(
@@ -99,7 +99,7 @@ BUGS = {
         {"        self._committed.pop(flight.slot": "        flight.slot = 0\n        self._committed.pop(flight.slot"},
     ),
     "restart-does-not-wait": Bug(
-        "rescue", "coordinator/launch/rescue.py", {"or not wanted or len(": "or True or len("}
+        "rescue", "coordinator/launch/rescue.py", {"or not wanted or (len(": "or True or (len("}
     ),
     "held-without-a-mirror": Bug(
         "rescue", "coordinator/launch/mirroring.py", {"is_sealed(self._has_mirrors(snapshot))": "is_sealed(False)"}
@@ -116,7 +116,7 @@ BUGS = {
         {"self._last_whole = flight if": "self.last_commit, self._last_whole = Commit(flight.save.step, 0), flight if"},
     ),
     "restore-ignores-describe": Bug(
-        "describe", "worker/choosing.py", {"if (described := self._described) and": "if (described := None) and"}
+        "describe", "worker/choosing.py", {"if described and self.is_described(step) and": "if (described := None) and"}
     ),
     "describe-discards-snapshots": Bug(
         "rescue",
