@@ -33,8 +33,7 @@ class Choice:
 
     def __init__(self, launches: Launches, own: Saves, want: Want, step: int | None, now: float) -> None:
         record = own.ledger.record
-        hosts = () if record.read_only else set(own.membership.hosts.values())
-        self.rescue = Rescue(launches, record.token, step, record.read_only, now, hosts)
+        self.rescue = Rescue(launches, record.token, step, record.read_only, now)
         self._launches, self._own, self._want, self._began = launches, own, want, now
         self._warning = ""
         self._floors: dict[str, int] = {}

@@ -7,7 +7,7 @@ patience.py has the rule by which a wait for a snapshot ends.
 
 import asyncio
 import logging
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Mapping
 
 from shardline.coordinator.launch.patience import Flushing, Streak
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
@@ -38,26 +38,15 @@ _FITFUL = "The store keeps going out of reach, so the hosts have not had the tim
 
 
 class Rescue:
-    def __init__(
-        self,
-        launches: Launches,
-        own: str,
-        step: int | None,
-        is_read_only: bool,
-        now: float,
-        hosts: Collection[str] = (),
-    ) -> None:
-        """`own` is the token of the launch that restores, and `step` is the one that it names, if any.
-
-        `hosts` are those of a restart. It does not wait for a slow host that it has left out.
-        """
+    def __init__(self, launches: Launches, own: str, step: int | None, is_read_only: bool, now: float) -> None:
+        """`own` is the token of the launch that restores, and `step` is the one that it names, if any."""
         self.warnings: list[str] = []
         """One for each launch whose snapshot the restore goes on without."""
         self._launches = launches
         others = {
             token: saves for token, saves in launches().items() if token != own and not saves.ledger.record.read_only
         }
-        self._waits = {token: _Wait(saves, step, is_read_only, hosts, now) for token, saves in others.items()}
+        self._waits = {token: _Wait(saves, step, is_read_only, now) for token, saves in others.items()}
 
     @property
     def hindrance(self) -> str:
@@ -88,7 +77,7 @@ class Rescue:
         launches = self._launches()
         for token, wait in list(self._waits.items()):
             if launches.get(token, wait.saves) is not wait.saves:  # its hosts must report everything again
-                self._waits[token] = wait = _Wait(launches[token], wait.step, wait.is_read_only, wait.hosts, now)
+                self._waits[token] = wait = _Wait(launches[token], wait.step, wait.is_read_only, now)
             if not wait.goes_on(is_heard, now):
                 del self._waits[token]
                 if warning := wait.warning():
@@ -101,8 +90,8 @@ class Rescue:
 class _Wait:
     """A restore's wait for the saves and snapshots of one other launch."""
 
-    def __init__(self, saves: Saves, step: int | None, is_read_only: bool, hosts: Collection[str], now: float) -> None:
-        self.saves, self.step, self.is_read_only, self.hosts = saves, step, is_read_only, hosts
+    def __init__(self, saves: Saves, step: int | None, is_read_only: bool, now: float) -> None:
+        self.saves, self.step, self.is_read_only = saves, step, is_read_only
         self.hindrance = ""
         self._began = self._news_due_at = now
         self._streak = Streak()
@@ -210,8 +199,6 @@ class _Wait:
             saves.timekeeper.pass_time(now)
         if is_gone := self._streak.is_long(now) and all(is_lost(each, now) for each in wanted):
             why = _SILENT
-        elif why := saves.why_too_slow(wanted, self.hosts):
-            is_gone = True
         elif not is_heard or not (why := saves.timekeeper.why_hopeless("reader" if self.is_read_only else "writer")):
             return True
         self._given_up = Unsaved(newest.attempt.step, newest.sequence, why)
