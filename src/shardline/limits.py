@@ -38,6 +38,8 @@ MESSAGE_BYTES_MAX = 256 * MIB
 JOB_REQUEST_BYTES_MAX = 32 * MIB
 """The largest thing that a job sends is a host's layout, compressed."""
 
+LEAVING_SECONDS = 3.0
+"""How long `close` waits for a folder or a bucket to show that the job has ended. Its agents may not outlive it."""
 RETRY_SECONDS = 0.1
 CONTROL_SECONDS = 3.0
 """The silence after which a small request is sent elsewhere. Such requests are all safe to repeat."""

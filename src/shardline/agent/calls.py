@@ -20,9 +20,10 @@ from shardline.errors import (
     UnavailableError,
 )
 from shardline.format.records import SaveId
-from shardline.limits import RETRY_SECONDS
+from shardline.limits import LEAVING_SECONDS, RETRY_SECONDS
 from shardline.protocol.agent_api import Admitted, Contents, Resolve, Resolved
-from shardline.protocol.coordinator_api import ListSteps, OperationId, PutTrace, RestoreId, Steps
+from shardline.protocol.coordinator_api import AwaitEnd, ListSteps, OperationId, PutTrace, RestoreId, Steps
+from shardline.protocol.messages import Done
 from shardline.rpc.manifests import list_tensors
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope
@@ -100,6 +101,14 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
     if pin.refusal:
         raise LaunchError(pin.refusal) if launch.view.fenced else InvalidInputError(pin.refusal)
     call.answer(Resolved(pin))
+
+
+async def leave(context: AgentContext, launch: HostLaunch, worker: Worker, call: Call) -> None:
+    worker.member.has_closed = True
+    launch.remove(worker)
+    if not launch.present() and await launch.changed.until(launch.is_at_rest, LEAVING_SECONDS):
+        await context.leader.call(AwaitEnd(launch.id, LEAVING_SECONDS), Done, LEAVING_SECONDS)
+    call.answer(Done())
 
 
 async def list_steps(context: AgentContext, run: str, call: Call) -> None:

@@ -350,7 +350,8 @@ class Conversation:
 
     def close(self) -> None:
         self._stop_answering()
-        if self._worker.channel.is_open:  # otherwise the service agent has taken the worker over
+        # With a closed channel, the service agent has taken the worker over.
+        if self._worker.channel.is_open and not self._worker.member.left:
             self._launch.remove(self._worker)
 
     async def _answer(self, ask: api.Ask, call: Call) -> None:
@@ -374,6 +375,8 @@ class Conversation:
                     await calls.list_steps(self._context, launch.id.run, call)
                 case api.AskContents():
                     await calls.list_contents(self._context, launch, ask.serial, call)
+                case api.Leave():
+                    await calls.leave(self._context, launch, self._worker, call)
                 case api.MakeRoom():
                     call.still_waiting(StagingError(self._context.room.describe_spilling()))
                     obstacle = await self._context.room.make()

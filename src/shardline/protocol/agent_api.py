@@ -149,6 +149,10 @@ class AskContents(Ask):
     serial: int
 
 
+class Leave(Ask):
+    """After `Closed`, for a folder or a bucket. Answered by `Done` once the storage knows all that it will of that."""
+
+
 class MakeRoom(Ask):
     """The worker is short of memory, so the agent should free that of dead jobs. A `Failure` says what is left."""
 
@@ -288,7 +292,7 @@ class AgentTraffic(Message):
     """By run. Read from a save kept in memory, for peers or for this host."""
 
 
-Question = Join | Resolve | Read | AskSteps | AskContents | MakeRoom
+Question = Join | Resolve | Read | AskSteps | AskContents | Leave | MakeRoom
 FromWorker = (
     GetTraffic
     | Hello

@@ -467,6 +467,13 @@ class Watermark(Message):
     """The position of the slowest rank that is not silent. Nobody will ask again for a partition due by then."""
 
 
+class AwaitEnd(Message):
+    """Answered by `Done`: at once while some rank is left, and otherwise when nothing remains to record or delete."""
+
+    launch: LaunchId
+    hold_seconds: Seconds
+
+
 class ListSteps(Message):
     run: str
 

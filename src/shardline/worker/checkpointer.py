@@ -27,7 +27,7 @@ from shardline.errors import (
 )
 from shardline.format.records import SaveOutcome, check_run_name, describer_of
 from shardline.format.values import check_time
-from shardline.limits import ARENAS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
+from shardline.limits import ARENAS, LAUNCH_CHARACTERS_MAX, LEAVING_SECONDS, WORLD_SIZE_MAX
 from shardline.objects.address import has_servers
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
@@ -214,6 +214,7 @@ class Checkpointer:
         self._ending: _Ending | None = None
         """Set once `close` has stopped waiting. Until then a signal handler may still save."""
         self._has_closed = False
+        self._hosts_its_store = not has_servers(store)
         self._pid = os.getpid()
         place = store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager
         self._link = AgentClient(*place)
@@ -645,6 +646,9 @@ class Checkpointer:
                 called_at = self._called_at
                 self._finish_saves() if waits else self.wait_staged()
                 self._link.locked(partial(self._end_unless_saved_since, called_at))
+            if waits and self._hosts_its_store and self.epoch:
+                with contextlib.suppress(ShardlineError):
+                    self._link.ask_for(api.Leave, Done, LEAVING_SECONDS)
         finally:
             error, undecided = self._link.locked(self._end)
             self._link.close()

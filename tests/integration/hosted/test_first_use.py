@@ -57,6 +57,18 @@ def test_a_folder_that_was_deleted_stays_so_and_a_new_job_begins_afresh(folder):
     assert not os.path.exists(folder.store)
 
 
+@pytest.mark.parametrize("call", ["commit", "snapshot"])
+def test_once_close_has_returned_the_job_has_ended_and_nothing_more_is_written(store, call):
+    with store.launch("run", 3, keep_last=1) as job:
+        for step in 1, 2:
+            job.each(lambda ckpt: getattr(ckpt, call)(step, {"w": tensor_of(step)}))  # noqa: B023
+    with store.frozen(store.agent("host-0"), store.agent("host-1")):
+        closed = store.entry("run")
+    assert [each.has_ended for each in closed.run.launches] == [True]
+    time.sleep(0.5)
+    assert store.entry("run").number == closed.number
+
+
 def test_a_run_whose_folder_was_deleted_begins_afresh(folder):
     for _ in range(3):
         assert run_script(folder.store) == "0 0.0"

@@ -327,16 +327,20 @@ class LaunchState:
         # Before any host has spoken, a launch with no record is a new one.
         return rules.why_fenced(self._records.run(self._id.run), launch) if launch or self._is_known_to_hosts else ""
 
+    @property
+    def have_all_left(self) -> bool:
+        launch = self._launch
+        return launch is not None and len(self._membership.departed) == launch.world_size
+
     def _is_idle(self) -> bool:
         launch = self._launch
         is_saving = any(not each.is_snapshot or each.committing for each in self.saves.ledger.live.values())
         if is_saving or (launch and (launch.pins or launch.open)):
             return False
-        have_all_left = launch is not None and len(self._membership.departed) == launch.world_size
         is_given_up = self.has_vanished and not self.saves.missing.may_yet_hear_of_a_save(
             self._agents_heard, clock.now()
         )
-        return (have_all_left and not self.saves.ledger.live) or is_given_up
+        return (self.have_all_left and not self.saves.ledger.live) or is_given_up
 
     def _successor(self, launch: Launch) -> Successor | None:
         newer = [] if launch.read_only else rules.successors(self._records.run(self._id.run), launch)

@@ -25,7 +25,8 @@ from shardline.format.store import RecordCopy
 from shardline.objects.interface import Objects
 from shardline.objects.opening import make_store, require_conditional_creation
 from shardline.objects.patient import PATIENCE_SECONDS
-from shardline.protocol.messages import Message
+from shardline.protocol.coordinator_api import AwaitEnd
+from shardline.protocol.messages import Done, Message
 from shardline.rpc import server
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
@@ -102,13 +103,16 @@ class RunCoordinator:
     async def serve(self, listener: socket.socket, token: str) -> None:
         """Return when it is deposed, when the run's folder has been deleted, or when it cannot use the storage."""
 
-        async def handle(request: Request, connection: Connection) -> Message:
+        async def handle(request: Request | AwaitEnd, connection: Connection) -> Message:
+            if isinstance(request, AwaitEnd):
+                return await self._await_end(request)
             require_waiting(request, connection)
             return await self.handle(request)
 
         with contextlib.closing(Client(token)) as client:
             async with self.running(client):
-                self._background.spawn(server.serve(listener, token, Request, handle, JobRequest, role="coordinator"))
+                requests, for_jobs = Request | AwaitEnd, JobRequest | AwaitEnd
+                self._background.spawn(server.serve(listener, token, requests, handle, for_jobs, role="coordinator"))
                 await self._records.ended.wait()
         log.info("No longer coordinating run %r: %s", self._log.run, self._records.failure)
 
@@ -135,6 +139,16 @@ class RunCoordinator:
         if self._handlers is None or self.failure:
             raise UnavailableError(str(self._records.failure))
         return await self._handlers.serve(request)
+
+    async def _await_end(self, request: AwaitEnd) -> Done:
+        handlers, launch = self._handlers, request.launch
+        assert handlers
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(request.hold_seconds):
+                await self.until(lambda: not handlers.is_ending(launch))
+                if (record := rules.find_launch(self._records.entry.run, launch.token)) and record.has_ended:
+                    await self.until(self.is_tidy)
+        return Done()
 
     def _follow(self, is_ours: bool) -> None:
         """Delete only after a write of our own, which has also made the records before it durable."""

@@ -40,6 +40,9 @@ class RunHandlers(handlers.Handlers):
         """Those of the launches that are in memory."""
         return {launch.token for launch in self._launch_states}
 
+    def is_ending(self, launch: api.LaunchId) -> bool:
+        return launch in self._launch_states and self._launch_states[launch].have_all_left
+
     async def serve(self, request: Request) -> Message:
         match request:
             case api.HostStatus(launch) | api.Watch(launch):
