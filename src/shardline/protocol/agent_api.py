@@ -162,6 +162,10 @@ class AskContents(Ask):
     """As in `Read`."""
 
 
+class Leave(Ask):
+    """After `Closed`, for a folder or a bucket. Answered by `Done` once the storage knows all that it will of that."""
+
+
 class MakeRoom(Ask):
     """The worker is short of memory, so the agent should free that of dead jobs. A `Failure` says what is left."""
 
@@ -301,7 +305,7 @@ class AgentTraffic(Message):
     """By run. Read from a save kept in memory, for peers or for this host."""
 
 
-Question = Join | Resolve | Settle | Read | AskSteps | AskContents | MakeRoom
+Question = Join | Resolve | Settle | Read | AskSteps | AskContents | Leave | MakeRoom
 FromWorker = (
     GetTraffic
     | Hello
