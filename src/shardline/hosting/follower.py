@@ -46,6 +46,8 @@ _RIVAL_SECONDS, _RIVAL_SECONDS_MAX = 4.0, 300.0
 """A leader that this host has never reached may be serving others. Each further one gets twice as long."""
 _NEWER_JOB_SECONDS = 60.0
 """And one that may be serving a newer job gets this long at least, in which that job can restore and fence ours."""
+_TAKEOVER_SECONDS = 10.0
+"""How long a reader gives a job's agents to replace their leader. Only a leader can have it wait for a rescue."""
 _MAY_NOT_WRITE = AuthenticationError, StorageError
 
 
@@ -61,6 +63,8 @@ class Party(NamedTuple):
 class Follower(LeaderClient):
     def __init__(self, launch: LaunchId, offices: Offices, party: Callable[[], Party]) -> None:
         self.client, self.patience = Client(""), 0
+        self.token = ""
+        """That with which the launch's hosts call each other, once it is known."""
         self._launch, self._offices, self._party = launch, offices, party
         self._objects = offices.objects
         self._run_log = RunLog(self._objects, launch.run)
@@ -69,6 +73,8 @@ class Follower(LeaderClient):
         self._last_reached: Seat | None = None
         self._unreached: list[Seat] = []
         self._trouble: ShardlineError | None = None
+        self._denial: ShardlineError | None = None
+        """Why the storage has refused this agent's own coordinator, which may have been let in at first."""
         self._changed = Notifier()
         self._doubt = asyncio.Event()
 
@@ -99,8 +105,10 @@ class Follower(LeaderClient):
                 self._note(error)
                 await asyncio.sleep(RETRY_SECONDS + self._spread())
                 continue
-            self.client.use_token(job_token(self._offices.tokens[self._launch.run][seat.key]))
-            office = self._offices.find(seat)
+            office, run = self._offices.find(seat), self._launch.run
+            self._offices.keep_token(run, token := office.token if office else self._offices.tokens[run][seat.key])
+            self.token = job_token(token)
+            self.client.use_token(self.token)
             users = office.users if office else set()
             users.add(self._launch)
             self._seat = self._last_reached = seat
@@ -110,6 +118,9 @@ class Follower(LeaderClient):
             finally:
                 users.discard(self._launch)
             self._seat = None
+            if office and isinstance(failure := office.coordinator.failure, _MAY_NOT_WRITE):
+                self._denial = None if office.is_private else failure
+                self._note(failure)
 
     async def _until_lost(self, seat: Seat) -> None:
         is_private = bool((office := self._offices.find(seat)) and office.is_private)
@@ -151,7 +162,7 @@ class Follower(LeaderClient):
                 raise (absence if self._party().read_only else error) from None
 
     async def _find_leader(self) -> Seat:
-        silent: tuple[Post, float] | None = None
+        last_tries: dict[Seat | None, float] = dict.fromkeys([None, self._last_reached], clock.now())
         while True:
             entry = await self._run_log.newest()
             post = Post(entry.term, unpack_seat(entry.seat))
@@ -159,21 +170,31 @@ class Follower(LeaderClient):
                 return post.seat
             if self._can_save_no_more(entry.run):
                 return await self._host_privately()
-            if post.seat and (silent is None or silent[0] != post):
-                silent = post, clock.now() + self._patience_with(post.seat, entry.run)
-            elif silent and post.seat and clock.now() < silent[1]:
-                await asyncio.sleep(min(silent[1] - clock.now(), _LOOK_SECONDS + self._spread()))
+            if post.seat not in last_tries:  # A seat is given up only after two hails in a row have failed.
+                assert post.seat
+                last_tries[post.seat] = clock.now() + self._patience_with(post.seat, entry.run)
+            elif (seconds := last_tries[post.seat] - clock.now()) > 0:
+                await asyncio.sleep(min(seconds, _LOOK_SECONDS + self._spread()))
             else:
                 await self._let_others_go_first()
                 if seat := await self._offices.take_lead(self._launch, post):
                     return seat
 
     async def _find_for_readers(self) -> Seat:
+        if denial := self._denial:
+            self._denial = None
+            raise denial
+        give_up = clock.now() + _TAKEOVER_SECONDS + self._spread()
         while True:
             post = await self._readers.look()
-            known = post.seat if post.term else unpack_seat((await self._run_log.newest()).seat)
+            entry = None if post.term else await self._run_log.newest()
+            known = unpack_seat(entry.seat) if entry else post.seat
             if known and await self._reach(known):
                 return known
+            if entry and _may_need_a_rescue(entry.run) and clock.now() < give_up:
+                await door.require_write_access(self._objects, self._launch.run)  # or no leader would let it in
+                await asyncio.sleep(_LOOK_SECONDS / 2 + self._spread())
+                continue
             if post.seat:
                 await asyncio.sleep(self._patience_with(post.seat, None))
             await self._let_others_go_first()
@@ -187,13 +208,16 @@ class Follower(LeaderClient):
 
     async def _reach(self, seat: Seat) -> bool:
         """Return True once the coordinator has answered, and this agent has its token."""
-        if why := await self._why_silent(seat):
-            self._note(UnavailableError(self._describe_silence(seat, why)))
-            return False
         run = self._launch.run
-        token = self._offices.tokens[run].get(seat.key)
-        self._offices.keep_token(run, token or await door.knock(self._objects, run, seat, self._hail_seconds()))
-        return True
+        if not (why := await self._why_silent(seat)):
+            try:
+                token = self._offices.tokens[run].get(seat.key)
+                self._offices.keep_token(run, token or await door.knock(self._objects, run, seat, self._hail_seconds()))
+                return True
+            except UnavailableError as error:  # as when this run is a copy of the one that it serves
+                why = str(error).rstrip(".")
+        self._note(UnavailableError(self._describe_silence(seat, why)))
+        return False
 
     async def _why_silent(self, seat: Seat) -> str:
         try:
@@ -244,6 +268,11 @@ class Follower(LeaderClient):
 
     async def _let_others_go_first(self) -> None:
         await asyncio.sleep(clock.random().uniform(0, self._spread()))
+
+
+def _may_need_a_rescue(run: Run) -> bool:
+    writers = (each for each in run.launches if each.epoch == run.writer_epoch and not each.has_ended)
+    return any(each.takes_snapshots or each.open for each in writers)
 
 
 def _has_newer_job(run: Run, token: str) -> bool:

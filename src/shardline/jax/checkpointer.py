@@ -1,7 +1,8 @@
 """The `Checkpointer` for a JAX training loop."""
 
 import secrets
-from typing import TYPE_CHECKING, Any, TypeVar, Unpack
+import struct
+from typing import TYPE_CHECKING, Any, Literal, TypeVar, Unpack
 
 import jax
 import numpy as np
@@ -37,12 +38,17 @@ class Checkpointer(shardline.Checkpointer):
     def __init__(self, store: StoreAddress, run: str, **options: Any) -> None:
         self._stored_tree = StoredTree()
         if "launch" not in options:
-            options["launch"] = _new_launch()
+            options["launch"] = _from_rank_0(secrets.token_bytes(8)).hex()
         super().__init__(store, run, rank=jax.process_index(), world_size=jax.process_count(), **options)
 
     # `rewind` is off for the reasons that `shardline.Checkpointer.restore` gives.
     def restore(  # type: ignore[override]
-        self, like: Tree, step: int | None = None, *, rewind: bool = False, **options: Unpack[RestoreOptions]
+        self,
+        like: Tree,
+        step: int | Literal["held"] | None = None,
+        *,
+        rewind: bool = False,
+        **options: Unpack[RestoreOptions],
     ) -> tuple[int | None, Tree]:
         """Return a step and its pytree, or `(None, like)` if the run has no checkpoint. All ranks call this.
 
@@ -51,15 +57,18 @@ class Checkpointer(shardline.Checkpointer):
         """
         check_restore_options(**options)
         named_leaves(tree := like)  # This refuses names that clash, even while there is nothing to restore.
-        with self.pin(step, rewind=rewind) as pinned:
-            if pinned:
-                lost = (grown := Grown(pinned, like, options)).lost()
-                tree = jax.tree.unflatten(
-                    grown.structure, read_leaves(pinned, grown.leaves, grown.saved.is_exact, **options)
-                )
-                warn_of_passed_over(lost)
+
+        def read(pinned: shardline.Pinned) -> None:
+            nonlocal tree
+            lost = (grown := Grown(pinned, like, options)).lost()
+            tree = jax.tree.unflatten(
+                grown.structure, read_leaves(pinned, grown.leaves, grown.saved.is_exact, **options)
+            )
+            warn_of_passed_over(lost)
+
+        restored = self.restore_with(read, step, rewind=rewind)
         self.prepare_adapted(self.adapt(tree, False))
-        return pinned.step if pinned else None, tree
+        return restored, tree
 
     def commit(self, step: int, state: Any, *, generation: int = 0) -> None:
         """Wait for the steps that compute the state, and then do as `shardline.Checkpointer.commit` does.
@@ -80,6 +89,10 @@ class Checkpointer(shardline.Checkpointer):
                 leaves[name] = leaf.copy()
         return leaves | stored_tree
 
+    def choice_of_rank_0(self, own: tuple[int, int]) -> tuple[int, int] | None:
+        step, number = struct.unpack("2q", _from_rank_0(struct.pack("2q", *own)))
+        return step, number
+
     if TYPE_CHECKING:  # The base class takes only a mapping.
 
         def prepare(self, state: Any) -> None: ...
@@ -88,6 +101,6 @@ class Checkpointer(shardline.Checkpointer):
         def snapshot(self, step: int, state: Any, *, overlap: bool = False, generation: int = 0) -> Save: ...
 
 
-def _new_launch() -> str:
-    drawn = np.frombuffer(secrets.token_bytes(8), np.uint8)
-    return bytes(multihost_utils.broadcast_one_to_all(drawn) if jax.process_count() > 1 else drawn).hex()
+def _from_rank_0(data: bytes) -> bytes:
+    own = np.frombuffer(data, np.uint8)
+    return bytes(multihost_utils.broadcast_one_to_all(own) if jax.process_count() > 1 else own)

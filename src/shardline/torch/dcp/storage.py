@@ -12,7 +12,7 @@ from collections.abc import Container, Iterable, Iterator, Mapping
 from dataclasses import replace
 from functools import cached_property, partial
 from itertools import chain
-from typing import Any, TypeVar, cast
+from typing import Any, Literal, TypeVar, cast
 
 import numpy as np
 import torch
@@ -180,10 +180,23 @@ class StorageWriter(dcp.StorageWriter):
         job_of(self._store, self._run).share_memory(state[1])
 
 
-class StorageReader(dcp.StorageReader):
-    """Pass this as the `storage_reader` of `dcp.load`. It loads `step`, or else the latest, and then sets `step`."""
+class _PlannedLoad(Checkpointer):
+    planned_by: tuple[int, int] | None = None
+    """The checkpoint by which DCP's coordinator has planned."""
 
-    def __init__(self, store: StoreAddress, run: str, step: int | None = None, **options: Any) -> None:
+    def choice_of_rank_0(self, own: tuple[int, int]) -> tuple[int, int] | None:
+        return self.planned_by
+
+
+class StorageReader(dcp.StorageReader):
+    """Pass this as the `storage_reader` of `dcp.load`. It loads `step`, or else the latest, and then sets `step`.
+
+    With `step="held"` it loads the snapshot in the hosts' memory, as `Checkpointer.restore` does.
+    """
+
+    def __init__(
+        self, store: StoreAddress, run: str, step: int | Literal["held"] | None = None, **options: Any
+    ) -> None:
         require_supported_torch()
         self.step = step
         self._store, self._run, self._asked_step = check_store(store), check_run_name(run), step
@@ -223,14 +236,18 @@ class StorageReader(dcp.StorageReader):
         return plan
 
     def prepare_global_plan(self, plans: list[dcp.LoadPlan]) -> list[dcp.LoadPlan]:
-        return _seated(plans, secrets.token_hex(8))
+        choice = self._planned_by.step, self._planned_by.serial
+        return [
+            replace(plan, storage_data=(plan.storage_data, choice)) for plan in _seated(plans, secrets.token_hex(8))
+        ]
 
     def read_data(self, plan: dcp.LoadPlan, planner: dcp.LoadPlanner) -> Future[None]:
-        rank_info: RankInfo = plan.storage_data
+        rank_info, choice = plan.storage_data
         this_load = Load(self._store, self._run)
-        with Checkpointer(
+        with _PlannedLoad(
             self._store, self._run, read_only=True, **rank_info._asdict(), **self._options
         ) as checkpointer:
+            checkpointer.planned_by = choice
             refuse_misplaced(planner)
             branches = list(_branches_of("", getattr(planner, "original_state_dict", {})))
             for name, branch in branches:
@@ -279,9 +296,12 @@ class StorageReader(dcp.StorageReader):
         while True:
             admin = Admin(self._store, timeout=min(seconds, _LISTING_SECONDS))
             try:
+                if self._asked_step == "held" and (held := admin.held_contents(self._run)):
+                    return held
+                step = None if self._asked_step == "held" else self._asked_step
                 # A job that has just failed may have left a newer step in its hosts' memory, which `read_data` gets.
-                admin.await_rescue(self._run, self._asked_step, seconds)
-                return admin.contents(self._run, self._asked_step)
+                admin.await_rescue(self._run, step, seconds)
+                return admin.contents(self._run, step)
             except UnavailableError:
                 if (seconds := deadline - time.monotonic()) <= 0:
                     raise
