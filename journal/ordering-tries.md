@@ -56,3 +56,8 @@ A second reader has checked these three. The first two rest on a save using no c
 
 An evaluator waits for the slowest rank's `save`, though not for the upload. A rank that is over 30 s later than an evaluator loses that save.
 One thread that plays all ranks, as tests do, cannot read between two ranks' saves any more.
+
+## The second reading
+
+A second reader checked the argument against `worker/tries.py`, `choosing.py`, `flights.py` and `launch/barrier.py`, and found that it holds. The wait runs before the step is chosen and again at the end. A save that is withdrawn while it is still copying never reaches the agent, and any other stays joinable until the leader has answered.
+The argument needs the rollback to go through a Checkpointer of the same store and run, in the process that saves. Any other is a rollback from memory as far as the store can see, and needs `generation`.

@@ -84,3 +84,12 @@ That matters only if this voter has the old disk and every other holder is out o
 ## The cost
 
 A seat can move only with a majority. So two voters of three that die together stop a store, though each has a sound sibling and the parity would bear it. So do three domains of six. `recover --force` then loses nothing while the catalog is intact.
+
+## The second reading
+
+A second reader checked the seven proofs against `voters/`, `records/` and `node/records.py`, and found no step that the code lacks. [Twenty planted breaches](../tests/simulation/planted_voters.py) are each caught. Four things are narrower than they may sound:
+
+- The gap in 6 is real. It needs a catalog that is put back, an old disk, and no other holder in reach, so the fault model does exclude it. To close it, the store's record would have to keep the former list.
+- An exact copy of the catalog cannot be told from the real one, so a leader on it serves without `recover`. By 1 the old leader then stops, but only `recover` keeps it stopped despite an old disk.
+- 5 covers restores and listings. `status` calls no roll, so that it answers without a majority, and it may show a deposed leader's last step.
+- Only the node that has an unknown record spares its checkpoints. The others may have deleted their fragments before it returned. Nobody was told of such a commit.

@@ -35,3 +35,14 @@ The new rules are that [a restore only reads](../a-restore-only-reads.md), and t
 | `test_a_call_that_only_one_rank_has_repeated_costs_no_later_save` | It no longer counts reads between the saves. |
 
 The history checker also allows the new refusal of an operator's second rewind, if a launch has joined since the first.
+
+## The second reader's verdict
+
+Accepted. The tests of restores now demand the snapshot where they demanded its loss, which is stricter. The row marked as weaker follows from [the argument that no store can know](../ordering-tries.md#what-no-store-can-know), which holds.
+
+- The history checker's `rollback` objects only if the job ran alone and met no fault, so it sees little. The simulator's `timer` rule and its planted bug carry that promise.
+- `timer` raised three false alarms in 3,000 seeds. It did not see a `flush` that a standby had relayed, one that was still waiting, or the death of an agent that has a memory folder. It now sees all three.
+- `test_a_new_leader_commits_no_snapshots_that_ended_as_staged_because_their_withdrawal_was_late` waits 5 s longer for its outcomes, since the leader now waits that long for a silent host's seal. Its assertions are unchanged.
+- `test_a_rewind_that_an_operator_asks_for_again_spares_the_restarted_job` told the checker of a rewind that had been refused. It now requires the refusal.
+- The history checker held up the first copy of an overlapped save, which now runs within the call. It holds up the one that the call leaves behind, as before, with the same limits.
+- The planted `staged-early` now also turns off the check for written pages. With that check, the bug fails saves and gives no wrong bytes.

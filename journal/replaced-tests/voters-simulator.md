@@ -33,4 +33,15 @@ Files are in `tests/simulation/cases/`, without their `test_`. Many old cases pa
 | The store had to serve after any storm. | The operator runs `recover --force` if the disks show that too few voters have their records. Nothing may be lost by it. |
 | "Two machines lost in a save" ran on four domains or more. | On five or more. With four, the save waits. |
 | The history checker excused a rewind refused for lack of witnesses, and a restore that waited for a muster. | Both are violations. |
-| Nine planted bugs in the witnesses, and "copy-believed" | `planted_voters.py` has seventeen. |
+| Nine planted bugs in the witnesses, and "copy-believed" | `planted_voters.py` has twenty. |
+
+## The second reader's verdict
+
+Accepted, after the repairs below. I compared the names of all deleted tests with the new ones, and read the new cases. Each deleted case of a loss or a wrong answer has a successor, or is outside the fault model.
+
+- **The seventeen planted breaches had never run.** Nothing imported them, and three no longer fitted the source. All are now caught, with three more: an empty voter that is refilled without a roll call, a term that begins without one, and a voter that takes an equal term.
+- `test_no_job_may_use_its_name` had gone, though the name is still refused. It is back in `test_old_catalogs.py`.
+- `deaf leader` raised three false alarms in 3,000 seeds. A disk had turned read-only between the rename of the store's record and the sync of its folder, and the check took that voter for empty. It has a whole record with and without a power cut, and the check now requires just that.
+- `test_the_agents_free_a_snapshot_that_a_serving_store_cannot_commit_and_nobody_comes_for` fills the disks. Read-only ones now stop the store, and `test_a_dead_job_s_snapshot_outlasts_any_wait_for_such_disks` requires that the snapshot stays.
+- `test_repair_leaves_room_for_the_next_saves` killed two nodes within 10 ms of a commit. Repair leaves a new commit alone for a round, so whether the older ones took all room was a race: 4 of 6 seeds passed. It now waits for that round, and 10 of 10 pass with the same assertions.
+- `test_a_restore_times_out_if_the_store_never_serves_for_long_enough_to_give_hosts_up` was right, and [found a bug](../bugs/restore-outlasts-its-timeout.md).

@@ -22,3 +22,14 @@
 | `test_verbs.py`: a drain ends though no node gets its last record | It is not reported before a majority has it. | That record is held back for 3 s, and the command must bear with that. |
 | `test_stragglers.py`: two ailing nodes and one more are dead at the restore | Three of six are no majority. | One comes back without its fragments. A forced recovery will not do: the small manifest also goes to crawling nodes, so three losses exceed its parity, and the test has always read it from the leader's memory. |
 | `simulation/cases/test_snapshots_mended.py`: a failed upload is not taken for a lost host | Every sync failed, so the abort could not be recorded. | Only the syncs of fragments fail. |
+
+## The second reader's verdict
+
+Accepted. The replacements assert what their predecessors did, after the step that the new rule requires. Four more tests had been missed:
+
+| Test | Change |
+|---|---|
+| `test_status.py::test_only_the_standby_is_asked` | With two of three nodes dead, the leader now answers and names them. The test requires that, and kills the third for its old assertion. |
+| `test_unexpected_errors.py::test_after_the_catalog_has_the_commit_it_does_not_fail_the_save` | Its function is gone. The bug is now planted between the catalog's write of the commit and the voters', and the test requires that it has struck. |
+| `test_stored_records.py` | A commit no longer has the run twice. The bounds are the same. |
+| `test_node_records.py`, on a full disk | It made the disk smaller than what was on it, since it did not count the reserve. The disk is now exactly full. |

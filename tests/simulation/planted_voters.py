@@ -18,7 +18,20 @@ BUGS = {
     "empty-voter-counts": Bug(
         "deaf leader", _FENCE, {"return self._is_majority(caught_up) or": "return self._is_majority(answering) or"}
     ),
+    "empty-voter-refilled-unconfirmed": Bug(
+        "assert True == False",
+        "coordinator/voters/replicas.py",
+        {"if not (replica.may_catch_up or replica.origin.caught_up_in):": "if False:"},
+    ),
     # A term begins on a majority, with all that it knows.
+    "term-begins-without-a-roll-call": Bug(
+        r"'coordinator1'\] == \[\]",
+        "coordinator/voters/opening.py",
+        {"await voters.call_roll(counted, suffice) and ": ""},
+    ),
+    "voter-takes-an-equal-term": Bug(
+        "broken promise", "node/records.py", {"lead.term.number <= term.number": "lead.term.number < term.number"}
+    ),
     "two-voters-are-enough": Bug("deaf leader", _MAJORITY, {"return count // 2 + 1": "return min(count // 2 + 1, 2)"}),
     "voter-takes-any-term": Bug(
         "broken promise", "node/records.py", {"lead.term != term and lead.term.number <= term.number": "False"}
@@ -75,6 +88,13 @@ BUGS = {
 }
 AFTERMATHS = {"no-room-for-records": "full disks"}
 CASES = {
+    "empty-voter-refilled-unconfirmed": (
+        "test_majorities.py::test_an_emptied_voter_counts_only_once_a_majority_without_it_has_let_it_catch_up"
+    ),
+    "term-begins-without-a-roll-call": (
+        "test_rival_leaders.py::test_a_term_that_a_voter_took_before_it_lost_its_disk_does_not_count"
+    ),
+    "voter-takes-an-equal-term": "test_majorities.py::test_a_term_that_arrives_late_does_not_replace_a_later_one",
     "voter-takes-any-term": "test_majorities.py::test_a_term_that_arrives_late_does_not_replace_a_later_one",
     "set-aside-checkpoints-deleted": "test_old_catalogs.py::test_a_late_node_s_unknown_commit_is_set_aside",
     "recover-fences-a-bare-majority": "test_recovery.py::test_it_hears_two_voters_of_every_majority",

@@ -6,6 +6,7 @@ from itertools import product
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from shardline.admin.client import _until_drained
 from shardline.errors import RefusedError, UnavailableError
@@ -284,14 +285,20 @@ def test_a_coordinator_that_was_paused_as_it_began_does_not_weaken_the_next_lead
     tell(script, Shape(domains=6, coordinators=2))
 
 
-def test_a_term_that_arrives_late_does_not_replace_a_later_one() -> None:
+@pytest.mark.parametrize("is_a_rival_s", [False, True])
+def test_a_term_that_arrives_late_does_not_replace_a_later_one(is_a_rival_s: bool) -> None:
+    """Nor does a rival's term replace one of the same number."""
+
     async def script(story: Story) -> None:
         def keep(_: str, message: Message) -> bool:
             offers.extend([message] if isinstance(message, TakeTerm) else [])
             return len(offers) == len(story.cluster.nodes)
 
+        def as_a_rival_s(offer: TakeTerm) -> TakeTerm:
+            return replace(offer, lead=replace(offer.lead, term=replace(offer.lead.term, id=offer.lead.term.id + 2)))
+
         async def deliver_again() -> None:
-            for offer, name in product(offers, story.cluster.nodes):
+            for offer, name in product(map(as_a_rival_s, offers) if is_a_rival_s else offers, story.cluster.nodes):
                 with contextlib.suppress(RefusedError):
                     await Client(TOKEN).call(story.cluster.address_of(name), offer, RecordList)
 
@@ -300,8 +307,9 @@ def test_a_term_that_arrives_late_does_not_replace_a_later_one() -> None:
         story.restart("coordinator0")
         await story.until_sent(keep, lambda: None)
         await story.commit()
-        story.restart("coordinator0")
-        await story.commit()
+        if not is_a_rival_s:
+            story.restart("coordinator0")
+            await story.commit()
         await story.cluster.new_process("late", "coordinator0").spawn(deliver_again())
         await story.commit()
 

@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from shardline.errors import UnavailableError
+from shardline.errors import InvalidInputError, UnavailableError
+from shardline.protocol.coordinator_api import HostStatus, HostStatusReply, LaunchId
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import PutRecordCopies
 from shardline.protocol.operator_api import Remove
@@ -181,5 +182,16 @@ def test_a_catalog_from_before_most_nodes_were_replaced_is_recovered(force: bool
         assert "catalog_lost" in await story.problems()
         assert (await story.recover(force)).is_done
         assert await story.restore() == 2
+
+    tell(script, Shape(domains=3))
+
+
+def test_no_job_may_use_the_name_of_an_earlier_release_s_change_mark() -> None:
+    """Its record would not be read after a change of leader."""
+
+    async def script(story: Story) -> None:
+        await story.begin()
+        with pytest.raises(InvalidInputError, match="reserved"):
+            await story.call(HostStatus(LaunchId("witnesses-6f1d0c9e", "launch"), 0, []), HostStatusReply)
 
     tell(script, Shape(domains=3))

@@ -32,10 +32,10 @@ SHAPE = Shape(domains=3, hosts=4)
 AWAY, STAYING = ["host1", "host3"], ["host0", "host2"]
 
 
-async def strand(cluster: Cluster, history: History, mirror: bool = True) -> None:
+async def strand(cluster: Cluster, history: History, mirror: bool = True, away: list[str] = AWAY) -> None:
     program = Program([Action("save"), Action("snapshot"), FOR_GOOD], 4, mirror=mirror, uses_all_hosts=True)
     await outcomes(job := Job(cluster, history, MODEL, program), 2)
-    cut_off(cluster, AWAY)
+    cut_off(cluster, away)
     job.kill()
 
 
@@ -124,6 +124,33 @@ def test_it_outlasts_a_late_node_that_no_other_can_stand_in_for(monkeypatch: pyt
         await asyncio.sleep(200)
         cluster.start("node0")
         await require_the_snapshot(cluster, history)
+
+    play(script, SHAPE)
+
+
+def test_a_mirror_on_the_disk_stands_in_for_a_lost_host(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history, away=[*AWAY, "host2"])
+        cluster.power_off("host2")
+        await lack_memory(cluster, monkeypatch, 3)
+        heal(cluster)
+        cluster.hosts = AWAY
+        assert await step_of(restart(cluster, history), history, 60) == 2
+
+    play(script, SHAPE)
+
+
+def test_a_restart_gives_it_up_as_soon_as_ever_if_the_other_hosts_are_lost(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand(cluster, history)
+        for host in AWAY:
+            cluster.power_off(host)
+        cluster.hosts = STAYING
+        await lack_memory(cluster, monkeypatch)
+        assert cluster.host_folders.files("spill/*/*/bytes")
+        assert await step_of(new := restart(cluster, history), history, 15) == 1 and warnings_of(cluster, new)
+        await asyncio.sleep(5)
+        assert not launches_on(cluster, "host0") and not cluster.host_folders.files("spill/*/*/bytes")
 
     play(script, SHAPE)
 
