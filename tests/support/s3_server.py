@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import time
+import unittest
 import urllib.request
 from pathlib import Path
 
@@ -18,7 +19,7 @@ _START_SECONDS = 60
 def find_minio():
     if found := shutil.which("minio", path=os.pathsep.join([os.path.dirname(sys.executable), os.environ["PATH"]])):
         return found
-    raise RuntimeError("The tests need MinIO's server, `minio`. `make test` installs it.")
+    raise unittest.SkipTest("This needs MinIO's server, `minio`. `make test` installs it if it finds micromamba.")
 
 
 class S3Server:
