@@ -228,6 +228,9 @@ class _Judge(Model):
                 if self.excuses.allow("restore outlasted its pin", event.at - began > PIN_SECONDS):
                     return
                 promise = "pin"
+            case "RefusedError" | "FallBackError" if event.restore is not None:
+                if check_snapshots.may_raise_on_all_ranks(self, self.restores[event.launch, event.restore], event):
+                    return
             case "DataLossError":
                 promise = "survives"
         yield Violation(promise, f"rank {event.rank} of launch {event.launch} raised {event.error}: {event.text}")

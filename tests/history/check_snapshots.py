@@ -5,7 +5,7 @@ force between the moment that could first harm it and the answer of the restore 
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
@@ -70,6 +70,8 @@ class _Snapshots:
             yield from self._of_outcomes(save)
         for restore, got, _ in self.answers:
             yield from self._of_order(restore, got)
+        for restore, got, at in self.answers:
+            yield from self._of_freshness(restore, got, at) if restore.is_held else ()
         yield from self._of_calls()
         for claim in self.claims():
             yield from self._of_claim(claim)
@@ -111,6 +113,30 @@ class _Snapshots:
                     yield Violation(claim.promise, f"{restore} got {got}, though {what}")
                 return
 
+    def _of_freshness(self, restore: Restore, got: Save | None, at: float) -> Iterator[Violation]:
+        """Beside a live job too, "held" gets the newest snapshot that was held, or says that it has lost that."""
+        for snapshot in filter(None, (self._newest(number, restore.began) for number in list(self.of_launch))):
+            if (got is None or self.model.precedes(got, snapshot)) and not self._may_be_apart(restore.launch, at):
+                is_taken_back = (
+                    "taken back" in restore.answers[0].warning
+                    and self.gone.get(snapshot.launch.number, inf) > restore.began
+                )
+                if not (
+                    self.model.excuses.allow("snapshot that a live job took back from a reader", is_taken_back)
+                    or self._may_be_lost(_Claim("rescue", snapshot, snapshot.promised, "", inf), at)
+                ):
+                    yield Violation("from memory", f"{restore} got {got}, though {snapshot} was held before")
+
+    def _has_restored(self, heirs: Iterable[Launch], snapshot: Save) -> bool:
+        """Whether one of them has got this snapshot from memory, or a later one of its launch that was not held."""
+        numbers = {each.number for each in heirs}
+        gots = (got for restore, got, _ in self.answers if restore.is_held and restore.launch.number in numbers)
+        return any(
+            got is snapshot
+            or (got.launch is snapshot.launch and got.order > snapshot.order and got.statuses != {"held"})
+            for got in filter(None, gots)
+        )
+
     def _may_be_apart(self, launch: Launch, at: float) -> bool:
         """Without servers, a reader that could not reach the job's coordinator goes by the commits alone."""
         is_serverless = isinstance(self.model.history[0], record.Serverless)
@@ -128,6 +154,12 @@ class _Snapshots:
             return False
         newer = (each for each in self.saves if each.launch is not launch and each.began < at)
         newer = (each for each in newer if not (each.lacks_a_rank or each.has_raised))  # those fence nobody
+        # A launch that has adopted the snapshot gives it up only once it has something of its own.
+        newer = (
+            each
+            for each in newer
+            if not (each.is_snapshot and each.whole > at and self._has_restored([each.launch], snapshot))
+        )
         if any(not self.model.is_older(each.launch, launch) for each in newer):
             return allow("snapshot of a launch that a newer one has fenced", True)
         bearable = 1 if launch.mirror and len(hosts) > 1 else 0
@@ -197,7 +229,8 @@ class _Snapshots:
             if late.launch is restore.launch and late.rollbacks < restore.number and self._was_undisturbed(late):
                 yield Violation("rollback", f"a timer committed {late} after {restore}")
             elif fence := next((each for each in taken_over if self.model.fences(each, late.launch)), None):
-                yield Violation("order", f"{late} was committed after {fence}: {restore} still got {got}")
+                if not self._has_restored([each.launch for each in taken_over], late):
+                    yield Violation("order", f"{late} was committed after {fence}: {restore} still got {got}")
 
     def _was_undisturbed(self, snapshot: Save) -> bool:
         """Whether its job ran alone and met no fault until the commit was known, and all ranks then saved again."""
@@ -268,7 +301,11 @@ class _Snapshots:
             own = (each for each in self.of_launch[restore.launch.number] if each.rollbacks < restore.number)
             if any(each.whole < restore.began < each.known and each is not got for each in own):
                 yield "rollbacks past one", restore.launch.number
-            if got and got.is_snapshot and got.launch.commit_every == record.SELDOM:
+            if restore.is_held and got and got.is_snapshot:
+                yield "restores from memory", restore.launch.number
+                if restore.launch.is_read_only and restore.answers[0].at < self.gone.get(got.launch.number, inf):
+                    yield "restores from the memory of a live job", restore.launch.number
+            elif got and got.is_snapshot and got.launch.commit_every == record.SELDOM:
                 yield from ((name, got) for name in self._rescues(got))
         for claim in self.claims():
             if claim.promise != "rescue":
@@ -310,6 +347,28 @@ def _find_outages(model: Model) -> list[_Outage]:
     return outages
 
 
+def may_raise_on_all_ranks(model: Model, restore: Restore, event: record.Raised) -> bool:
+    """A restore from memory may end on all ranks if it loses a rank, or a snapshot that it cannot fall back from."""
+    if not restore.is_held or restore.answers:
+        return False
+    if event.error == "FallBackError":  # the job may take it back, or a newer one may fence that job
+        return model.excuses.allow("described snapshot that went before its restore", restore.described < event.at)
+    since = [each for each in model.history if restore.launch.at < each.at < event.at]
+    if "without its bytes" in event.text:
+        is_ended = any(
+            (isinstance(each, record.Raised) and each.launch == event.launch and "without its bytes" not in each.text)
+            or (isinstance(each, record.Fault) and each.kind in ("kill", "kill all"))
+            or isinstance(each, record.HostLost)
+            for each in since
+        )
+        return model.excuses.allow("restore from memory that lost a rank", is_ended)
+    has_commit = any(each.known < restore.began for each in model.saves_of[restore.launch.run])
+    is_bare = "has no commit" in event.text and not has_commit
+    return model.excuses.allow(
+        "lost snapshot with nothing to fall back on", is_bare or "cannot replace all" in event.text
+    )
+
+
 def violations(model: Model) -> Iterator[Violation]:
     return _Snapshots(model).violations()
 
@@ -332,6 +391,6 @@ def floors(counts: Counter[str]) -> dict[str, int]:
     if faults >= 150:
         rarer = ["staged with no mirror", "whole, not overlapped", "saves committed behind snapshots in flight"]
         rarer += ["commits by the clock", "commits by close", "rollbacks past one"]
-        rarer += ["rescues after describe and a missing step"]
+        rarer += ["rescues after describe and a missing step", "restores from memory"]
         least |= dict.fromkeys([*rarer, "flushes", "rescues after SIGTERM"], 1)
     return {_PREFIX + name: count for name, count in least.items()}

@@ -168,6 +168,9 @@ class Conductor:
                 else:
                     launch = draw_launch(draw, number, run, writes, hosts, self._commits[run][-8:])
                 launch.aim = aim
+                if run.endswith(record.SNAP) and not aim.startswith("snapshots: rescues"):
+                    latest = (at for at, step in enumerate(launch.restores) if step is None)
+                    launch.held = [at for at in latest if random.Random(f"{launch.seed} held {at}").random() < 0.5]
                 self._begin(launch)
                 mine.append(number)
             # The next launch often comes while this one is still at work, as after a false alarm.

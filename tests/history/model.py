@@ -135,6 +135,11 @@ class Restore:
     described: float = inf
     """When `describe` first told a rank which step this restore would read."""
 
+    @property
+    def is_held(self) -> bool:
+        """Whether it has asked for "held", so that what it gets need not be committed."""
+        return self.number in self.launch.held
+
     def __str__(self) -> str:
         return f"restore {self.number} of launch {self.launch.number}"
 
@@ -200,9 +205,10 @@ class Model:
                 restore = self.restores[event.launch, event.number]
                 restore.described = min(restore.described, event.at)
             case record.Restored():
-                self.restores[event.launch, event.number].answers.append(event)
-                for stamp in self.saves.keys() & event.stamps:
-                    self.saves[stamp].known = min(self.saves[stamp].known, event.at)
+                (restore := self.restores[event.launch, event.number]).answers.append(event)
+                for save in (self.saves[stamp] for stamp in self.saves.keys() & event.stamps):
+                    if not (restore.is_held and save.is_snapshot):
+                        save.known = min(save.known, event.at)
                 if event.number == self.launches[event.launch].rewind:
                     rewind = self.rewind_by[event.launch]
                     rewind.is_refused |= event.step is None

@@ -1,13 +1,16 @@
 """What one rank does. It uses the public interface, and reports every call and answer."""
 
 import contextlib
+import logging
 import os
 import random
+import sys
 import threading
 import time
 import traceback
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Literal
 
 from history import record
 from history.content import State
@@ -38,12 +41,24 @@ class Stopwatch:
             self.seconds += TICK_SECONDS
 
 
+class _Warnings(logging.Handler):
+    """Keeps the last that says which snapshot a restore has gone on without."""
+
+    last = ""
+
+    def emit(self, entry: logging.LogRecord) -> None:
+        print(text := entry.getMessage(), file=sys.stderr)
+        self.last = text if "A restore did not wait" in text else self.last
+
+
 class Rank:
     def __init__(self, launch: Launch, rank: int, line: Line) -> None:
         self._launch, self._rank, self._note = launch, rank, line.send
         self._me = launch.number, rank
         self._together, self._alone = random.Random(launch.seed), random.Random(launch.seed + rank + 1)
-        self._stopwatch = Stopwatch()
+        self._stopwatch, self._warnings = Stopwatch(), _Warnings(logging.WARNING)
+        if launch.held:
+            logging.getLogger("shardline").addHandler(self._warnings)
 
     def work(self, store: str) -> None:
         launch = self._launch
@@ -89,19 +104,21 @@ class Rank:
         if self._together.random() < 0.5 and not self._launch.saves:  # commits and retention land between the ranks
             time.sleep(self._alone.uniform(0, 1.5))
         self._note(record.Restoring(*self._me, number))
-        is_described = False
+        is_described, self._warnings.last = False, ""
+        asked = "held" if number in self._launch.held else step
         try:
             if self._describes_before(number):
-                self._describe(ckpt, number, step)
+                self._describe(ckpt, number, asked)
                 is_described = True
                 time.sleep(0 if self._launch.saves else self._alone.uniform(0, 1))  # for commits and retention
-            found = ckpt.restore(state.tree, step, rewind=number == self._launch.rewind, **state.options)
+            found = ckpt.restore(state.tree, asked, rewind=number == self._launch.rewind, **state.options)
         except Exception as error:
             if step is None or is_described or not isinstance(error, NotFoundError):
                 self._raised(number, error)
                 return False
             found = None
-        self._note(record.Restored(*self._me, number, found, [] if found is None else state.stamps(), [*state.options]))
+        stamps = [] if found is None else state.stamps()
+        self._note(record.Restored(*self._me, number, found, stamps, [*state.options], self._warnings.last))
         return found is not None or step is None
 
     def _describes_before(self, number: int) -> bool:
@@ -111,7 +128,7 @@ class Rank:
             return False
         return launch.aim.startswith("describe") or random.Random(f"{launch.seed} {number}").random() < 0.3
 
-    def _describe(self, ckpt: Checkpointer, number: int | None, step: int | None = None) -> None:
+    def _describe(self, ckpt: Checkpointer, number: int | None, step: int | Literal["held"] | None = None) -> None:
         found = ckpt.describe(step)
         self._note(record.Described(*self._me, number, *((found.step, found.world_size) if found else (None, 0))))
 

@@ -86,6 +86,8 @@ class Launch(Event):
     mirror: bool = True
     aim: str = ""
     """The name of a floor that the store has yet to meet, if this launch was chosen to bring about its case."""
+    held: list[int] = msgspec.field(default_factory=list)
+    """The numbers of the restores that ask for "held". Their entries in `restores` are None."""
 
     @property
     def is_read_only(self) -> bool:
@@ -266,6 +268,8 @@ class Restored(OfRank):
     """Of the saves whose bytes came, with -1 for bytes that no save has in that place."""
     options: list[str] = msgspec.field(default_factory=list)
     """Which of `cast`, `rename` and `resize` the restore had."""
+    warning: str = ""
+    """What it has logged of a snapshot that it went on without."""
 
 
 class Raised(OfRank):

@@ -45,6 +45,19 @@ class Snapshots(Story):
         self.launch(writes=False, run=RUN).add(record.Restoring(len(self.launches) - 1, 0, 0), *meanwhile)
         return self.get(step, launch=1, ranks=(0,))
 
+    def recall(self, step: int, other_step: int | None = None, warning: str = "") -> Self:
+        """A reader asks for "held". Its second rank may get another step."""
+        self.launch(writes=False, run=RUN, held=[0]).add(record.Restoring(number := len(self.launches) - 1, 0, 0))
+        steps = enumerate([step, other_step or step])
+        stamp = self.launches[1].stamp
+        return self.add(*(record.Restored(number, rank, 0, each, [stamp(each)], [], warning) for rank, each in steps))
+
+    def adopt(self, step: int) -> Self:
+        """Launch 2 restores that step from memory, and both of its ranks take a snapshot that has no outcome yet."""
+        self.writer().launches[2].held = [0]
+        self.add(*(record.Restored(2, rank, 0, step, [self.launches[1].stamp(step)]) for rank in RANKS))
+        return self.add(*(record.Saving(2, rank, 8, False, is_snapshot=True) for rank in RANKS))
+
     def restart_during(self, seconds: float, kind: str, *victims: str) -> Self:
         """The restart gets step 1, after these faults have been in force for that long."""
         self.launch(writes=False, run=RUN).add(record.Restoring(len(self.launches) - 1, 0, 0))
@@ -71,6 +84,17 @@ BOTH, NODES = ("host-0", "host-1"), ("node-0", "node-1")
 STORIES = {
     "a rescue": ("", Snapshots().die().restart(2)),
     "a reader beside a job that lives": ("", Snapshots().restart(1)),
+    "a reader of a live job's memory": ("", Snapshots().recall(2).restart(1)),
+    "a reader that misses it": ("from memory", Snapshots().recall(1)),
+    "a reader from which it is taken back": ("", Snapshots().recall(1, warning="It was lost or taken back.")),
+    "a mix of two steps from memory": ("one step", Snapshots().snapshot(1, 3).recall(3, 2)),
+    "a failed one from memory": ("final", Snapshots().snapshot(1, 3, "failed").recall(3)),
+    "a rank that raises for all, and one that returns": (
+        "errors",
+        Snapshots().recall(2).suffer("kill", "a").add(record.Raised(2, 1, 0, "RefusedError", "without its bytes")),
+    ),
+    "an adopted one that is found again": ("", Snapshots().die().adopt(2).restart(2)),
+    "an adopted one that is lost to the fence": ("rescue", Snapshots().die().adopt(2).restart(1)),
     "no rescue": ("rescue", Snapshots().die().restart(1)),
     "no rescue with one host lost": ("rescue", Snapshots().suffer("kill", "host-0").die().restart(1)),
     "no rescue with the leader lost": ("rescue", Snapshots().die().suffer("kill", "coordinator-0").restart(1)),
