@@ -5,7 +5,8 @@ fails or falls behind on its way to one partner goes to the next. If it gets the
 fault. If it is late again, its own host is, and is left to finish.
 """
 
-from collections import Counter
+import math
+from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -43,7 +44,11 @@ class _Transfer:
     """By name, the partners that it has left, and what went wrong at each."""
     is_late: bool = False
     """Whether it has fallen behind, and has no other partner to go to or no reason to."""
-    is_done: bool = False
+    done_at: float = math.inf
+
+    @property
+    def is_done(self) -> bool:
+        return self.done_at < math.inf
 
     def pass_over(self, trouble: str, now: float) -> None:
         self.passed_over[self.partners.pop(0).name], self.began = trouble, now
@@ -138,7 +143,7 @@ class Mirroring:
                 failed = {"", *part.failed_partners.get(each.sender.agent, ())}
                 while each.partners and each.partners[0].address in failed:
                     each.pass_over("takes no mirrors", now)
-                each.is_done = snapshot.barrier.has_mirror(part)
+                each.done_at = min(each.done_at, now) if snapshot.barrier.has_mirror(part) else math.inf
         done = [each.size for each in self._transfers if each.is_done]
         if snapshot.is_inherited:  # nobody knows since when its parts have been on their way
             return
@@ -148,11 +153,12 @@ class Mirroring:
             self._find_late(pace, now)
 
     def _find_late(self, pace: Pace, now: float) -> None:
-        slow, loads = self._membership.slow_agents, Counter[int]()
+        slow, arriving = self._membership.slow_agents, defaultdict[int, list[_Transfer]](list)
         for each in filter(lambda each: each.partners, self._transfers):
-            loads[each.partners[0].agent] += each.size
+            arriving[each.partners[0].agent].append(each)
         for each in [each for each in self._transfers if each.partners and not (each.is_done or each.is_late)]:
-            if now - each.began > pace.seconds_allowed(load := max(loads[each.partners[0].agent], each.size), load):
+            load = sum(other.size for other in arriving[each.partners[0].agent] if other.done_at > each.began)
+            if now - each.began > pace.seconds_allowed(load, load):
                 if each.passed_over or each.sender.agent in slow or len(each.partners) == 1:
                     each.is_late = True
                     slow.add(each.sender.agent)
