@@ -56,6 +56,14 @@ groups:
         annotations:
           summary: No snapshot of run {{ $labels.run }} is held, so a lost host would cost all steps since its last commit.
 
+      - alert: ShardlineSlowHost
+        # The leader has timed the host against the others already, so this does not wait.
+        expr: max by (run, host) (shardline_slow_host) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.host }} holds the snapshots of run {{ $labels.run }} back.
+          description: Run `shardline status` for the cause. Mend the host, or restart the job without it.
+
       - alert: ShardlineNodeDown
         expr: max by (node) (shardline_node_up) == 0
         for: 2m

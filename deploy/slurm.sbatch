@@ -9,6 +9,8 @@
 # After scancel, a time limit or a requeue, the agents commit the newest snapshot. The trainer needs no code for that,
 # but the agents must live long enough, and Slurm kills all that is in a job's cgroup. See docs/deployment.md.
 #
+# With a topology, Slurm tells each task its switch, and mirrors go to other switches. SHARDLINE_RACK overrides that.
+#
 #   AGENTS=service  The compute nodes run shardline-agent@USER, outside of any job. This is the default, and the best.
 #   AGENTS=job      Each task keeps an agent up, and waits for it. Slurm's KillWait must then outlast a commit.
 set -eu

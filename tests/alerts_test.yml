@@ -39,6 +39,19 @@ tests:
           - {labels: '{alertname="ShardlineDiskSick"}', value: 1}
           - {labels: '{alertname="ShardlineNotServing"}', value: 1}
 
+  # A slow host is named at the first scrape, and no longer once it has kept up.
+  - interval: 10s
+    input_series:
+      - {series: shardline_serving, values: 1x30}
+      - {series: 'shardline_slow_host{run="big",host="gpu17"}', values: _x6 1x12 stale}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 50s, exp_samples: []}
+      - expr: sum by (alertname, run, host) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="ShardlineSlowHost",run="big",host="gpu17"}', value: 1}
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 4m, exp_samples: []}
+
   # Snapshots. One job skips or only stages some, one has no mirror by choice, and one died in its only snapshot.
   - interval: 1m
     input_series:

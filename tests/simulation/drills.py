@@ -22,7 +22,8 @@ from shardline.protocol.node_api import PutFragment
 from shardline.protocol.peer_api import BeginMirror
 from shardline.rpc.client import Client, LeaderClient
 from simulation.cluster import TOKEN, Cluster
-from simulation.faults import among, next_message, rot_snapshot
+from simulation.etcd import MEMBERS
+from simulation.faults import WAYS, among, next_message, rot_snapshot, slow_down
 from simulation.history import History
 from simulation.loop import Process
 from simulation.outages import Outage, play_outage
@@ -33,7 +34,7 @@ from simulation.snapshot_checks import launches_on
 LOSSES = [
     *("workers", "one worker", "host", "host cut off", "host in the rescue", "agent and then its host"),
     *("host and partner", "hang", "agents stop", "flush", "close", "rot in an arena", "rot in a mirror"),
-    *("rot in a mirror and its source", "workers and agents", "memory needed"),
+    *("rot in a mirror and its source", "workers and agents", "memory needed", "rack", "slow host"),
 ]
 MOMENTS = [
     "HostStatus",
@@ -47,6 +48,7 @@ MOMENTS = [
 ]
 """Messages that are sent in each state of a snapshot, from collecting its ranks to recording its commit."""
 _PRELUDES = ["no mirrors", "no mirrors", "host cut off", "agent paused", "agent killed", "disks hung", "leader lost"]
+_PRELUDES += ["slow host", "slow host", "etcd down"]
 GIVE_UP_SECONDS = 15.0
 _HANG_SECONDS = 30.0
 _OUTAGE_SHARE = 0.4
@@ -206,6 +208,10 @@ class Drill:
                 agent.pause()
             case "agent killed":
                 agent.kill()
+            case "slow host":
+                slow_down(cluster, host, self._random.choice(WAYS), self._random.choice([3, 10]))
+            case "etcd down":
+                cluster.etcd.down.update(MEMBERS)
             case "leader lost":
                 await self._fail_leader(Plot("", leader_fault=self._random.choice(["restart", "pause"])))
         for drive in cluster.drives.values():
@@ -215,6 +221,9 @@ class Drill:
             drive.is_hung = False
         if plot.prelude == "agent paused":
             agent.resume()
+        if plot.prelude == "slow host":
+            slow_down(cluster, host, "both ways", 0)
+        cluster.etcd.down.clear()
         cluster.network.cuts.clear()
         cluster.network.retransmit()
 
@@ -225,6 +234,12 @@ class Drill:
                 return random.choice(workers).kill()
             case "host":
                 cluster.power_off(host)
+            case "rack":
+                for each in sorted(cluster.rack_mates(host, job.launch.hosts)):
+                    cluster.power_off(each)
+            case "slow host":
+                slow_down(cluster, host, random.choice(WAYS), random.choice([10, 300]))
+                await asyncio.sleep(random.choice([0, 3, 20]) * random.random())
             case "host cut off":
                 others = set(cluster.machines()) - {host}
                 cluster.network.cuts += [({host}, others), (others, {host})]
@@ -325,7 +340,8 @@ class Drill:
     async def _restart(self, plot: Plot, lost_at: float) -> None:
         cluster, network = self._cluster, self._cluster.network
         hosts, cut_off = cluster.hosts, [these for these, _ in network.cuts]
-        cluster.hosts = [each for each in hosts if each not in network.dark and {each} not in cut_off] or ["spare"]
+        well = [each for each in hosts if each not in network.dark and not network.payload_seconds(each, each)]
+        cluster.hosts = [each for each in well if {each} not in cut_off] or ["spare"]
         job = Job(cluster, self._history, self._model, Program([Action("restore")], self._random.randint(1, 4)))
         cluster.hosts = hosts
         await self._until("restart", CALL_SECONDS, lambda: job.is_over)
@@ -373,6 +389,8 @@ class Drill:
         cluster = self._cluster
         cluster.network.cuts.clear()
         cluster.network.delays.clear()
+        cluster.network.slow_senders.clear()
+        cluster.network.slow_receivers.clear()
         for machine in cluster.machines():
             cluster.power_on(machine)
 

@@ -40,6 +40,16 @@ _MOMENTS = (
 """Messages that are sent in the middle of a save, a restore, a repair or a leader's start."""
 SECTOR_ERRORS = errno.EIO, errno.ENODATA, errno.EILSEQ
 """With direct I/O, Linux reports a medium error as ENODATA, and a failed integrity check as EILSEQ."""
+WAYS = "both ways", "sending", "receiving"
+
+
+def slow_down(cluster: Cluster, host: str, way: str, seconds: float) -> None:
+    """Have each payload take that long on the host's link. With 0 it is well again."""
+    cluster.slowed_down.add(host)
+    if way != "receiving":
+        cluster.network.slow_senders[host] = seconds
+    if way != "sending":
+        cluster.network.slow_receivers[host] = seconds
 
 
 class Storm:
@@ -84,6 +94,7 @@ class Storm:
         }
         if self._has_snapshots:
             kinds |= {self._stop_agent: 1, self._rot_mirror: 2, self._lack_memory: 1.5}
+            kinds |= {self._slow_host: 2, self._lose_rack: 0.7 * bool(self._cluster.racks)}
         # Each seed leaves some kinds out and stresses others, since a bug that needs three of a kind hides in a mix.
         weights = [weight * self._random.choice([0, 1, 1, 1, 3]) + 1e-9 for weight in kinds.values()]
         self._cluster.loop.call_later(seconds, self._is_over.set)
@@ -219,6 +230,17 @@ class Storm:
         self._network.delays[machine] = seconds
         await self._suffer("slow link", f"{machine} by {seconds} s")
         self._network.delays[machine] = 0
+
+    async def _slow_host(self) -> None:
+        host, seconds = self._choose(self._cluster.hosts), self._random.choice([1, 3, 10])
+        slow_down(self._cluster, host, way := self._random.choice(WAYS), seconds)
+        await self._suffer("slow host", f"{host} takes {seconds} s for a payload, {way}")
+        slow_down(self._cluster, host, way, 0)
+
+    async def _lose_rack(self) -> None:
+        racks = self._cluster.racks
+        rack = racks.get(self._choose(self._cluster.hosts))
+        await self._power_loss([host for host in racks if racks[host] == rack], "lost rack")
 
     async def _garble(self) -> None:
         self._network.garbling.add(machine := self._choose(self._cluster.machines()))

@@ -25,6 +25,7 @@ M = TypeVar("M")
 
 _Frame = tuple[bytes, bytes] | None
 """A message and its payload, or None for the end of the connection."""
+_CRAWL_SECONDS = 0.25
 
 
 class Listener:
@@ -50,6 +51,9 @@ class Network:
         self.dark: set[str] = set()
         """Machines without power. They do not even refuse a connection."""
         self.delays: defaultdict[str, float] = defaultdict(float)
+        self.slow_senders: dict[str, float] = {}
+        self.slow_receivers: dict[str, float] = {}
+        """By machine, the seconds that each payload takes on its link. Small messages are not held up."""
         self.garbling: set[str] = set()
         """Machines that flip a bit in some of the payloads that they send."""
         self.garbled_share = 0.3
@@ -73,6 +77,9 @@ class Network:
 
     def delay(self, source: str, target: str) -> float:
         return (self.latency + self.delays[source] + self.delays[target]) * (0.2 + 1.6 * self.loop.random.random())
+
+    def payload_seconds(self, source: str, target: str) -> float:
+        return max(self.slow_senders.get(source, 0), self.slow_receivers.get(target, 0))
 
     def retransmit(self) -> None:
         """Call this when a cut or a power loss has ended."""
@@ -121,6 +128,7 @@ class Pipe(Connection):
         """A `Payload` does not count, since it belongs to the request before it."""
         self._last_arrival = self._last_active = self._clock.now
         self._waiter: asyncio.Future[None] | None = None
+        self._timer: asyncio.TimerHandle | None = None
         network.pipes[self] = None
 
     async def send(self, message: Message, *payload: memoryview) -> None:
@@ -135,7 +143,28 @@ class Pipe(Connection):
             data = data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]
             for watch in network.on_garbled:
                 watch(self._last_message or message, data)
+        if data:
+            await self._crawl()
         self.post((body, data))
+
+    async def _crawl(self) -> None:
+        """Bytes keep arriving meanwhile, so neither end takes the other for silent, unless the link is cut too."""
+        network, share, moved_at = self._network, 0.0, self._clock.now
+        while share < 1 and (seconds := network.payload_seconds(self.here, self.there)):
+            await asyncio.sleep(pause := min(seconds, _CRAWL_SECONDS))
+            if self._is_reset:
+                raise ConnectionResetError(errno.ECONNRESET, "Connection reset by peer")
+            if self.peer and self.peer.process.is_running and network.passes(self.here, self.there):
+                share, moved_at = share + pause / seconds, self._clock.now
+                self._clock.call_soon(self.peer._wait_anew, context=self.peer.process.context)
+            elif self._clock.now - moved_at > self.silence_seconds:
+                raise TimeoutError(f"no answer for {self.silence_seconds:g} s")
+
+    def _wait_anew(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        if self._waiter and not self._waiter.done():
+            self._timer = self._clock.call_later(self.silence_seconds, self._give_up, self._waiter)
 
     async def receive(self, decoder: msgspec.msgpack.Decoder[M], most_bytes: int = MESSAGE_BYTES_MAX) -> M:
         body, self._payload = await self.next_frame()
@@ -163,7 +192,7 @@ class Pipe(Connection):
         return self._clock.now - self._last_active
 
     def bytes_moved(self) -> int:
-        """Frames arrive whole, so no transfer crawls here."""
+        """Frames arrive whole, and even a slow one keeps moving."""
         return int(self._clock.now * (1 << 20))
 
     def close(self) -> None:
@@ -178,11 +207,12 @@ class Pipe(Connection):
     async def next_frame(self) -> tuple[bytes, bytes]:
         if not self._inbox:
             self._waiter = waiter = self._clock.create_future()
-            timer = self._clock.call_later(self.silence_seconds, self._give_up, waiter)
+            self._wait_anew()
             try:
                 await waiter
             finally:
-                timer.cancel()
+                self._waiter = None
+                self._wait_anew()
         if (frame := self._inbox[0]) is None:
             raise ConnectionResetError("the connection was closed")
         self._inbox.popleft()

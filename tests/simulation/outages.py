@@ -5,13 +5,14 @@ from dataclasses import dataclass
 from random import Random
 
 from simulation.cluster import Cluster
+from simulation.etcd import MEMBERS
 from simulation.history import History
 from simulation.programs import Action, Job, Model, Program
 from simulation.progress import CALL_SECONDS
 
 KINDS = [
     *("hosts cut off", "leader cut off", "coordinators off", "hosts cut off from the nodes"),
-    *("all nodes off", "most nodes off", "disks full"),
+    *("all nodes off", "most nodes off", "disks full", "etcd down"),
 ]
 _FULL_SECONDS_MAX = 240.0
 """Full disks still serve the last commit, so a restart waits for them for only five minutes."""
@@ -43,6 +44,7 @@ def begin_outage(cluster: Cluster, kind: str) -> None:
     if kind in sides:
         cluster.network.cuts += [sides[kind], sides[kind][::-1]]
     dark = {"coordinators off": cluster.coordinators, "all nodes off": servers, "most nodes off": servers[1:]}
+    cluster.etcd.down.update(MEMBERS if kind == "etcd down" else ())
     for machine in dark.get(kind, []):
         cluster.power_off(machine)
     for drive in cluster.drives.values():
@@ -51,6 +53,7 @@ def begin_outage(cluster: Cluster, kind: str) -> None:
 
 def end_outage(cluster: Cluster) -> None:
     cluster.note("the outage is over", "FAULT")
+    cluster.etcd.down.clear()
     cluster.network.cuts.clear()
     for drive in cluster.drives.values():
         drive.is_full = False

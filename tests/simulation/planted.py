@@ -76,6 +76,7 @@ _SNAPSHOT_BUGS = {
         "coordinator/launch/mirroring.py",
         {"is_sealed(self._has_mirrors(snapshot))": "is_sealed(False)"},
     ),
+    "partner-in-the-same-rack": Bug("held too soon", "plan/partners.py", {'rack in ("", crowded)': "True"}),
     "mirror-not-checked-at-upload": Bug(
         "bytes|one step",
         "agent/save/upload.py",

@@ -188,6 +188,7 @@ class Job:
         member.overwrite, member.keep_every = program.overwrite, program.keep_every
         member.keep_hourly, member.save_deadline = program.keep_hourly, program.save_deadline
         member.commit_every, member.mirror = program.commit_every, program.mirror
+        member.rack = cluster.racks.get(rank.process.machine, "")
         launch = LaunchId(self.launch.run, program.reuses or self.launch.name)
         worker = Worker(cluster, rank.process, launch, member, program.timeout, self.memories[rank.number])
 

@@ -37,6 +37,7 @@ _RIVALS_EVERY = 15
 ENDINGS = AFTERMATHS | INCIDENTS | DRILLS
 _SCALED_SHARE, _NEARLY_FULL_SHARE = 0.25, 0.5
 """Of all seeds whose ending leaves it open, and of the scaled ones."""
+_RACKS_SHARE = 0.6
 _LAYOUTS = [
     *[(3, 1, 0), (4, 1, 0), (4, 1, 1), (5, 1, 0), (6, 1, 0), (6, 1, 1), (7, 1, 2)],
     *[(3, 2, 0), (4, 2, 0), (3, 3, 0)],
@@ -83,6 +84,8 @@ def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> R
     shape = _draw_shape(loop.random, ENDINGS[aftermath], page_saves=(PAGE_SAVES, 1)[seed % 2])
     if has_snapshots and "hosts" not in ENDINGS[aftermath].shape:
         shape = replace(shape, hosts=loop.random.randint(2, 5))
+    if has_snapshots and loop.random.random() < _RACKS_SHARE:
+        shape = replace(shape, racks=tuple(loop.random.choices(["rack0", "rack1", "rack2"], k=shape.hosts)))
     cluster = Cluster(loop, replace(shape, keeps_files=has_snapshots and seed % 4 < 2))
     with traced(cluster, traces_messages):
         return loop.run(_storm_and_check(cluster, history, seed, aftermath, foreign_disk, has_snapshots))
@@ -129,7 +132,7 @@ async def _storm_and_check(
         cluster.violate("safety", name, detail)
     traits = ["scaled down"] * is_scaled + ["nearly full"] * is_nearly_full + ["with snapshots"] * has_snapshots
     traits += [cluster.phase] * (cluster.phase == "random mix")
-    traits += ["with a memory folder"] * cluster.shape.keeps_files
+    traits += ["with a memory folder"] * cluster.shape.keeps_files + ["with racks"] * bool(cluster.racks)
     result = _result(cluster, history, seed, aftermath, storm.counts, traits)
     return replace(result, waits=progress.waits | result.waits, snapshots=auditor.snapshots.checked)
 

@@ -189,8 +189,11 @@ class SnapshotChecks:
             hosts = [
                 host for host, since in self._copies[launch.name, call.attempt, rank].items() if since < call.heard
             ]
-            if len(hosts) < min(2, len(launch.hosts)):
+            if self._count_racks(hosts, launch) < min(2, len(launch.hosts)):
                 self._violate("held too soon", f"{version} is held, and the part of rank {rank} is only on {hosts}")
+
+    def _count_racks(self, hosts: Iterable[str], launch: Launch) -> int:
+        return len({min(self._cluster.rack_mates(host, launch.hosts | {host})) for host in hosts})
 
     def _check_commit(
         self, commit: Commit, own: list[SaveCall], calls: dict[Launch, list[tuple[Version, SaveCall]]]
@@ -248,13 +251,16 @@ class SnapshotChecks:
         lost |= {host for host in old.hosts if self._was_out_of_reach(host, old, restore)}
         copies = min(len(old.hosts), 2 if call.status == "held" else 1)
         holders = (self._copies[old.name, call.attempt, rank].keys() for rank in range(old.world_size))
-        most_lost = max(len(lost & each) for each in holders)
-        said = (text for time, _, text in cluster.trace if began <= time <= restore.ended)
+        most_lost = max(self._count_racks(lost & each, old) for each in holders)
+        said = [text for time, _, text in cluster.trace if began <= time <= restore.ended]
+        left_out = (old.hosts - restore.launch.hosts) & cluster.slowed_down if call.status == "staged" else ()
+        needs_slow_host = any(f"needs host {host!r}, which is slow" in text for host in left_out for text in said)
         is_kept = self._kept_until.get((old.run, version.step), -math.inf) >= began
         is_kept = is_kept and any(f"An operator has kept step {version.step} " in text for text in said)
         unable_seconds = _SAMPLE_SECONDS * len(_between(self._cannot_commit, began, restore.ended))
         return (
             cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
+            or cluster.excuses("staged snapshot needs a slow host that is left out", needs_slow_host)
             or cluster.excuses("snapshot would replace a kept step", is_kept)
             or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
         )

@@ -364,11 +364,14 @@ class HostLaunch:
         self.saves.follow(view, self._partners)
 
     def _fail_stranded_saves(self) -> None:
-        def reason(attempt: Attempt) -> str:
-            is_overdue = clock.now() > self.saves.own[attempt].deadline
-            return f"Step {attempt.step} passed its deadline. {self.trouble}" if is_overdue else ""
+        """A leader that can record nothing still decides snapshots, but cannot even abort a save."""
 
-        if self.trouble:
+        def reason(attempt: Attempt) -> str:
+            why = self.trouble or ("" if attempt.is_snapshot else hindrance)
+            is_overdue = why and clock.now() > self.saves.own[attempt].deadline
+            return f"Step {attempt.step} passed its deadline. {why}" if is_overdue else ""
+
+        if (hindrance := self.view.hindrance if self.view else "") or self.trouble:
             self.saves.give_up_unreported(reason)
 
     def _has_snapshots(self) -> bool:

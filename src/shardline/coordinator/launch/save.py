@@ -67,6 +67,10 @@ class CachedPlan(NamedTuple):
     copy_check: CopyCheck
     page_index: Index
 
+    @property
+    def size(self) -> int:
+        return sum(each.size for each in self.assignments.values())
+
 
 @dataclass(eq=False)
 class LeaderSave:
@@ -80,6 +84,8 @@ class LeaderSave:
     """A snapshot's deadline runs from the start of its upload, since it may have waited in memory for long."""
     upload_began: float = 0
     upload_moved_at: float = 0
+    upload_nodes: int = 0
+    """How many nodes took writes as this upload began."""
     bytes_uploaded: dict[int, int] = field(default_factory=dict)
     """By agent, for this upload."""
     pace: Pace | None = None
@@ -127,11 +133,16 @@ class LeaderSave:
     def mark(self) -> int:
         """How far the present try to commit it has got."""
         if self.state is StateOnLeader.UPLOADING and self.plan:
-            size = sum(each.size for each in self.plan.assignments.values())
-            return patience.upload_mark(sum(self.bytes_uploaded.values()), size)
+            return patience.upload_mark(sum(self.bytes_uploaded.values()), self.plan.size)
         return {StateOnLeader.COMMITTING: patience.UPLOADED, StateOnLeader.RECORDING: patience.RECORDED}.get(
             self.state, 0
         )
+
+    def is_sooner_anew(self, nodes: int) -> bool:
+        """Whether all of it would go to that many nodes sooner than its rest does to those that it began with."""
+        assert self.plan
+        rest = self.plan.size - sum(self.bytes_uploaded.values())
+        return nodes > self.upload_nodes and rest * nodes > self.plan.size * self.upload_nodes
 
     def stands_still(self, now: float) -> bool:
         return self.state is StateOnLeader.UPLOADING and now - self.upload_moved_at > LOST_HOST_SECONDS

@@ -187,8 +187,6 @@ class Saves:
         now, whole, opened = clock.now(), self.ledger.snapshots(), self.ledger.opened()
         for snapshot in self.mirroring.advance(whole, now):
             self.ledger.figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
-        if self.mirroring.attempt and not self.mirroring.partners:
-            self.wake()
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         self._keeps_all_snapshots = self.missing.awaits_hosts(now)
         committed = self.ledger.record.committed_sequence

@@ -87,6 +87,7 @@ class Uploads:
         ):
             self._ledger.is_accepted, save.upload = True, UploadGrant(save.attempt, serial, plan.digest)
             save.upload_began = save.upload_moved_at = clock.now()
+            save.upload_nodes = self._count_nodes()
             save.move(StateOnLeader.UPLOADING)
             self._wake()
         return None
@@ -99,6 +100,10 @@ class Uploads:
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
             self._begin_commit(save, reports)
             return None
+        # Nodes return from an outage one by one, and a segment stays on those that it has begun with.
+        if save.is_snapshot and self._schedule.is_requested and save.is_sooner_anew(self._count_nodes()):
+            save.move(StateOnLeader.STAGED)
+            return await self.open(save)
         save.note_pace(now := clock.now())
         for digest, part in save.barrier.unreported(save.upload).items() if save.is_snapshot else ():
             if save.outcome != "held" and save.is_late(digest, now):
@@ -142,6 +147,9 @@ class Uploads:
             stalled.add(SaveId(self._ledger.launch.run, opened.serial))
         self._context.keeper.note_stalled(stalled, self._stalled)
         self._stalled = stalled
+
+    def _count_nodes(self) -> int:
+        return len(self._context.keeper.targets().domains_by_node())
 
     def _begin_commit(self, save: LeaderSave, reports: list[UploadResult]) -> None:
         token, intent = self._ledger.launch.token, self._membership.intent(save.barrier.resumed)

@@ -1,0 +1,145 @@
+"""A slow host slows snapshots down and is named, but does not end their protection. A step takes 10 s."""
+
+import asyncio
+
+import pytest
+
+from shardline.protocol.operator_api import GetStatus, Status
+from simulation.cases.test_kept import call
+from simulation.cases.test_outages import restart, step_of, warnings_of
+from simulation.cases.test_snapshots import outcomes, start
+from simulation.cluster import Cluster, Shape
+from simulation.faults import slow_down
+from simulation.history import History
+from simulation.programs import Action, Job
+from simulation.scenario import play
+
+SHAPE = Shape(domains=3, hosts=6, coordinators=2)
+SICK = "host1"
+
+
+async def train(cluster: Cluster, history: History, commit_every: float = 1200) -> Job:
+    """Return as the second step is held."""
+    job = start(cluster, history, [Action("snapshot", 10, waits=False)] * 100, commit_every)
+    assert await outcomes(job, 2) == ["held", "held"]
+    return job
+
+
+def newest(history: History, job: Job, status: str | None = None) -> int:
+    own = (each for each in history.versions.values() if each.launch is job.launch)
+    return max(each.step for each in own if status is None or any(one.status == status for one in each.calls))
+
+
+async def most_steps_at_risk(history: History, job: Job, seconds: int) -> int:
+    behind = []
+    for _ in range(seconds):
+        await asyncio.sleep(1)
+        behind.append(newest(history, job) - newest(history, job, "held"))
+    return max(behind)
+
+
+async def warnings(cluster: Cluster, code: str) -> list[str]:
+    status = await call(cluster, GetStatus(), Status)
+    return [each.cause for each in status.warnings if each.code == code]
+
+
+async def named(cluster: Cluster) -> list[str]:
+    """The hosts that `status` blames."""
+    causes = "".join(await warnings(cluster, "slow_host"))
+    return [host for host in cluster.hosts if f"host {host!r}" in causes]
+
+
+def restart_without(host: str, cluster: Cluster, history: History) -> Job:
+    cluster.hosts.remove(host)
+    job = restart(cluster, history)
+    cluster.hosts.append(host)
+    return job
+
+
+@pytest.mark.parametrize(("way", "steps"), [("both ways", 16), ("sending", 16), ("receiving", 2)])
+def test_snapshots_are_held_at_its_pace_and_it_is_named_until_it_is_well(way: str, steps: int) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await train(cluster, history)
+        slow_down(cluster, SICK, way, 70)
+        await asyncio.sleep(20)
+        assert await named(cluster) == [SICK]
+        assert await most_steps_at_risk(history, job, 240) <= steps
+        assert await named(cluster) == [SICK]
+        assert not history.commits  # a job that skips snapshots does not count as hung
+        slow_down(cluster, SICK, way, 0)
+        await asyncio.sleep(30)
+        assert await named(cluster) == [] and await most_steps_at_risk(history, job, 30) <= 1
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("hosts", [2, 3, 6])
+def test_its_death_costs_the_steps_of_two_mirrors(hosts: int) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await train(cluster, history)
+        slow_down(cluster, SICK, "both ways", 70)
+        await asyncio.sleep(165)
+        assert SICK in await named(cluster)
+        cluster.power_off(SICK)
+        job.kill()
+        assert await step_of(restart(cluster, history), history, 30) >= newest(history, job) - 15
+
+    play(script, Shape(domains=3, hosts=hosts))
+
+
+def test_its_mirror_goes_on_under_a_new_leader() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await train(cluster, history)
+        slow_down(cluster, SICK, "sending", 70)
+        await asyncio.sleep(50)
+        cluster.power_off(cluster.leader())
+        await asyncio.sleep(40)
+        assert newest(history, job, "held") == 3
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("others_count", [1, 5])
+def test_a_host_that_takes_no_connections_is_passed_over(others_count: int) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await train(cluster, history)
+        del cluster.network.servers[next(each for each in cluster.network.servers if each.startswith(SICK))]
+        cluster.network.reset(SICK)
+        await asyncio.sleep(20)
+        assert SICK in await named(cluster)
+        if others_count == 1:
+            assert job.outcomes[-1] == "staged"
+        else:
+            assert await most_steps_at_risk(history, job, 100) <= 1 and await named(cluster) == [SICK]
+        cluster.power_off("host0")
+        job.kill()
+        assert await step_of(restart(cluster, history), history, 30) >= newest(history, job, "held")
+
+    play(script, Shape(domains=3, hosts=1 + others_count))
+
+
+@pytest.mark.parametrize("trouble", ["reaches no partner", "paused"])
+def test_a_host_whose_part_gets_nowhere_is_named(trouble: str) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await train(cluster, history)
+        if trouble == "paused":
+            cluster.processes[f"agent@{SICK}"].pause()
+        else:
+            cluster.network.cuts.append(({SICK}, set(cluster.hosts)))
+        await asyncio.sleep(25)
+        assert await named(cluster) == [SICK]
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("seconds_before", [0, 11, 100])
+def test_a_restart_that_leaves_it_out_does_not_wait_for_it(seconds_before: float) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await train(cluster, history)
+        slow_down(cluster, SICK, "both ways", 140)
+        await asyncio.sleep(seconds_before)
+        job.kill()
+        assert await step_of(new := restart_without(SICK, cluster, history), history, 8) == 2
+        assert bool(seconds_before) == any(f"needs host {SICK!r}" in each for each in warnings_of(cluster, new))
+
+    play(script, SHAPE)
