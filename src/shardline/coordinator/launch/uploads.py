@@ -102,8 +102,11 @@ class Uploads:
             return None
         # Nodes return from an outage one by one, and a segment stays on those that it has begun with.
         if save.is_snapshot and self._schedule.is_requested and save.is_sooner_anew(self._count_nodes()):
-            save.move(StateOnLeader.STAGED)
-            return await self.open(save)
+            token, closing = self._ledger.launch.token, SaveOutcome(save.attempt, "failed")
+            log.info("Run %r uploads step %d anew, since more nodes are up", self._ledger.launch.run, save.attempt.step)
+            await self._ledger.update(lambda run: rules.abort_save(run, token, closing))
+            self._wake()  # it counts as superseded, and is opened again under a new serial
+            return None
         save.note_pace(now := clock.now())
         for digest, part in save.barrier.unreported(save.upload).items() if save.is_snapshot else ():
             if save.outcome != "held" and save.is_late(digest, now):
