@@ -17,23 +17,14 @@ class Bug(NamedTuple):
     """Edits to other files, without which the bug would only make the store hang."""
 
 
-_STORED = "kept.segments[segment].checksums[list(blocks)].tobytes()"
-_FRESH = "_checksum_anew(segment, kept.segments[segment].spans)[list(blocks)].tobytes()"
-_CHECKSUM_ANEW = {
-    "class WarmCache:": """def _checksum_anew(segment, spans):
-    from shardline.format.segments import checksums_in, encode
-    fragments = [memoryview(bytearray(segment.fragment_size)) for _ in range(segment.width)]
-    encode(segment, spans, fragments)
-    return checksums_in(segment, fragments[0])
-
-class WarmCache:"""
-}
+_STORED = "checksums[list(blocks)].tobytes()"
+_FRESH = "(await part.checksum(start, span.size))[[each - blocks[0] for each in blocks]].tobytes()"
 
 BUGS = {
     "no-fencing": Bug(
         "fence",
         "coordinator/records/rules.py",
-        {"if not launch.read_only and _seniority(launch) <": "if False and _seniority(launch) <"},
+        {"if not launch.read_only and seniority(launch) <": "if False and seniority(launch) <"},
     ),
     "no-pin": Bug("pin", "coordinator/records/rules.py", {"in (*run.checkpoints, *pinned)}": "in run.checkpoints}"}),
     "no-checksum": Bug(
@@ -62,14 +53,13 @@ BUGS = {
     "overwritten-memory": Bug(
         "bytes",
         "agent/save/warm_cache.py",
-        _CHECKSUM_ANEW
-        | {
-            " and kept.is_unchanged": "",
-            "if kept.is_unchanged and not": "if not",
-            "if kept.is_unchanged else None": f"if kept.is_unchanged else {_FRESH}",
+        {
+            "not any(part.content.is_overwritten for part in self.parts)": "True",
+            " and not part.content.is_overwritten": "",
+            "return None if content.is_overwritten": f"return {_FRESH} if content.is_overwritten",
         },
     ),
-    "rotten-memory": Bug("bytes", "agent/save/warm_cache.py", _CHECKSUM_ANEW | {_STORED: _FRESH}),
+    "rotten-memory": Bug("bytes", "agent/save/warm_cache.py", {_STORED: _FRESH}),
     "blend-after-rollback": Bug("final", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}),
     "restore-leaves-partial-save": Bug(
         "rollback", "agent/calls.py", {"not launch.has_unaccepted_save(worker, request.number)": "True"}
@@ -109,7 +99,7 @@ BUGS = {
         {"        self._committed.pop(flight.slot": "        flight.slot = 0\n        self._committed.pop(flight.slot"},
     ),
     "restart-does-not-wait": Bug(
-        "rescue", "coordinator/launch/rescue.py", {"or not wanted or len(": "or True or len("}
+        "rescue", "coordinator/launch/rescue.py", {"or not wanted or (len(": "or True or (len("}
     ),
     "held-without-a-mirror": Bug(
         "rescue", "coordinator/launch/mirroring.py", {"is_sealed(self._has_mirrors(snapshot))": "is_sealed(False)"}
@@ -126,7 +116,7 @@ BUGS = {
         {"self._last_whole = flight if": "self.last_commit, self._last_whole = Commit(flight.save.step, 0), flight if"},
     ),
     "restore-ignores-describe": Bug(
-        "describe", "worker/choosing.py", {"if (described := self._described) and": "if (described := None) and"}
+        "describe", "worker/choosing.py", {"if described and self.is_described(step) and": "if (described := None) and"}
     ),
     "describe-discards-snapshots": Bug(
         "rescue",
