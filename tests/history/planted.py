@@ -19,6 +19,10 @@ class Bug(NamedTuple):
 
 _STORED = "checksums[list(blocks)].tobytes()"
 _FRESH = "(await part.checksum(start, span.size))[[each - blocks[0] for each in blocks]].tobytes()"
+_UNWATCHED = {
+    "worker/staging.py": {"self.watch.first_changed()) is not None:": "self.watch.first_changed()) and False:"}
+}
+"""Otherwise a write during the copy fails the save, and no wrong bytes show."""
 
 BUGS = {
     "no-fencing": Bug(
@@ -40,11 +44,12 @@ BUGS = {
             "LaunchId(run, launch)": "LaunchId(run, f'{launch}/{rank}' if read_only else launch)",
         },
     ),
-    "staged-early": Bug("bytes", "worker/outcome.py", {"self._copy_is_over.wait()": "pass"}),
+    "staged-early": Bug("bytes", "worker/outcome.py", {"self._copy_is_over.wait()": "pass"}, _UNWATCHED),
     "skip-staged-early": Bug(
         "bytes",
         "worker/checkpointer.py",
         {"if running := [each": "if running := [] and [each"},
+        _UNWATCHED,
     ),
     "no-overlap": Bug("stall", "worker/checkpointer.py", {"if not overlap:": "if True:"}),
     "no-stall-limit": Bug(
