@@ -61,6 +61,8 @@ class Mirroring:
         """For each agent that must mirror its part of that snapshot, the addresses that it should try in turn."""
         self.newest_held = 0
         """The sequence of the newest snapshot that this leader has known to be held."""
+        self.has_failed = False
+        """Whether the last mirror was cut short. The newest held snapshot may then be of any age."""
         self._membership = membership
         self._transfers: list[_Transfer] = []
         self._began = 0.0
@@ -169,7 +171,7 @@ class Mirroring:
         """A snapshot that was cut short clears nobody."""
         blamed, transfers = _blame(self._transfers, self._laggards), self._transfers
         is_whole = all(each.is_done for each in transfers)
-        self._laggards = blamed if is_whole else self._laggards | blamed
+        self._laggards, self.has_failed = blamed if is_whole else self._laggards | blamed, not is_whole
         self._membership.slow_agents -= {each.sender.agent for each in transfers if each.is_done and not each.is_late}
         if is_whole and not blamed:
             self._usual_pace = self._pace

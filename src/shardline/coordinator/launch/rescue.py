@@ -7,7 +7,7 @@ patience.py has the rule by which a wait for a snapshot ends.
 
 import asyncio
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from shardline.coordinator.launch.patience import Flushing, Streak
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
@@ -42,7 +42,7 @@ class Rescue:
         """`own` is the token of the launch that restores, and `step` is the one that it names, if any."""
         self.warnings: list[str] = []
         """One for each launch whose snapshot the restore goes on without."""
-        self._launches = launches
+        self._launches, self._own = launches, own
         others = {
             token: saves for token, saves in launches().items() if token != own and not saves.ledger.record.read_only
         }
@@ -75,10 +75,12 @@ class Rescue:
     def is_over(self, is_heard: bool, now: float) -> bool:
         """`is_heard` says whether all the hosts that wait reach the store."""
         launches = self._launches()
+        own = launches.get(self._own)
+        hosts = own.membership.hosts.values() if own and not own.ledger.record.read_only else ()
         for token, wait in list(self._waits.items()):
             if launches.get(token, wait.saves) is not wait.saves:  # its hosts must report everything again
                 self._waits[token] = wait = _Wait(launches[token], wait.step, wait.is_read_only, now)
-            if not wait.goes_on(is_heard, now):
+            if not wait.goes_on(is_heard, hosts, now):
                 del self._waits[token]
                 if warning := wait.warning():
                     log.warning("%s", warning)
@@ -104,7 +106,8 @@ class _Wait:
         self._given_up: Unsaved | None = None
         saves.missing.summon_hosts(now)
 
-    def goes_on(self, is_heard: bool, now: float) -> bool:
+    def goes_on(self, is_heard: bool, hosts: Collection[str], now: float) -> bool:
+        """`hosts` are those of a restart. There are none for a reader."""
         saves = self.saves
         is_readable = saves.timekeeper.is_readable(self.step)
         self._streak.look(is_heard and is_readable, now)
@@ -115,7 +118,8 @@ class _Wait:
                 self._began = now
                 saves.missing.summon_hosts(now)
             self.deadlines = {each: each.deadline for each in wanted if self.step in (None, each.attempt.step)}
-        awaits_snapshot = self._awaits_snapshot(is_heard, now)  # its upload need not wait for hosts that may never call
+        # Its upload need not wait for hosts that may never call.
+        awaits_snapshot = self._awaits_snapshot(is_heard, hosts, now)
         if self.deadlines:
             self.deadlines = {each: end for each, end in self.deadlines.items() if self._awaits_save(each, end, now)}
         if awaits_more := awaits_snapshot or self.deadlines is None:
@@ -180,7 +184,7 @@ class _Wait:
             saves.wake()  # Abort it now. By the next tick its host may be back, and commit behind the restart.
         return not silent
 
-    def _awaits_snapshot(self, is_heard: bool, now: float) -> bool:
+    def _awaits_snapshot(self, is_heard: bool, hosts: Collection[str], now: float) -> bool:
         """Whether to wait on for a snapshot.
 
         A live job commits on its own schedule, so stop once all its workers are heard.
@@ -199,6 +203,8 @@ class _Wait:
             saves.timekeeper.pass_time(now)
         if is_gone := self._streak.is_long(now) and all(is_lost(each, now) for each in wanted):
             why = _SILENT
+        elif why := saves.why_too_slow(wanted, hosts):
+            is_gone = True
         elif not is_heard or not (why := saves.timekeeper.why_hopeless("reader" if self.is_read_only else "writer")):
             return True
         self._given_up = Unsaved(newest.attempt.step, newest.sequence, why)

@@ -83,9 +83,11 @@ class Saves:
     def why_too_slow(self, wanted: Sequence[LeaderSave], hosts: Collection[str]) -> str:
         """Say why a restart on these hosts should not wait for those snapshots, if so.
 
-        Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost.
+        Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost. That costs
+        the steps of two mirrors at most, unless mirrors have been failing.
         """
-        if not (hosts and 0 < self.mirroring.newest_held <= self.ledger.record.committed_sequence):
+        is_committed = 0 < self.mirroring.newest_held <= self.ledger.record.committed_sequence
+        if not (hosts and is_committed) or self.mirroring.has_failed:
             return ""
         names, why = self.membership.hosts, ""
         for snapshot in wanted:
