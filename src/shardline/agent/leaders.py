@@ -146,4 +146,5 @@ def _party_of(launch: HostLaunch) -> Party:
         world_size=max((each.world_size for each in members), default=1),
         read_only=bool(members) and all(each.read_only for each in members),
         is_joining=any(not (each.member.epoch or each.refusal) for each in launch.present()),
+        is_fenced=bool(launch.view and launch.view.fenced),
     )

@@ -1,8 +1,9 @@
 """Keeps one launch of an agent in touch with a coordinator, and starts one if none answers.
 
 - A launch that saves follows the run's leader, and takes the lead if that does not answer.
-- A launch that can save no more never does. A private coordinator tells it so.
-- A read-only launch never does either. Its hosts meet at a post of their own, or, if they may not write, not at all.
+- A read-only launch never does. Its hosts meet at a post of their own, or, if they may not write, not at all.
+- A launch that can save no more is served like that too, since it may still restore.
+- One that the run has forgotten is told so by a private coordinator.
 """
 
 import asyncio
@@ -20,7 +21,7 @@ from shardline.errors import (
     StorageError,
     UnavailableError,
 )
-from shardline.format.records import Run
+from shardline.format.records import Launch, Run
 from shardline.hosting import door
 from shardline.hosting.network import ADDRESS_VARIABLE
 from shardline.hosting.offices import Offices
@@ -58,6 +59,7 @@ class Party(NamedTuple):
     read_only: bool
     is_joining: bool
     """Whether a worker waits to be admitted. Nothing else may bring back a run or a folder that was removed."""
+    is_fenced: bool
 
 
 class Follower(LeaderClient):
@@ -124,24 +126,25 @@ class Follower(LeaderClient):
 
     async def _until_lost(self, seat: Seat) -> None:
         is_private = bool((office := self._offices.find(seat)) and office.is_private)
-        meets_others = self._party().read_only and self._party().world_size > 1 and not is_private
         self._doubt.clear()
         while True:
-            await wait_for_event(self._doubt, _LOOK_SECONDS + self._spread() if meets_others else None)
+            await wait_for_event(self._doubt, _LOOK_SECONDS + self._spread())
             if self._doubt.is_set():
                 if is_private or await self._why_silent(seat):
                     return
                 self._doubt.clear()
                 await asyncio.sleep(RETRY_SECONDS)
-            if meets_others:  # some of its hosts may have lost a coordinator that this one still reaches
+            party = self._party()
+            # Some of its hosts may have lost a coordinator that this one still reaches.
+            if (party.read_only or party.is_fenced) and party.world_size > 1 and not is_private:
                 with contextlib.suppress(ShardlineError):
                     if (await self._readers.look()).seat not in (None, seat):
                         return
 
     async def _find(self) -> Seat:
         await self._open_store()
-        if not self._party().read_only:
-            return await self._find_leader()
+        if not self._party().read_only and (seat := await self._find_leader()):
+            return seat
         try:
             return await self._find_for_readers()
         except _MAY_NOT_WRITE:
@@ -161,14 +164,17 @@ class Follower(LeaderClient):
             except _MAY_NOT_WRITE as error:
                 raise (absence if self._party().read_only else error) from None
 
-    async def _find_leader(self) -> Seat:
+    async def _find_leader(self) -> Seat | None:
+        """Return None if the launch can only read from now on."""
         last_tries: dict[Seat | None, float] = dict.fromkeys([None, self._last_reached], clock.now())
         while True:
             entry = await self._run_log.newest()
-            post = Post(entry.term, unpack_seat(entry.seat))
+            post, record = Post(entry.term, unpack_seat(entry.seat)), self._record_in(entry.run)
+            if record and self._offices.coordinators.is_void(entry.run, record):
+                return None
             if post.seat and await self._reach(post.seat):
                 return post.seat
-            if self._can_save_no_more(entry.run):
+            if not (record or self._party().is_joining):
                 return await self._host_privately()
             if post.seat not in last_tries:  # A seat is given up only after two hails in a row have failed.
                 assert post.seat
@@ -191,7 +197,7 @@ class Follower(LeaderClient):
             known = unpack_seat(entry.seat) if entry else post.seat
             if known and await self._reach(known):
                 return known
-            if entry and _may_need_a_rescue(entry.run) and clock.now() < give_up:
+            if entry and self._party().read_only and _may_need_a_rescue(entry.run) and clock.now() < give_up:
                 await door.require_write_access(self._objects, self._launch.run)  # or no leader would let it in
                 await asyncio.sleep(_LOOK_SECONDS / 2 + self._spread())
                 continue
@@ -240,9 +246,8 @@ class Follower(LeaderClient):
         is_outranked = run and seat.launch != self._launch.token and _has_newer_job(run, self._launch.token)
         return max(seconds, _NEWER_JOB_SECONDS) if is_outranked else seconds
 
-    def _can_save_no_more(self, run: Run) -> bool:
-        is_new = self._party().is_joining and all(each.token != self._launch.token for each in run.launches)
-        return not is_new and self._offices.coordinators.is_fenced(run, self._launch.token)
+    def _record_in(self, run: Run) -> Launch | None:
+        return next((each for each in run.launches if each.token == self._launch.token), None)
 
     def _describe_silence(self, seat: Seat, why: str) -> str:
         return (

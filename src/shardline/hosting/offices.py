@@ -11,7 +11,7 @@ from functools import partial
 from typing import Any, Protocol
 
 from shardline.errors import ShardlineError
-from shardline.format.records import Run
+from shardline.format.records import Launch, Run
 from shardline.hosting import door
 from shardline.hosting.seats import Post, ReadersPost, Seat
 from shardline.objects.interface import Objects
@@ -44,7 +44,7 @@ class Coordinators(Protocol):
 
     async def beside(self, objects: Objects, run: str, may_write: bool) -> Coordinator: ...
 
-    def is_fenced(self, run: Run, launch: str) -> bool: ...
+    def is_void(self, run: Run, launch: Launch) -> bool: ...
 
 
 @dataclass

@@ -292,3 +292,21 @@ def test_a_save_that_fills_the_quota_is_aborted_and_deleted():
         assert (await story.finish(job))[-1] == "committed"
 
     tell(script)
+
+
+def test_the_ranks_of_a_fenced_launch_restore_one_step_though_they_reach_no_leader():
+    async def script(story):
+        cluster, (*old_hosts, new_host) = story.cluster, story.cluster.training_hosts
+        old = story.job(Action("save"), Action("restore", 20), ranks=2, hosts=old_hosts, is_in_lockstep=False)
+        await story.until(lambda: len(old.outcomes) == 2, 5, "a commit")
+        cluster.network.cuts += [(set(old_hosts), {new_host}), ({new_host}, set(old_hosts))]
+        (late := cluster.processes[f"{old.launch}/1"]).pause()
+        story.job(Action("restore"), *(Action("save", 1) for _ in range(60)), hosts=[new_host], keep_last=1)
+        await story.until(lambda: any(story.restored(old)), 40, "a restore")
+        await asyncio.sleep(5)
+        late.resume()
+        await story.finish(old)
+        first, second = story.restored(old)
+        assert 1 < first == second < story.steps()[-1]
+
+    tell(script, hosts=3)

@@ -27,7 +27,8 @@ class _SnapshotChecks(SnapshotChecks):
 
     def __init__(self, cluster, history):
         super().__init__(cluster, history)
-        self.guests = set()
+        self.guests = {}
+        """Since when each launch has had a guest."""
 
     def _is_unserved(self, host):
         return False
@@ -38,11 +39,11 @@ class _SnapshotChecks(SnapshotChecks):
         parted = {machine for these, those in cuts for machine in these | those}
         return super()._faulty_machines() | parted | set(cluster.cut_from_storage)
 
-    def _check_resumption(self, restore, old, calls):
+    def _is_excused(self, restore, *rest):
         """A reader with a coordinator of its own knows only of commits."""
-        is_beside = restore.launch.name in self.guests or self._cluster.may_lack_a_pin(restore.launch)
-        if not self._cluster.excuses("reader beside the leader", is_beside):
-            super()._check_resumption(restore, old, calls)
+        cluster, launch = self._cluster, restore.launch
+        is_beside = self.guests.get(launch.name, math.inf) < restore.ended or cluster.may_lack_a_pin(launch)
+        return super()._is_excused(restore, *rest) or cluster.excuses("reader beside the leader", is_beside)
 
     def _sample_storage(self):
         if self._cluster.bucket.write_error:
@@ -127,7 +128,7 @@ class BucketAuditor(Auditor):
             cluster.note(f"{seat.host} leads {run.name} for {seat.launch}, from record {entry.number}", "bucket")
             if seat.host not in cluster.training_hosts:
                 cluster.violate("safety", "deposed by a reader", f"{seat.host} has taken the lead")
-        self.snapshots.guests.update(entry.guests)
+        self.snapshots.guests = dict.fromkeys(entry.guests, cluster.loop.now) | self.snapshots.guests
         for launch in run.launches:
             if SILENT in (each.called.get(each.coordinator_of(launch.token)) for each in (before, entry)):
                 self._silenced[launch.token] = cluster.loop.now

@@ -59,6 +59,7 @@ async def _let_readers_in(story):
     while True:
         await asyncio.sleep(random.expovariate(1 / 4))
         restores = [Action(random.choice(["restore", "restore older"]), random.choice([0, 2])) for _ in range(2)]
+        restores[0].is_held = restores[0].verb == "restore" and random.random() < 0.3
         if random.random() < 0.3:
             job = story.job(*restores, hosts=[READ_ONLY_HOST], read_only=True)
         else:

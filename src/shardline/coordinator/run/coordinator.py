@@ -19,7 +19,7 @@ from shardline.coordinator.run.private_log import PrivateLog
 from shardline.coordinator.run.records import LogRecords
 from shardline.coordinator.run.roll_call import watch_guest
 from shardline.errors import ShardlineError, UnavailableError
-from shardline.format.records import RUN_KEY_PREFIX, Run
+from shardline.format.records import RUN_KEY_PREFIX
 from shardline.format.run_log import Entry
 from shardline.format.store import RecordCopy
 from shardline.objects.interface import Objects
@@ -71,10 +71,7 @@ class RunCoordinator:
         run_log = RunLog(objects, run) if may_write else PrivateLog(objects, run, coordinator)
         return cls(run_log, await run_log.newest(), coordinator)
 
-    @staticmethod
-    def is_fenced(run: Run, launch: str) -> bool:
-        """One that the record lacks counts as fenced."""
-        return bool(rules.why_fenced(run, rules.find_launch(run, launch)))
+    is_void = staticmethod(rules.is_void)
 
     @property
     def failure(self) -> ShardlineError | None:

@@ -86,7 +86,7 @@ class RunHandlers(handlers.Handlers):
             if record is None:
                 needs_leader = any(not (each.read_only or each.is_import or each.epoch) for each in members)
             else:
-                needs_leader = not (record.read_only or rules.why_fenced(entry.run, record))
+                needs_leader = not (record.read_only or rules.is_void(entry.run, record))
             if records.is_leader:
                 entry.guests.pop(token, None)
             elif needs_leader and not (is_import or records.serves(token)):
