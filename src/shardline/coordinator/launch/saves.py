@@ -83,9 +83,11 @@ class Saves:
     def why_too_slow(self, wanted: Sequence[LeaderSave], hosts: Collection[str]) -> str:
         """Say why a restart on these hosts should not wait for those snapshots, if so.
 
-        Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost.
+        Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost. That costs
+        the steps of two mirrors at most, unless mirrors have been failing.
         """
-        if not (hosts and 0 < self.mirroring.newest_held <= self.ledger.record.committed_sequence):
+        is_committed = 0 < self.mirroring.newest_held <= self.ledger.record.committed_sequence
+        if not (hosts and is_committed) or self.mirroring.has_failed:
             return ""
         names, why = self.membership.hosts, ""
         for snapshot in wanted:
@@ -192,8 +194,6 @@ class Saves:
         now, whole, opened = clock.now(), self.ledger.snapshots(), self.ledger.opened()
         for snapshot in self.mirroring.advance(whole, now):
             self.ledger.figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
-        if self.mirroring.attempt and not self.mirroring.partners:
-            self.wake()
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         self._keeps_all_snapshots = self.missing.awaits_hosts(now)
         committed = self.ledger.record.committed_sequence
