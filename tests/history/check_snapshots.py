@@ -228,9 +228,10 @@ class _Snapshots:
                 continue
             if late.launch is restore.launch and late.rollbacks < restore.number and self._was_undisturbed(late):
                 yield Violation("rollback", f"a timer committed {late} after {restore}")
-            elif fence := next((each for each in taken_over if self.model.fences(each, late.launch)), None):
-                if not self._has_restored([each.launch for each in taken_over], late):
-                    yield Violation("order", f"{late} was committed after {fence}: {restore} still got {got}")
+            elif (
+                fence := next((each for each in taken_over if self.model.fences(each, late.launch)), None)
+            ) and not self._has_restored([each.launch for each in taken_over], late):
+                yield Violation("order", f"{late} was committed after {fence}: {restore} still got {got}")
 
     def _was_undisturbed(self, snapshot: Save) -> bool:
         """Whether its job ran alone and met no fault until the commit was known, and all ranks then saved again."""

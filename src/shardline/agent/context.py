@@ -6,6 +6,7 @@ import socket
 from collections.abc import Callable
 from typing import Self
 
+from shardline.agent.link import HostLink
 from shardline.agent.restore.peer_server import PeerServer
 from shardline.agent.save.room import Folders, Room
 from shardline.agent.save.warm_cache import WarmCache
@@ -39,6 +40,7 @@ class HostContext:
         self.peer_address = peer_address
         """Where the other hosts reach this one. Empty if it takes no part in sharing."""
         self.is_warm = is_warm
+        self.link = HostLink()
         self.warm_cache = WarmCache()
         self.room = Room(folders or Folders(), self.warm_cache)
         self.client = Client(token)
@@ -55,7 +57,7 @@ class AgentContext:
         self._shared = shared
         self.host, self.clock_offset = shared.host, shared.clock_offset
         self.warm_cache, self.room, self.traffic = shared.warm_cache, shared.room, shared.traffic
-        self.tier, self.reader = shared.tier, shared.tier.reader
+        self.tier, self.reader, self.link = shared.tier, shared.tier.reader, shared.link
         self.leader, self.client = leader, leader.client
         self.peer_server = PeerServer(shared.peer_address, leader, self.reader, self.warm_cache, self.traffic)
         self._background = TaskScope()

@@ -24,6 +24,7 @@ from shardline.errors import AuthenticationError, NotFoundError, StagingError, U
 from shardline.format.records import SaveId
 from shardline.hosting.offices import Offices
 from shardline.limits import ARENAS, KIB, RETRY_SECONDS
+from shardline.plan.restore.fetches import size_of
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, RestoreId
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
@@ -233,7 +234,8 @@ class Agent:
         if isinstance(request, IsWarm):
             return Warm(self._context.warm_cache.has(request.save))
         if isinstance(request, GetBlocks):
-            await context.peer_server.serve(request, connection)
+            with context.link.serving_a_restore(size_of(request.wanted)):
+                await context.peer_server.serve(request, connection)
             return None
         if (launch := self._launches.get(request.launch)) is None:
             raise NotFoundError("The partner has no workers of this launch.")

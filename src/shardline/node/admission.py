@@ -41,19 +41,22 @@ class AdmissionControl:
         return self._permits.locked() or self._at_once < AT_ONCE_MAX
 
     @contextlib.asynccontextmanager
-    async def enter(self, connection: Connection) -> AsyncIterator[tuple[memoryview, Callable[[int], None]]]:
+    async def enter(
+        self, connection: Connection, is_urgent: bool = False
+    ) -> AsyncIterator[tuple[memoryview, Callable[[int], None]]]:
         """Wait for a permit. Yield a buffer, and a function that releases the permit and is given the bytes moved.
 
         The permit also expires, so that a stalled client does not keep others out. A client that crawls loses its
-        buffer too, once all are lent.
+        buffer too, once all are lent. An urgent transfer needs no permit.
         """
         async with contextlib.AsyncExitStack() as stack:
-            must_wait = self._permits.locked() or self._buffers.are_all_lent
+            must_wait = (self._permits.locked() and not is_urgent) or self._buffers.are_all_lent
             async with (
                 sending_keepalives(connection, is_stuck=self._is_stuck) if must_wait else contextlib.nullcontext()
             ):
-                await self._permits.acquire()
-                permit = _Permit(connection, self._pass_on, self._durations)
+                if not is_urgent:
+                    await self._permits.acquire()
+                permit = _Permit(connection, (lambda: None) if is_urgent else self._pass_on, self._durations)
                 stack.callback(permit.release)
                 buffer = await stack.enter_async_context(self._buffers.borrow())
             if must_wait and connection.is_stale():

@@ -116,7 +116,7 @@ class Node:
             case api.PutFragment(fragment, write_key):
                 if not connection.is_operator and api.segment_id_for(fragment.save, write_key) != fragment.segment.id:
                     raise AuthenticationError("A job can add a fragment only to a segment that it is writing itself.")
-                await self._put(fragment, connection)
+                await self._put(fragment, connection, request.is_urgent)
             case api.GetRecords(fragment, blocks):
                 await self._get(fragment, blocks, connection)
                 return None
@@ -172,23 +172,23 @@ class Node:
                     await self._monitor.call("write", records.keep, lead, record_copy)
         return Done()
 
-    async def _put(self, fragment: api.Fragment, connection: Connection) -> None:
+    async def _put(self, fragment: api.Fragment, connection: Connection, is_urgent: bool) -> None:
         """Each section takes its own permit, so a stream that waits for other nodes blocks nobody here."""
         if fragment.index >= fragment.segment.width:
             raise InvalidInputError("A fragment does not fit its segment.")
         self._traffic.data_requests += 1
         with self._writing_partial(fragment, is_from_job=not connection.is_operator) as partial:
-            await self._take_section(partial, connection)
+            await self._take_section(partial, connection, is_urgent)
             while partial.next_blocks:
                 if not await connection.has_more_payload(_STREAM_IDLE_SECONDS):
                     return await self._monitor.call("write", self._disk.finish, partial)
-                await self._take_section(partial, connection)
+                await self._take_section(partial, connection, is_urgent)
         return None
 
-    async def _take_section(self, partial: PartialFragment, connection: Connection) -> None:
+    async def _take_section(self, partial: PartialFragment, connection: Connection, is_urgent: bool) -> None:
         self._monitor.require("write")
         size = partial.fragment.segment.records_size(partial.next_blocks)
-        async with self._inbound.enter(connection) as (buffer, release_permit):
+        async with self._inbound.enter(connection, is_urgent) as (buffer, release_permit):
             await connection.fetch_payload(records := buffer[partial.size % ALIGNMENT :][:size])
             release_permit(size)
             self._traffic.bytes_in += size

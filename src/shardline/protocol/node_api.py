@@ -32,6 +32,8 @@ class PutFragment(Message):
     fragment: Fragment
     write_key: Natural = 0
     """A job must show the key that the segment's id was made from, which only the segment's writer knows."""
+    is_urgent: bool = False
+    """Its host also uploads a lost host's part, so the commit would wait for it alone. It waits only for a buffer."""
 
     secret_field: ClassVar[str] = "write_key"
 

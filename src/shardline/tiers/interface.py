@@ -66,10 +66,12 @@ class Tier(Protocol):
         stats: NodeStats | None = None,
         read: Source | None = None,
         seal: int | None = None,
+        is_urgent: bool = False,
     ) -> Writer:
         """`targets` repeats the leader's `Keeper.targets`.
 
         With `read`, spans hold offsets in place of pointers. With `seal`, those are the addresses of that sealed part.
+        With `is_urgent`, this host has more to write than the others, and so should not wait in line behind them.
         """
 
 

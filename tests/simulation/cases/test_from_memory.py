@@ -100,9 +100,6 @@ def test_by_default_it_reads_beside_the_rescue_and_returns_with_the_commit(uploa
         await crash_after_step_3(cluster, history)
         new = start(cluster, history, SPARES, [Action("restore")], timeout=20)
         await asyncio.sleep(5)
-        for host in SPARES:  # from now on they could read nothing
-            others = {*cluster.hosts, *cluster.nodes.values()}
-            cluster.network.cuts.append(({host}, others - set(sorted(cluster.nodes.values()))))
         reads = []
         cluster.taps.append(
             lambda sender, _, message: reads.extend(
@@ -271,7 +268,7 @@ def test_readers_cost_a_live_job_no_snapshot_however_slow_or_dead(upload_seconds
         for _ in range(3):
             stuck.append(start(cluster, history, ["host5"], [HELD], read_only=True))
             await asyncio.sleep(3)
-        cluster.processes[f"{stuck[0].launch}/0"].pause()
+            stuck[0]._ranks[0].process.pause()
         newest = len(job.outcomes) // 4
         reader = start(cluster, history, ["host4"], [HELD], read_only=True)
         assert (await restored(reader, history, 200))[0] >= newest

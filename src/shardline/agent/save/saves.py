@@ -15,7 +15,7 @@ from shardline.agent.save.keeping import FoundPart, Keeper
 from shardline.agent.save.memory import require_room_for_snapshots
 from shardline.agent.save.sealed import TAKEN, CopyLostError, Lost, require_not_overwritten
 from shardline.agent.save.state import HostSaveState, Staging, StateOnHost
-from shardline.agent.save.upload import Uploader, fingerprints
+from shardline.agent.save.upload import Standing, Uploader, fingerprints
 from shardline.errors import ShardlineError, StagingError
 from shardline.format.records import Attempt, SaveId, SaveOutcome, Status
 from shardline.format.timeline import HostTrace
@@ -69,7 +69,11 @@ class HostSaves:
         self._report_status = report_status
         self._view: LaunchView | None = None
         self._partners: list[str] = []
-        self._uploader = Uploader(context, launch, lambda: self._view.nodes if self._view else NodeSet({}, 0))
+        standing = Standing(
+            lambda: not self.is_draining and all(each.left for each in members()),
+            lambda: any(part.upload and part.state is StateOnHost.UPLOADING for part in self.mirrors.parts),
+        )
+        self._uploader = Uploader(context, launch, lambda: self._view.nodes if self._view else NodeSet({}, 0), standing)
         self._background = TaskScope()
         self._layout: HostLayout | None = None
         self._share_with_room = 0

@@ -1,7 +1,9 @@
 """Seals a host's part of a save, and writes a sealed part to the store's tier, whoever has sealed it."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
+from functools import partial
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -10,6 +12,7 @@ from shardline.agent.save.sealed import InMemory, SealedPart, require_not_overwr
 from shardline.agent.save.state import HostSaveState
 from shardline.errors import CatalogLostError, DataLossError, UnavailableError
 from shardline.format.records import SaveId
+from shardline.format.segments import Scattered
 from shardline.limits import RETRY_SECONDS, SEGMENTS_AT_ONCE
 from shardline.plan.boxes import Ints, Mask
 from shardline.plan.save import segment_starts
@@ -24,15 +27,30 @@ from shardline.protocol.coordinator_api import (
 )
 from shardline.protocol.peer_api import Seal
 from shardline.runtime import clock
-from shardline.runtime.tasks import maybe_in_thread, run_all
+from shardline.runtime.tasks import cancel_all, maybe_in_thread, run_all
 from shardline.tiers.interface import Written
+from shardline.tiers.stats import NodeStats
+
+T = TypeVar("T")
+
+
+class Standing(NamedTuple):
+    """What decides an upload's place on the links."""
+
+    is_rescue: Callable[[], bool]
+    """Whether its job has died, and its agent has time."""
+    has_other_parts: Callable[[], bool]
+    """Whether this host uploads another host's part besides its own."""
 
 
 class Uploader:
-    def __init__(self, context: AgentContext, launch: LaunchId, nodes: Callable[[], NodeSet]) -> None:
+    def __init__(
+        self, context: AgentContext, launch: LaunchId, nodes: Callable[[], NodeSet], standing: Standing
+    ) -> None:
         self._context = context
         self._launch = launch
         self._nodes = nodes
+        self._standing = standing
         self._assignments: dict[tuple[bytes, bytes], UploadAssignmentReply] = {}
 
     async def seal(self, part: HostSaveState, plan_digest: bytes) -> SealedPart:
@@ -59,10 +77,8 @@ class Uploader:
         assignment = await self._assignment(GetUploadAssignment(self._launch, upload.plan_digest, part.layout_digest))
         (span_recorder := part.span_recorder).begin("uploading")
         sealed, save = await self.seal(part, upload.plan_digest), SaveId(self._launch.run, upload.serial)
-        context, seal, starts = self._context, sealed.seal, segment_starts(sealed.seal.size)
-        writer = context.tier.writer(save, self._nodes, span_recorder.stats, sealed.read, seal.id)
-        segments = (np.array([[start, min(starts.step, seal.size - start)]]) for start in starts)
-        written = await writer.write_all(segments, assignment.first_segment, SEGMENTS_AT_ONCE)
+        write, seal = partial(self._write, save, sealed, assignment.first_segment, span_recorder.stats), sealed.seal
+        written = await (self._behind_restores(write, span_recorder.stats) if part.attempt.is_snapshot else write())
         require_not_overwritten(sealed)
         for each in written:
             sealed.require_intact(each.segment.address, each.checksums)
@@ -71,6 +87,30 @@ class Uploader:
         samples, deviations = seal.fingerprints
         warm_address = self._keep_warm(save, sealed, written)
         return UploadResult(upload, [each.segment for each in written], samples, warm_address, deviations)
+
+    async def _behind_restores(self, write: Callable[[], Coroutine[None, None, T]], stats: NodeStats) -> T:
+        """A rescue pauses between sections. One that has stored nothing yet loses less by beginning anew."""
+        before, writing = stats.total_bytes, asyncio.create_task(write())
+        taken = asyncio.create_task(self._context.link.until_taken())
+        try:
+            await asyncio.wait([writing, taken], return_when=asyncio.FIRST_COMPLETED)
+            if writing.done() or stats.total_bytes > before or not self._standing.is_rescue():
+                return await writing
+        finally:
+            await cancel_all([writing, taken])
+        await self._context.link.give_way()
+        return await write()
+
+    async def _write(self, save: SaveId, sealed: SealedPart, first_segment: int, stats: NodeStats) -> list[Written]:
+        async def read(address: int, size: int) -> Scattered:
+            if self._standing.is_rescue():
+                await self._context.link.give_way()
+            return await sealed.read(address, size)
+
+        seal, starts = sealed.seal, segment_starts(sealed.seal.size)
+        writer = self._context.tier.writer(save, self._nodes, stats, read, seal.id, self._standing.has_other_parts())
+        segments = (np.array([[start, min(starts.step, seal.size - start)]]) for start in starts)
+        return await writer.write_all(segments, first_segment, SEGMENTS_AT_ONCE)
 
     def _keep_warm(self, save: SaveId, sealed: SealedPart, written: list[Written]) -> str:
         if not (self._context.warm_address and isinstance(content := sealed.content, InMemory)):

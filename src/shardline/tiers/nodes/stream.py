@@ -17,13 +17,19 @@ END = memoryview(b"")
 
 class FragmentStream:
     def __init__(
-        self, client: Client, node: str, fragment: Fragment, on_heard: Callable[[Message], None], write_key: int = 0
+        self,
+        client: Client,
+        node: str,
+        fragment: Fragment,
+        on_heard: Callable[[Message], None],
+        write_key: int = 0,
+        is_urgent: bool = False,
     ) -> None:
         self.node, self.index = node, fragment.index
         self._sections: asyncio.Queue[memoryview] = asyncio.Queue()
         self._acknowledged: asyncio.Future[None] | None = None
         self._call: asyncio.Task[Done] | None = None
-        self._begin = partial(client.call, node, PutFragment(fragment, write_key), Done, on_heard=on_heard)
+        self._begin = partial(client.call, node, PutFragment(fragment, write_key, is_urgent), Done, on_heard=on_heard)
 
     async def send(self, records: memoryview) -> None:
         """Return when the node has written these. If they are the last, or `END`, the fragment is then durable.

@@ -24,5 +24,6 @@ class NodeTier:
         stats: NodeStats | None = None,
         read: Source | None = None,
         seal: int | None = None,
+        is_urgent: bool = False,
     ) -> SegmentWriter:
-        return SegmentWriter(self._client, self._buffers, save, targets, stats, read, seal)
+        return SegmentWriter(self._client, self._buffers, save, targets, stats, read, seal, is_urgent)

@@ -65,10 +65,12 @@ class SegmentWriter:
         stats: NodeStats | None = None,
         read: Source | None = None,
         seal: int | None = None,
+        is_urgent: bool = False,
     ) -> None:
         """See `Tier.writer`."""
         self._read = read
         self._seal = seal
+        self._is_urgent = is_urgent
         self._stats = stats or NodeStats()
         self._client = client
         self._buffers = buffers
@@ -240,7 +242,14 @@ class SegmentWriter:
         missing = sorted(set(range(segment.width)) - {each.index for each in others})
         key = self._write_keys[segment.id]
         return [
-            FragmentStream(self._client, node, Fragment(self._save, segment, index), partial(self._hear, node), key)
+            FragmentStream(
+                self._client,
+                node,
+                Fragment(self._save, segment, index),
+                partial(self._hear, node),
+                key,
+                self._is_urgent,
+            )
             for index, node in zip(missing, nodes, strict=False)
         ]
 

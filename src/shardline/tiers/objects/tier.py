@@ -26,5 +26,6 @@ class ObjectTier:
         stats: NodeStats | None = None,
         read: Source | None = None,
         seal: int | None = None,
+        is_urgent: bool = False,
     ) -> ObjectWriter:
         return ObjectWriter(self.for_saves, save, stats or NodeStats(), read, seal)
