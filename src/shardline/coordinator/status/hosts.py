@@ -29,7 +29,8 @@ def warnings(launches: Launches) -> Iterator[Problem]:
 def metrics(launches: Launches) -> Iterator[Metric]:
     now = clock.now()
     slow = {(launch.run, host): 1 for launch, state in launches.items() for host in state.saves.laggards(now)}
-    yield Metric("slow_host", "There while the host holds the run's snapshots back.", slow, "run host")
+    text = "1 for each host that holds a run's snapshots back. With none, there is a 0 with no labels."
+    yield Metric("slow_host", text, slow or {("", ""): 0}, "run host")
 
 
 def _racks(state: LaunchState) -> list[tuple[str, str]]:
