@@ -72,3 +72,9 @@ Finding the tensors' memory took 17 and 579 ms more before. So the tree adds an 
 The largest item, about half, is reading `requires_grad` of each DTensor. Turning `__torch_function__` off for that saved 0.4 ms of 3.7, and was left out.
 Sorting a large dict's scalars with no loop in Python is what made the walk quicker. With the model and optimizer themselves in the state, the walk fell from 22 to 15 ms,
 since no outlines are made, and the tree added 4.
+
+## The size
+
+The aim was that `torch/` and `worker/` together would shrink from their 10,202 lines. They had 10,442 once the tree was built, and `state/` has about 680 more.
+The files that kept, guessed and searched for forms are gone. Against that stand what 2346c71 could not do: split optimizers (203 lines), DCP's protocols and checks (176), and its other layouts and nesting for import and export (180).
+A search for unused code found one needless export. Moving the folder's reader out of `torch/` would meet the number and remove nothing, so that was not done.

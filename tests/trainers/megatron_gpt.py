@@ -49,6 +49,9 @@ class Gpt:
     def __init__(self, options: Options) -> None:
         self.options = options
         parallel_state.destroy_model_parallel()
+        # Megatron leaves its groups open. Hundreds of gloo's threads would pile up, and those spin on few cores.
+        for group in set(torch.distributed.distributed_c10d._world.pg_map) - {torch.distributed.group.WORLD}:
+            torch.distributed.destroy_process_group(group)
         instances = {"num_distributed_optimizer_instances": options.instances}
         parallel_state.initialize_model_parallel(
             options.tp, options.pp, options.chunks, expert_model_parallel_size=options.ep, **instances
