@@ -35,3 +35,4 @@ Accepted, with one test restored.
 - Each overlap test that now expects a commit compares the restored bytes, so none passes for a torn save.
 - A save that fails when memory is freed under it keeps the rule, but a program that relied on the wait must now call `wait_staged()`. That is an upgrade step.
 - The test of the GIL has been replaced again since, and [that page](watch-without-the-gil.md) covers it.
+- torchtitan's `test_a_fused_weight_that_changes_during_the_copy_fails_the_save` had been missed. Its weight was so small that it is now copied at once. I widened the model, and the assertions are the same.

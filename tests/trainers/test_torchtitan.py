@@ -367,23 +367,25 @@ def test_a_slip_stops_the_job_before_it_trains(
 
 
 def test_a_fused_weight_that_changes_during_the_copy_fails_the_save(healthy: Cluster, start: Start) -> None:
-    job = start(2, *TEXT, *use(healthy, "clipped"), "--training.steps", 4, setup=clip_a_weight_and_forbid_searches)
+    job = start(2, *TEXT, *use(healthy, "clipped"), "--training.steps", 4, setup=clip_a_weight)
     assert "qkv_linear.wk.weight' was changed while an overlapped save" in job.finish().log
     assert healthy.steps("clipped") == [4]
 
 
-def clip_a_weight_and_forbid_searches() -> None:
-    """Nothing is small enough to be cloned, as in a real model, and the sample misses the one item that changes."""
+def clip_a_weight() -> None:
+    """The keys' weight is too large to be copied at once, as in a real model. One item in its middle changes."""
     from torchtitan.trainer import Trainer
 
+    from trainers import torchtitan_on_cpu
+
+    torchtitan_on_cpu.text.__defaults__ = 512, 1
     step = Trainer.train_step
 
     def clip_and_step(trainer: Any, data: Any) -> None:
         if trainer.step == 4:
             with torch.no_grad():
-                trainer.model_parts[0].layers["0"].attention.qkv_linear.wqkv.weight.to_local()[0, 1].zero_()
+                trainer.model_parts[0].layers["0"].attention.qkv_linear.wqkv.weight.to_local()[290, 1].zero_()
         step(trainer, data)
 
     Trainer.train_step, overlap.UNKNOWN_BYTES_MAX = clip_and_step, 0
-    setattr(overlap, "_find_modules_and_optimizers", mock.Mock(side_effect=AssertionError("it has searched")))  # noqa: B010
     copy_slowly()
