@@ -47,15 +47,15 @@ def test_describe_gives_all_ranks_the_names_shapes_and_dtypes(saved: Job) -> Non
 
 def test_the_restore_after_describe_reads_that_step_even_if_it_has_been_retired(healthy: Cluster) -> None:
     with (
-        healthy.launch("described", 2, keep_last=1) as writer,
-        healthy.launch("described", 2, read_only=True) as reader,
+        healthy.launch("described-and-fitted", 2, keep_last=1) as writer,
+        healthy.launch("described-and-fitted", 2, read_only=True) as reader,
     ):
         assert reader.each(Checkpointer.describe) == [None, None]
         writer.commit(1)
         assert reader.restore_tensor(tensor_of(1))[0] is None
         assert [found and found.step for found in reader.each(Checkpointer.describe)] == [1, 1]
         writer.commit(2)
-        assert healthy.steps("described") == [2]
+        assert healthy.steps("described-and-fitted") == [2]
         step, whole = reader.restore_tensor(tensor_of(1))
         assert step == 1 and np.array_equal(whole, tensor_of(1))
         assert reader.restore_tensor(tensor_of(1))[0] == 2
