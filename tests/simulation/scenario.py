@@ -12,6 +12,7 @@ from shardline.node.index import PAGE_SAVES
 from shardline.runtime.tasks import cancel_all
 from simulation.auditor import Auditor
 from simulation.cluster import Cluster, Shape, Violation, format_trace
+from simulation.crash_loops import CRASH_LOOP, CRASH_LOOPS
 from simulation.disk import Folder
 from simulation.drills import DRILLS, DRILLS_AFTER_A_STORM, DRILLS_ALONE
 from simulation.faults import Storm
@@ -34,7 +35,7 @@ T = TypeVar("T")
 
 _STORM_SECONDS = 30.0
 _RIVALS_EVERY = 15
-ENDINGS = AFTERMATHS | INCIDENTS | DRILLS
+ENDINGS = AFTERMATHS | INCIDENTS | DRILLS | CRASH_LOOPS
 _SCALED_SHARE, _NEARLY_FULL_SHARE = 0.25, 0.5
 """Of all seeds whose ending leaves it open, and of the scaled ones."""
 _RACKS_SHARE = 0.6
@@ -77,9 +78,9 @@ def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> R
     foreign_disk = _foreign_disk()
     loop = Loop(seed)
     drawn = loop.random.choices(list(ENDINGS), [each.weight for each in ENDINGS.values()])[0]
-    has_snapshots = seed % 3 == 1 or aftermath in DRILLS
+    has_snapshots = seed % 3 == 1 or aftermath in DRILLS | CRASH_LOOPS
     if has_snapshots and loop.random.random() < 0.5:
-        drawn = DRILLS_AFTER_A_STORM
+        drawn = DRILLS_AFTER_A_STORM if seed % 7 > 1 else CRASH_LOOP
     aftermath, history = aftermath or drawn, History()
     shape = _draw_shape(loop.random, ENDINGS[aftermath], page_saves=(PAGE_SAVES, 1)[seed % 2])
     if has_snapshots and "hosts" not in ENDINGS[aftermath].shape:
@@ -117,7 +118,7 @@ async def _storm_and_check(
     users = [asyncio.create_task(job) for job in (operator.meddle(), *(each.run() for each in schedulers))]
     for task in users:
         task.add_done_callback(lambda task: task.cancelled() or task.result())
-    if aftermath != DRILLS_ALONE:
+    if aftermath not in (DRILLS_ALONE, CRASH_LOOP):
         await asyncio.sleep(random.uniform(0, 2))
         await storm.rage(_STORM_SECONDS, mean_gap=random.choice([0.25, 0.5, 1]))
     await cancel_all(users)
