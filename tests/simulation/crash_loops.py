@@ -52,7 +52,10 @@ class CrashLoop:
     async def _launch(self, is_first: bool) -> None:
         cluster, random = self._cluster, self._random
         snapshot = Action("snapshot", random.choice([0.05, 0.3, 1]), waits=random.random() < 0.7)
-        actions = [Action("restore", is_held=random.random() < 0.8), *[Action("save")] * (is_first and random.randrange(2))]
+        actions = [
+            Action("restore", is_held=random.random() < 0.8),
+            *[Action("save")] * (is_first and random.randrange(2)),
+        ]
         program = Program([*actions, *[snapshot] * 1000], random.randint(2, 5), uses_all_hosts=random.random() < 0.7)
         program.commit_every, program.mirror = random.choice([2, 1200, 1200]), random.random() < 0.9
         job = Job(cluster, self._history, self._model, program)
