@@ -18,6 +18,8 @@ from history.record import Entry, Launch
 
 CATALOG_FAULTS = ("empty catalog", "old catalog")
 WAITS_FOR_A_LAUNCH = "The restore waits for"
+LACKS_A_HOST = "Some host of the launch that restores does not reach"
+"""A launch gives no other launch's hosts up unless all its own reach the store, so one that has lost a host waits."""
 _SHORTAGES = {"no memory": ("MemoryError", "Cannot allocate memory"), "no descriptors": ("Too many open files",)}
 _ROT = ("flipped bits", "swapped fragments", "truncated fragments")
 _DAMAGE = ("empty disk", "old disk", *_ROT)
@@ -112,7 +114,8 @@ class Excuses:
         begins anew after each fault.
         """
         if not self._is_in_trouble(began, ended):
-            return False
+            is_short = LACKS_A_HOST in text and launch is not None and self._lacks_a_rank(launch, ended)
+            return self.allow("launch that has lost a rank", is_short)
         if not is_patient:
             name = "outage of a command or a commit"
             holds = any(each.is_felt_at(ended) and each.fault.kind not in _ROT for each in self._spells)

@@ -4,7 +4,7 @@ import pytest
 
 from history import record
 from history.check import check, check_and_count_excuses
-from history.excuses import WAITS_FOR_A_LAUNCH
+from history.excuses import LACKS_A_HOST, WAITS_FOR_A_LAUNCH
 from history.test_history import RANKS, Story
 from history.test_history_snapshots import Snapshots
 
@@ -57,10 +57,10 @@ def taken(status: str) -> Snapshots:
     return story.snapshot(1, 4, status).save(1, 5, ()).add(record.Decided(1, 0, 3, "skipped"))
 
 
-def unheard(error: str, after: float) -> Story:
+def unheard(error: str, after: float, text: str = "", lost: str = "a") -> Story:
     """A reader loses a host, a server restarts, and the store heals. So long after that, a restore raises."""
-    story = Story().launch(writes=False).add(*passed("kill", "a"), *passed("kill", "coordinator-0")).save(0, 3)
-    return story.add(record.Restoring(1, 1, 0), after=after).add(record.Raised(1, 1, 0, error))
+    story = Story().launch(writes=False).add(*passed("kill", lost), *passed("kill", "coordinator-0")).save(0, 3)
+    return story.add(record.Restoring(1, 1, 0), after=after).add(record.Raised(1, 1, 0, error, text))
 
 
 def away(kind: str, *victims: str) -> list[record.Fault]:
@@ -72,6 +72,8 @@ STORIES = {
     "a leader that was restarted long ago": ("errors", silent(*passed("kill", "coordinator-0"), after=21)),
     "a transfer that a cut has silenced": ("", waiting(*passed("partition", "a"), after=30)),
     "a cut long ago": ("errors", waiting(*passed("partition", "a"), after=36)),
+    "a wait for a host that is lost": ("", unheard("UnavailableError", 100, LACKS_A_HOST)),
+    "a wait for a host that is well": ("errors", unheard("UnavailableError", 100, LACKS_A_HOST, lost="node-0")),
     "a long cut": ("", cut(15, after=30)),
     "a long cut that has been over for longer": ("errors", cut(15, after=37)),
     "a short cut": ("errors", cut(1, after=15)),

@@ -83,7 +83,7 @@ _SNAPSHOT_BUGS = {
         {"sealed.require_intact(each.segment.address, each.checksums)": "pass"},
     ),
     "mirror-not-checked-on-arrival": Bug(
-        "bytes|one step",
+        "wrong bytes in a mirror",
         "agent/save/mirror.py",
         {"if checksums.tobytes() != request.checksums": "if False"},
     ),
@@ -126,12 +126,14 @@ _AFTERMATHS = dict.fromkeys(_SNAPSHOT_BUGS, DRILLS_AFTER_A_STORM) | planted_vote
 _AFTERMATHS |= dict.fromkeys(serverless.BUGS, NO_SERVERS)
 # In the usual drills, the old hosts find a new leader as soon as the restart does.
 _AFTERMATHS["new-leader-awaits-no-hosts"] = DRILLS_WITH_LATE_HOSTS
+_CASES = planted_voters.CASES | serverless.CASES
+_CASES["mirror-not-checked-on-arrival"] = "test_damaged_mirrors.py"  # Random seeds take ten minutes.
 _TESTS = Path(__file__).parents[1]
 
 
 def hunt(name: str, seeds: int, jobs: int) -> tuple[bool, str]:
     """Run seeds, or the bug's scripted case, on source that has the bug. Say whether that found it, and how."""
-    breaks, case = BUGS[name].breaks, (planted_voters.CASES | serverless.CASES).get(name)
+    breaks, case = BUGS[name].breaks, _CASES.get(name)
     if case:
         command = ["pytest", "-xq", "--tb=short", "-p", "no:cacheprovider", f"{_TESTS}/simulation/cases/{case}"]
     else:

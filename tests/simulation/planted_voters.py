@@ -88,6 +88,10 @@ BUGS = {
 }
 AFTERMATHS = {"no-room-for-records": "full disks"}
 CASES = {
+    "catalog-always-believed": "test_old_catalogs.py::test_a_rollback_does_not_undo_a_removal_that_was_confirmed",
+    "force-keeps-the-identity": "test_forced_recovery.py::test_nodes_that_were_given_up_keep_their_later_commits",
+    "every-node-votes": "test_majorities.py::test_a_seat_moves_to_another_node_of_its_domain",
+    "seat-moves-in-one-step": "test_majorities.py::test_a_seat_moves_to_another_node_of_its_domain",
     "empty-voter-refilled-unconfirmed": (
         "test_majorities.py::test_an_emptied_voter_counts_only_once_a_majority_without_it_has_let_it_catch_up"
     ),
@@ -101,4 +105,4 @@ CASES = {
     "force-reuses-save-ids": "test_forced_recovery.py::test_nodes_that_were_given_up_keep_their_later_commits",
     "status-hides-the-lack": "test_majorities.py::test_a_bare_majority_serves_and_one_voter_fewer_waits",
 }
-"""Random seeds seldom or never come to these, so a scripted case must catch them."""
+"""Random seeds take minutes to come to these, or never do, so a scripted case must catch them."""

@@ -188,12 +188,16 @@ class SnapshotChecks:
     def _check_cause(self, launch: Launch, attempt: Attempt) -> None:
         """No timer may commit a snapshot from before the launch's last restore, so it needs another cause."""
         cluster, history = self._cluster, self._history
-        versions = (each for each in history.versions.values() if each.launch is launch)
-        began = min(call.began for each in versions for call in each.calls if call.attempt == attempt)
+        calls = [call for each in history.versions.values() if each.launch is launch for call in each.calls]
+        began = min(call.began for call in calls if call.attempt == attempt)
+        # A flush asks for the newest snapshot or a later one, until one of those has committed.
+        committed = {each.attempt for each in history.commits[:-1] if each.launch is launch}
+        last_saved = max((call.began for call in calls if call.attempt in committed), default=launch.started)
         harmed = {host for time, host in (*cluster.memory_losses, *cluster.agent_deaths) if time >= began}
         harmed |= {agent.machine for agent in cluster.told_to_stop if agent.is_alive}
         others = (each for each in history.restores if each.launch.run == launch.run and each.launch is not launch)
-        is_awaited = any(each.stopped >= began for each in others) or self._flushed.get(launch.run, 0) >= began
+        is_flushed = self._flushed.get(launch.run, -math.inf) >= min(began, last_saved)
+        is_awaited = is_flushed or any(each.stopped >= began for each in others)
         self.checked["committed after a restore"] += 1
         if min(launch.failed, launch.leaving) == math.inf and not (harmed & launch.hosts or is_awaited):
             self._violate("timer", f"{attempt} of {launch} commits after a restore, while its job is well")

@@ -78,7 +78,9 @@ def run_all(checks: Sequence[Sequence[Check]], out: Path) -> int:
 
 
 def _run(check: Check, log: Path) -> Result:
-    search_path = os.pathsep.join(filter(None, [str(_ROOT / "tests"), os.environ.get("PYTHONPATH")]))
+    search_path = os.pathsep.join(
+        filter(None, [str(_ROOT / "tests"), str(Path(__file__).parent), os.environ.get("PYTHONPATH")])
+    )
     environment = os.environ | {"PYTHONPATH": search_path, "PYTHONUNBUFFERED": "1"}
     began = time.monotonic()
     with log.open("wb") as file:

@@ -21,7 +21,7 @@ def test_a_rewind_before_the_first_commit_returns_and_discards_the_snapshot(
     goes_on: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        async def rewind(self: Worker, state: Any, step: int | None, _: bool) -> int | None:
+        async def rewind(self: Worker, state: Any, step: int | None, *_: object) -> int | None:
             if self.protocol.has_taken_snapshots:
                 history.note_rewind(job.launch, 0, 0, cluster.loop.now)
             return await restore(self, state, step, self.protocol.has_taken_snapshots)

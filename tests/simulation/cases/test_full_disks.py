@@ -5,7 +5,7 @@ import logging
 
 import pytest
 
-from shardline.coordinator.launch.state import LaunchState
+from shardline.coordinator.launch.rescue import Rescue
 from shardline.protocol import node_api
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Remove, Rewind
@@ -133,7 +133,7 @@ def test_the_check_does_not_take_the_leader_s_word_that_it_cannot_commit(
 ) -> None:
     def give_up(*_: object) -> bool:
         logging.getLogger("shardline").warning("A restore did not wait: the store cannot commit it.")
-        return False
+        return True
 
     async def script(story: Story) -> None:
         story.start(*story.servers)
@@ -145,6 +145,6 @@ def test_the_check_does_not_take_the_leader_s_word_that_it_cannot_commit(
         await story.finish(restart := story.job(Action("restore"), ranks=2), 60)
         assert story.restored(restart) == [1, 1]
 
-    monkeypatch.setattr(LaunchState, "_must_wait", give_up)
+    monkeypatch.setattr(Rescue, "is_over", give_up)
     with pytest.raises(AssertionError, match="fifth promise"):
         tell(script, Shape(domains=3, hosts=2))

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from shardline.admin.verification import Verification, verify
-from shardline.coordinator.launch.state import LaunchState
+from shardline.coordinator.launch.restores import Restores
 from shardline.errors import UnavailableError
 from shardline.rpc.client import Client, LeaderClient
 from simulation.cases.test_drain import add_spare
@@ -41,7 +41,7 @@ def test_it_says_that_a_step_is_unreadable_though_the_job_has_vanished() -> None
 def test_its_wait_for_a_pin_has_an_end(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await hold_step_2(cluster, history)
-        monkeypatch.setattr(LaunchState, "_must_wait", lambda *_: True)
+        monkeypatch.setattr(Restores, "_answer", lambda *_: asyncio.sleep(0, False))
         with pytest.raises(UnavailableError, match="did not pin"):
             await verify_step_1(cluster)
 
