@@ -30,7 +30,7 @@ def test_a_sweep_prints_the_violation_that_it_saw_and_says_that_the_replay_diffe
     sound = simulate(0)
     violation = Violation("safety", "bytes", "a restore got garbage", 1)
     seen = replace(sound, violations=[violation], trace=[(0.5, "host0", "only in the sweep"), *sound.trace])
-    with mock.patch.object(commands, "run_seeds", return_value=[seen]), pytest.raises(typer.Exit) as raised:
+    with mock.patch.object(commands, "run_seeds", side_effect=[[seen], []]), pytest.raises(typer.Exit) as raised:
         commands.run(1)
     printed = capsys.readouterr().out
     assert raised.value.exit_code == 1
