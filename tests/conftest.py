@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster
+from hosted import Hosted
 from hypothesis import HealthCheck, settings
 from s3_server import S3Server
 from tiers import SLOWEST_FIRST, is_quick, position
@@ -57,6 +58,12 @@ def bucket(s3_server: S3Server, monkeypatch: pytest.MonkeyPatch) -> str:
 def place(request: pytest.FixtureRequest, tmp_path: Path) -> str:
     """The address of a folder that does not exist yet, and then that of an empty prefix."""
     return str(tmp_path / "store") if request.param == "folder" else request.getfixturevalue("bucket")
+
+
+@pytest.fixture
+def hosted_folder(tmp_path: Path) -> Iterator[Hosted]:
+    with Hosted(tmp_path / "store", tmp_path / "logs") as hosted:
+        yield hosted
 
 
 @pytest.fixture

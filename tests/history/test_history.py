@@ -433,6 +433,11 @@ def test_the_promises_hold_under_random_faults(tmp_path: Path, catalog: str) -> 
     assert result.returncode == 0, result.stdout
 
 
+def test_the_promises_hold_without_servers(tmp_path: Path) -> None:
+    result = run_checker(tmp_path, "--catalogs", "folder,bucket", "--faults", "60")
+    assert result.returncode == 0, result.stdout
+
+
 def test_the_promises_hold_when_whole_domains_fail(tmp_path: Path) -> None:
     kinds = "kill,pause,partition,empty disk,old disk"
     result = run_checker(tmp_path, "--catalogs", "domains-sqlite", "--faults", "75", "--kinds", kinds)

@@ -26,7 +26,7 @@ def test_a_check_that_fails_stops_no_other_and_fails_the_whole(
 def test_first_moves_every_seed(tmp_path: Path) -> None:
     commands = [check.argv for lane in lanes(tmp_path, 1, 1, first=700) for check in lane]
     assert "FIRST=700" in commands[0]
-    assert [argv[argv.index("--seed") + 1] for argv in commands if "--seed" in argv] == ["701", "703", "701"]
+    assert [argv[argv.index("--seed") + 1] for argv in commands if "--seed" in argv] == ["701", "703", "701", "701"]
 
 
 def test_checks_that_all_pass_exit_with_0(tmp_path: Path) -> None:

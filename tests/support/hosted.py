@@ -2,17 +2,16 @@
 
 import contextlib
 import os
-import signal
 import socket
 from unittest import mock
 
+import psutil
 from harness import Cluster
 
 from shardline.catalog.run_log import RunLog
 from shardline.hosting.seats import unpack_seat
 from shardline.objects.opening import open_objects
 from shardline.rpc.config import check_store
-from shardline.rpc.host_channel import agent_pid
 from shardline.runtime.tasks import run_on_new_loop
 
 
@@ -47,12 +46,7 @@ class Hosted(Cluster):
 
     def stop_agents(self):
         """A test may have replaced the folder or the credentials, and so the agents' addresses."""
-        for name in filter(str.isdecimal, os.listdir("/proc")):
-            with contextlib.suppress(OSError), open(f"/proc/{name}/environ", "rb") as file:
-                is_ours = f"SHARDLINE_LOG_DIR={self._logs}\0".encode() in file.read()
-                with open(f"/proc/{name}/cmdline", "rb") as command:
-                    if is_ours and b"\0agent\0" in command.read():
-                        os.kill(int(name), signal.SIGKILL)
-
-    def has_agent(self, host):
-        return agent_pid(self.store, host) is not None
+        for process in psutil.process_iter(["cmdline"]):
+            if ["agent", "--store", self.store] == (process.info["cmdline"] or [])[3:6]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.kill()

@@ -57,6 +57,7 @@ def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[list[Check
             history("history-seed-1", "--seed", str(first + 1)),
             history("history-seed-3", "--seed", str(first + 3), "--outages", "3"),
             history("history-domains", "--seed", str(first + 1), "--catalogs", with_domains, "--low-limits"),
+            history("history-serverless", "--seed", str(first + 1), "--catalogs", ",".join(["folder", "bucket"] * 3)),
         ],
         [soak("soak-sqlite")],
         [soak("soak-warm", "--warm")],

@@ -133,6 +133,12 @@ def test_a_job_killed_during_a_save_resumes_on_either_layout(
         assert_resumes(store, layout, tmp_path, uninterrupted.steps)
 
 
+def test_a_killed_job_resumes_from_its_snapshot_through_a_folder(hosted_folder, tmp_path, uninterrupted):
+    with started(hosted_folder.store, "snapshot", FIRST, tmp_path, tmp_path) as job:
+        job.wait_for("snapshot", SAVED_STEP)
+    assert_resumes(hosted_folder.store, OTHER, tmp_path, uninterrupted.steps)
+
+
 def test_a_process_reads_only_the_parts_of_a_replica_that_it_writes_or_checks(store: str, tmp_path: Path) -> None:
     """Each of three writes a third. The first checks the other two thirds, and the second checks the first's."""
     with started(store, "save", OTHER, tmp_path, tmp_path) as job:

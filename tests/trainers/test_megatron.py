@@ -109,6 +109,13 @@ def test_a_job_that_is_killed_with_one_of_its_hosts_resumes_from_its_snapshot(cl
     assert [(each.step, each.rescued) for each in cluster.listing("run")] == [(3, True), (6, False)]
 
 
+def test_a_job_resumes_from_a_folder(hosted_folder, four):
+    start(four, hosted_folder, "run", **SPLIT).train(1, 2, 3)
+    four.call("commit", 3)
+    losses = four.train(*LATER_STEPS)
+    assert resume(four, hosted_folder, "run", **SPLIT) == losses
+
+
 def test_a_run_resumes_from_its_imported_export(healthy: Cluster, four: MegatronJob, tmp_path: Path) -> None:
     start(four, healthy, "backed-up", **SPLIT).train(1, 2, 3)
     four.call("commit", 3)

@@ -258,6 +258,14 @@ def test_initial_load_path_names_a_folder_or_a_run_and_a_restart_ignores_it(
     assert "no checkpoint" in start(1, *TEXT, *use(healthy, "none"), path, f"{healthy.store}/typo").finish(True).log
 
 
+def test_a_job_resumes_from_a_folder_and_another_run_there_starts_from_it(hosted_folder, start, stock):
+    start(2, *TEXT, *use(hosted_folder, "base", store=f"{hosted_folder.store}/")).finish()
+    path = "--checkpoint.initial_load_path", f"{hosted_folder.store}/base/step-6"
+    fork = start(2, *TEXT, *use(hosted_folder, "fork"), *path, "--checkpoint.no-initial_load_model_only")
+    assert_resumes_exactly(fork.finish(), stock, 6)
+    assert hosted_folder.steps("fork") == [9]
+
+
 def test_load_step_rewinds_the_run_once(healthy: Cluster, start: Start, stock: Job) -> None:
     for step in (3, 6, 9):
         folder = stock.checkpoint_folder / f"step-{step}"

@@ -10,6 +10,5 @@ def store(place, tmp_path):
 
 
 @pytest.fixture
-def folder(tmp_path):
-    with Hosted(tmp_path / "store", tmp_path / "logs") as hosted:
-        yield hosted
+def folder(hosted_folder):
+    return hosted_folder
