@@ -33,7 +33,8 @@ def load(store):
     assert torch.equal(latest["w"].full_tensor(), random_tensor(2, (12, 30)))
     with Checkpointer(store, "run", read_only=True) as ckpt:
         assert ckpt.restore(state_of(0, 1)) == 2
-        assert ckpt.restore(first := state_of(0, 1) | {"own": PerRank(None, merge=tuple)}, 1) == 1
+        first = state_of(0, 1) | {"own": PerRank(None, merge=tuple)}
+        assert ckpt.restore(first, 1) == 1
     assert torch.equal(first["w"].full_tensor(), random_tensor(1, (12, 30)))
     return first["own"].value
 
