@@ -87,6 +87,7 @@ class Uploads:
         ):
             self._ledger.is_accepted, save.upload = True, UploadGrant(save.attempt, serial, plan.digest)
             save.upload_began = save.upload_moved_at = clock.now()
+            save.upload_nodes = self._count_nodes()
             save.move(StateOnLeader.UPLOADING)
             self._wake()
         return None
@@ -98,6 +99,13 @@ class Uploads:
             return await self.open(save)
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
             self._begin_commit(save, reports)
+            return None
+        # Nodes return from an outage one by one, and a segment stays on those that it has begun with.
+        if save.is_snapshot and self._schedule.is_requested and save.is_sooner_anew(self._count_nodes()):
+            token, closing = self._ledger.launch.token, SaveOutcome(save.attempt, "failed")
+            log.info("Run %r uploads step %d anew, since more nodes are up", self._ledger.launch.run, save.attempt.step)
+            await self._ledger.update(lambda run: rules.abort_save(run, token, closing))
+            self._wake()  # it counts as superseded, and is opened again under a new serial
             return None
         save.note_pace(now := clock.now())
         for digest, part in save.barrier.unreported(save.upload).items() if save.is_snapshot else ():
@@ -142,6 +150,9 @@ class Uploads:
             stalled.add(SaveId(self._ledger.launch.run, opened.serial))
         self._context.keeper.note_stalled(stalled, self._stalled)
         self._stalled = stalled
+
+    def _count_nodes(self) -> int:
+        return len(self._context.keeper.targets().domains_by_node())
 
     def _begin_commit(self, save: LeaderSave, reports: list[UploadResult]) -> None:
         token, intent = self._ledger.launch.token, self._membership.intent(save.barrier.resumed)
