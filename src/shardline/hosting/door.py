@@ -35,6 +35,7 @@ R = TypeVar("R", bound=Message)
 
 _LOOKS_AT_ONCE = 64
 """Each knock costs a request to the storage, and a stranger may knock too."""
+_KEEPALIVE_SECONDS = 0.5
 _PROOF = b"This host can write the run.\n"
 _NONCE = bytes(12)
 """Each key encrypts one message."""
@@ -56,7 +57,7 @@ async def keep_door(listener: socket.socket, objects: Objects, run: str, seat: S
             if request.seat != seat.id:
                 raise UnavailableError(f"{seat.door}: another coordinator answers there")
             return Done()
-        async with sending_keepalives(connection), looking:
+        async with sending_keepalives(connection, _KEEPALIVE_SECONDS), looking:
             try:
                 proof = await objects.get(_proof_name(run, seat, request.share))
             except ShardlineError:  # its text is not for strangers

@@ -45,8 +45,10 @@ _LOOK_SECONDS = 2.0
 _HAIL_SECONDS = 1.5
 _RIVAL_SECONDS, _RIVAL_SECONDS_MAX = 4.0, 300.0
 """A leader that this host has never reached may be serving others. Each further one gets twice as long."""
+_FELLOWS_UNREACHED_MAX = 3
+"""A join fails once this many coordinators in turn, all started by its own launch, have been out of reach."""
 _NEWER_JOB_SECONDS = 60.0
-"""And one that may be serving a newer job gets this long at least, in which that job can restore and fence ours."""
+"""A leader that may be serving a newer job gets this long at least, in which that job can restore and fence ours."""
 _TAKEOVER_SECONDS = 10.0
 """How long a reader gives a job's agents to replace their leader. Only a leader can have it wait for a rescue."""
 _MAY_NOT_WRITE = AuthenticationError, StorageError
@@ -239,7 +241,8 @@ class Follower(LeaderClient):
             return 0
         if seat not in self._unreached:
             self._unreached = [*self._unreached[-15:], seat]
-        if self._party().is_joining and sum(each.launch == self._launch.token for each in self._unreached) > 1:
+        fellows = sum(each.launch == self._launch.token for each in self._unreached)
+        if self._party().is_joining and fellows >= _FELLOWS_UNREACHED_MAX:
             raise LaunchError(f"The hosts of launch {self._launch.token!r} cannot reach each other. {self._trouble}")
         rivals = len(self._unreached) - 1
         seconds = min(_RIVAL_SECONDS * 2.0 ** (rivals - 1), _RIVAL_SECONDS_MAX) if rivals else 0

@@ -10,19 +10,20 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Protocol
 
-from shardline.errors import ShardlineError
+from shardline.errors import ShardlineError, UnavailableError
 from shardline.format.records import Launch, Run
-from shardline.hosting import door
+from shardline.hosting.door import keep_door, key_of, new_token
 from shardline.hosting.seats import Post, ReadersPost, Seat
 from shardline.objects.interface import Objects
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.config import address_of
 from shardline.runtime import clock
-from shardline.runtime.tasks import TaskScope, cancel_all
+from shardline.runtime.tasks import TaskScope, cancel_all, wait_for_event
 
 log = logging.getLogger(__name__)
 
 _LOOK_SECONDS = 1.0
+_OPENING_SECONDS = 60.0
 _TOKENS_KEPT = 4
 """For each run. A peer that has not met the newest coordinator yet still calls with an earlier one's."""
 
@@ -78,7 +79,7 @@ class Offices:
         return self._offices.get(seat)
 
     def keep_token(self, run: str, token: str) -> None:
-        tokens, key = self.tokens[run], door.key_of(token)
+        tokens, key = self.tokens[run], key_of(token)
         tokens[key] = tokens.pop(key, token)
         while len(tokens) > _TOKENS_KEPT:
             del tokens[next(iter(tokens))]
@@ -117,38 +118,39 @@ class Offices:
         tidy: Callable[[], Awaitable[None]] | None = None,
     ) -> Seat | None:
         """With its predecessor's token, a coordinator spares all hosts a new proof."""
-        token = (predecessor and self.tokens[launch.run].get(predecessor.key)) or door.new_token()
+        token = (predecessor and self.tokens[launch.run].get(predecessor.key)) or new_token()
         with contextlib.ExitStack() as stack:
-            # These listen before the storage names them, so that a quick caller waits and is not refused.
             main, entrance = (stack.enter_context(contextlib.closing(self._listen(is_private))) for _ in range(2))
-            places = address_of(main), address_of(entrance)
-            seat = Seat(clock.new_name(8), *places, door.key_of(token), self._host, launch.token)
-            if not (coordinator := await begin(seat)):
-                return None
-            self._offices[seat] = office = Office(launch.run, seat, token, coordinator, is_private)
-            jobs: list[Callable[[], Coroutine[Any, Any, None]]] = [
-                partial(coordinator.serve, main, token),
-                partial(door.keep_door, entrance, self.objects, launch.run, seat, token),
-                partial(self._while_needed, office, tidy),
-            ]
-            self._background.spawn(self._run(launch.run, seat, jobs, stack.pop_all()))
-        return seat
+            sockets = stack.pop_all()
+        seat = Seat(clock.new_name(8), address_of(main), address_of(entrance), key_of(token), self._host, launch.token)
+        run, opened = launch.run, asyncio.Event()
 
-    async def _run(
-        self, run: str, seat: Seat, jobs: list[Callable[[], Coroutine[Any, Any, None]]], sockets: contextlib.ExitStack
-    ) -> None:
-        log.info("Hosting a coordinator of run %r at %s", run, seat.address)
-        tasks = [asyncio.create_task(job()) for job in jobs]
-        try:
-            for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
-                task.result()
-        except ShardlineError as error:
-            log.warning("The coordinator of run %r has failed: %s", run, error)
-        finally:
+        async def coordinate() -> None:
+            if coordinator := await begin(seat):
+                log.info("Hosting a coordinator of run %r at %s", run, seat.address)
+                self._offices[seat] = office = Office(run, seat, token, coordinator, is_private)
+                opened.set()
+                await _until_one_ends(coordinator.serve(main, token), self._while_needed(office, tidy))
+
+        async def keep_open() -> None:
+            """The door answers before the storage names it. If that is slow, callers then wait and do not take over."""
             with sockets:
-                del self._offices[seat]
-                await cancel_all(tasks)
-            log.info("No longer hosting the coordinator of run %r at %s", run, seat.address)
+                try:
+                    door = keep_door(entrance, self.objects, run, seat, token)
+                    await _until_one_ends(coordinate(), door, _unless_set_in_time(opened, self.objects))
+                except ShardlineError as error:
+                    failures.append(error)
+                finally:
+                    opened.set()
+                    if self._offices.pop(seat, None):
+                        log.info("No longer hosting the coordinator of run %r at %s", run, seat.address)
+
+        failures: list[ShardlineError] = []
+        self._background.spawn(keep_open())
+        await opened.wait()
+        if failures:
+            raise failures[0]
+        return seat if seat in self._offices else None
 
     async def _while_needed(self, office: Office, tidy: Callable[[], Awaitable[None]] | None) -> None:
         await asyncio.sleep(_LOOK_SECONDS)
@@ -156,3 +158,20 @@ class Offices:
             await asyncio.sleep(_LOOK_SECONDS)
         if tidy:
             await tidy()
+
+
+async def _unless_set_in_time(opened: asyncio.Event, objects: Objects) -> None:
+    """A mount that hangs raises nothing, and the open door would keep every other host from taking over."""
+    await wait_for_event(opened, _OPENING_SECONDS)
+    if not opened.is_set():
+        raise UnavailableError(f"The store at {objects.address} has not answered for {_OPENING_SECONDS:g} s.")
+    await asyncio.Event().wait()
+
+
+async def _until_one_ends(*jobs: Coroutine[Any, Any, None]) -> None:
+    tasks = [asyncio.create_task(job) for job in jobs]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        next(task for task in tasks if task.done()).result()
+    finally:
+        await cancel_all(tasks)

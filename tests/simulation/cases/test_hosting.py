@@ -1,0 +1,99 @@
+"""Who hosts a run's coordinator. Many hosts must not storm the storage, and hosts that are apart must not duel."""
+
+import asyncio
+
+import pytest
+
+from shardline.hosting.seats import unpack_seat
+from simulation.objects import Weather
+from simulation.programs import Action
+from simulation.serverless.cluster import FAR_HOSTS
+from simulation.serverless.story import tell
+
+
+def leading_host(story):
+    return unpack_seat(story.entry.seat).host
+
+
+def saving(count, seconds):
+    return [Action("restore"), *(Action("save", after_seconds=seconds) for _ in range(count))]
+
+
+def test_many_hosts_replace_a_coordinator_once_and_with_few_requests():
+    hosts = 48
+
+    async def script(story):
+        cluster, requests = story.cluster, story.cluster.bucket.requests
+        job = story.job(Action("restore"), Action("save"), Action("save", after_seconds=30), ranks=hosts)
+        await story.until(lambda: len(job.outcomes) == hosts, 30, "the first commit")
+        assert story.entry.term == 1
+        before, names = requests.total(), []
+        await asyncio.sleep(10)
+        assert requests.total() - before < 30, "only the coordinator looks while all is well"
+        cluster.storage_taps.append(lambda _, verb, name: names.append(name))
+        before = requests.total()
+        cluster.kill(f"agent@{leading_host(story)}")
+        await asyncio.sleep(10)
+        assert story.entry.term == 2
+        assert requests.total() - before < 30 * hosts
+        assert len({name for name in names if "/proofs/" in name}) <= 1, "the others keep their token"
+        assert set(await story.finish(job, 60)) == {"committed"}
+
+    tell(script, hosts)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_slow_storage_deposes_no_coordinator(seed):
+    async def script(story):
+        story.cluster.bucket.weather = Weather(seconds=(1, 2))
+        await story.commit(ranks=4, seconds=600)
+        assert story.entry.term == 1
+
+    tell(script, 4, seed)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_restart_gets_going_beside_an_old_job_that_it_cannot_reach(seed):
+    async def script(story):
+        old = story.job(*saving(60, 5), ranks=2)
+        await story.until(lambda: old.outcomes, 30, "the first commit")
+        story.cluster.training_hosts += FAR_HOSTS
+        await story.commit(3, seconds=45, ranks=2, hosts=FAR_HOSTS)
+        term = story.entry.term
+        await story.until(lambda: old.is_over, 120, "the end of the fenced job")
+        assert old.launch.fenced < story.cluster.loop.now and story.entry.term == term <= 4
+
+    tell(script, 2, seed)
+
+
+def test_an_old_job_takes_the_run_back_from_a_newer_one_that_has_died_out_of_reach():
+    async def script(story):
+        old = story.job(*saving(30, 5), ranks=2)
+        await story.until(lambda: old.outcomes, 30, "the first commit")
+        story.cluster.training_hosts += FAR_HOSTS
+        story.job(Action("restore", after_seconds=99), ranks=2, hosts=FAR_HOSTS)
+        await story.until(
+            lambda: leading_host(story) in FAR_HOSTS and len(story.entry.run.launches) == 2, 30, "a rival"
+        )
+        for host in FAR_HOSTS:
+            story.cluster.power_off(host)
+        assert set(await story.finish(old, 300)) == {"committed"}
+
+    tell(script)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("cuts_the_leader", [False, True])
+def test_a_snapshot_is_rescued_while_one_host_reaches_only_the_storage(seed, cuts_the_leader):
+    async def script(story):
+        job = story.job(Action("restore"), Action("snapshot"), Action("snapshot", after_seconds=999), ranks=4)
+        await story.until(lambda: job.outcomes.count("held") == 4, 30, "the snapshot")
+        hosts = story.cluster.hosts
+        lone = {next(host for host in hosts if (host == leading_host(story)) == cuts_the_leader)}
+        story.cluster.network.cuts += [(lone, set(hosts) - lone), (set(hosts) - lone, lone)]
+        job.kill()
+        await story.until(story.steps, 99, "the rescue")
+        await asyncio.sleep(900)
+        assert story.entry.term < 20
+
+    tell(script, 4, seed)
