@@ -144,6 +144,7 @@ def _party_of(launch: HostLaunch) -> Party:
     members = [*(each.member for each in launch.workers.values()), *launch.saves.keeper.departed()]
     return Party(
         world_size=max((each.world_size for each in members), default=1),
+        lowest_rank=min((each.rank for each in members), default=0),
         read_only=bool(members) and all(each.read_only for each in members),
         is_joining=any(not (each.member.epoch or each.refusal) for each in launch.present()),
         is_fenced=bool(launch.view and launch.view.fenced),

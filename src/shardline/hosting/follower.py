@@ -41,6 +41,7 @@ log = logging.getLogger(__name__)
 
 _RANKS_PER_SECOND = 4096
 """The hosts of a job spread what all of them would do at once over one second for each so many ranks."""
+_FIRST_RANKS, _HEAD_START_SECONDS = 64, 0.6
 _LOOK_SECONDS = 2.0
 _HAIL_SECONDS = 1.5
 _RIVAL_SECONDS, _RIVAL_SECONDS_MAX = 4.0, 300.0
@@ -58,6 +59,7 @@ class Party(NamedTuple):
     """What an agent knows of a launch."""
 
     world_size: int
+    lowest_rank: int
     read_only: bool
     is_joining: bool
     """Whether a worker waits to be admitted. Nothing else may bring back a run or a folder that was removed."""
@@ -275,7 +277,9 @@ class Follower(LeaderClient):
         return _HAIL_SECONDS + self._spread()
 
     async def _let_others_go_first(self) -> None:
-        await asyncio.sleep(clock.random().uniform(0, self._spread()))
+        """The hosts of the first ranks go one by one. Unless they are all lost, the rest then find the work done."""
+        place = min(self._party().lowest_rank / _FIRST_RANKS, 1)
+        await asyncio.sleep(place * _HEAD_START_SECONDS + (place == 1) * clock.random().uniform(0, self._spread()))
 
 
 def _may_need_a_rescue(run: Run) -> bool:

@@ -25,7 +25,7 @@ from shardline.format.store import RecordCopy
 from shardline.objects.interface import Objects
 from shardline.objects.opening import make_store, require_conditional_creation
 from shardline.objects.patient import PATIENCE_SECONDS
-from shardline.protocol.coordinator_api import AwaitEnd
+from shardline.protocol.coordinator_api import AwaitEnd, Watch
 from shardline.protocol.messages import Done, Message
 from shardline.rpc import server
 from shardline.rpc.client import Client
@@ -38,6 +38,7 @@ log = logging.getLogger(__name__)
 
 _LOOK_SECONDS = 2.0
 """Between looks at the records. No promise needs them: they bring the others' changes sooner than the next write."""
+_KEEPALIVE_SECONDS = 2.0
 _IDLE_LOOK_SECONDS = 0.02
 
 
@@ -104,7 +105,11 @@ class RunCoordinator:
             if isinstance(request, AwaitEnd):
                 return await self._await_end(request)
             require_waiting(request, connection)
-            return await self.handle(request)
+            if isinstance(request, Watch):
+                return await self.handle(request)
+            # Slow storage can take longer over every try than a host waits in silence.
+            async with server.sending_keepalives(connection, _KEEPALIVE_SECONDS, self._is_stuck):
+                return await self.handle(request)
 
         with contextlib.closing(Client(token)) as client:
             async with self.running(client):
@@ -136,6 +141,9 @@ class RunCoordinator:
         if self._handlers is None or self.failure:
             raise UnavailableError(str(self._records.failure))
         return await self._handlers.serve(request)
+
+    def _is_stuck(self) -> bool:
+        return self._records.seconds_waited > PATIENCE_SECONDS
 
     async def _await_end(self, request: AwaitEnd) -> Done:
         handlers, launch = self._handlers, request.launch

@@ -21,6 +21,9 @@ from shardline.runtime.tasks import TaskScope
 
 T = TypeVar("T")
 
+_TURNS_AWAITED = 4
+"""On slow storage the looks alone would keep a change from its turn for longer than `CALLER_SECONDS`, for ever."""
+
 
 class LogRecords:
     def __init__(self, log: RunLog, entry: Entry, coordinator: int, background: TaskScope) -> None:
@@ -34,6 +37,8 @@ class LogRecords:
         self.failure: ShardlineError = UnavailableError("this coordinator has stopped")
         """Why it has `ended`."""
         self._log = log
+        self._turn_seconds = 0.0
+        """How long the last turn took."""
         self._lock = asyncio.Lock()
         self._waiting_since = math.inf
         self._look_with_others = SharedCheck(self._look, background)
@@ -78,7 +83,7 @@ class LogRecords:
 
     async def change(self, rule: Callable[[Entry], T], caller_repeats: bool = False, writes_anyway: bool = False) -> T:
         """Like `update`, for the whole record."""
-        async with self._turn(CALLER_SECONDS if caller_repeats else None):
+        async with self._turn(CALLER_SECONDS + _TURNS_AWAITED * self._turn_seconds if caller_repeats else None):
             while True:
                 before, draft = self.entry, copy_of(self.entry)
                 # A refusal, and a rule that finds nothing to do, are answers too. They must not be of an old record.
@@ -153,7 +158,9 @@ class LogRecords:
                 why = self.hindrance() or "An earlier change is still being stored."
                 raise UnavailableError(f"the change cannot begin yet. {why}") from None
             self._require_going_on()
+            began = clock.now()
             yield
+            self._turn_seconds = clock.now() - began
 
     def _require_going_on(self) -> None:
         if self.ended.is_set():
