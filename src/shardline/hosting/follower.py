@@ -41,12 +41,15 @@ log = logging.getLogger(__name__)
 
 _RANKS_PER_SECOND = 4096
 """The hosts of a job spread what all of them would do at once over one second for each so many ranks."""
+_FIRST_RANKS, _HEAD_START_SECONDS = 64, 0.6
 _LOOK_SECONDS = 2.0
 _HAIL_SECONDS = 1.5
 _RIVAL_SECONDS, _RIVAL_SECONDS_MAX = 4.0, 300.0
 """A leader that this host has never reached may be serving others. Each further one gets twice as long."""
+_FELLOWS_UNREACHED_MAX = 3
+"""A join fails once this many coordinators in turn, all started by its own launch, have been out of reach."""
 _NEWER_JOB_SECONDS = 60.0
-"""And one that may be serving a newer job gets this long at least, in which that job can restore and fence ours."""
+"""A leader that may be serving a newer job gets this long at least, in which that job can restore and fence ours."""
 _TAKEOVER_SECONDS = 10.0
 """How long a reader gives a job's agents to replace their leader. Only a leader can have it wait for a rescue."""
 _MAY_NOT_WRITE = AuthenticationError, StorageError
@@ -56,6 +59,7 @@ class Party(NamedTuple):
     """What an agent knows of a launch."""
 
     world_size: int
+    lowest_rank: int
     read_only: bool
     is_joining: bool
     """Whether a worker waits to be admitted. Nothing else may bring back a run or a folder that was removed."""
@@ -239,7 +243,8 @@ class Follower(LeaderClient):
             return 0
         if seat not in self._unreached:
             self._unreached = [*self._unreached[-15:], seat]
-        if self._party().is_joining and sum(each.launch == self._launch.token for each in self._unreached) > 1:
+        fellows = sum(each.launch == self._launch.token for each in self._unreached)
+        if self._party().is_joining and fellows >= _FELLOWS_UNREACHED_MAX:
             raise LaunchError(f"The hosts of launch {self._launch.token!r} cannot reach each other. {self._trouble}")
         rivals = len(self._unreached) - 1
         seconds = min(_RIVAL_SECONDS * 2.0 ** (rivals - 1), _RIVAL_SECONDS_MAX) if rivals else 0
@@ -272,7 +277,9 @@ class Follower(LeaderClient):
         return _HAIL_SECONDS + self._spread()
 
     async def _let_others_go_first(self) -> None:
-        await asyncio.sleep(clock.random().uniform(0, self._spread()))
+        """The hosts of the first ranks go one by one. Unless they are all lost, the rest then find the work done."""
+        place = min(self._party().lowest_rank / _FIRST_RANKS, 1)
+        await asyncio.sleep(place * _HEAD_START_SECONDS + (place == 1) * clock.random().uniform(0, self._spread()))
 
 
 def _may_need_a_rescue(run: Run) -> bool:
