@@ -57,6 +57,7 @@ def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[list[Check
             history("history-seed-1", "--seed", str(first + 1)),
             history("history-seed-3", "--seed", str(first + 3), "--outages", "3"),
             history("history-domains", "--seed", str(first + 1), "--catalogs", with_domains, "--low-limits"),
+            history("history-serverless", "--seed", str(first + 1), "--catalogs", ",".join(["folder", "bucket"] * 3)),
         ],
         [soak("soak-sqlite")],
         [soak("soak-warm", "--warm")],
@@ -78,7 +79,9 @@ def run_all(checks: Sequence[Sequence[Check]], out: Path) -> int:
 
 
 def _run(check: Check, log: Path) -> Result:
-    search_path = os.pathsep.join(filter(None, [str(_ROOT / "tests"), os.environ.get("PYTHONPATH")]))
+    search_path = os.pathsep.join(
+        filter(None, [str(_ROOT / "tests"), str(Path(__file__).parent), os.environ.get("PYTHONPATH")])
+    )
     environment = os.environ | {"PYTHONPATH": search_path, "PYTHONUNBUFFERED": "1"}
     began = time.monotonic()
     with log.open("wb") as file:
