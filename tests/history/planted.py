@@ -103,6 +103,19 @@ BUGS = {
         "worker/flights.py",
         {"        self._committed.pop(flight.slot": "        flight.slot = 0\n        self._committed.pop(flight.slot"},
     ),
+    # All parts but the first are located in another of the job's snapshots, whose checksums are right for its bytes.
+    "two-steps-from-memory": Bug(
+        "bytes",
+        "coordinator/launch/lending.py",
+        {
+            "        self._planner = planner\n": "        self._planner, membership.ledger = planner, ledger\n",
+            "        if (part := barrier.parts.get(digest))": (
+                "        others = [each.barrier for each in membership.ledger.snapshots() if each.outcome]\n"
+                "        others = [each for each in others if each is not barrier and digest != self._part_of[0]]\n"
+                "        if (part := (barrier := [barrier, *others][-1]).parts.get(digest))"
+            ),
+        },
+    ),
     "restart-does-not-wait": Bug(
         "rescue", "coordinator/launch/rescue.py", {"or not wanted or (len(": "or True or (len("}
     ),

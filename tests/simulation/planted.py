@@ -11,6 +11,7 @@ from history import planted
 from history.planted import Bug
 
 from simulation import planted_voters
+from simulation.crash_loops import CRASH_LOOP
 from simulation.drills import DRILLS_AFTER_A_STORM, DRILLS_WITH_LATE_HOSTS
 from simulation.serverless import planted as serverless
 from simulation.serverless.scenario import NO_SERVERS
@@ -121,9 +122,25 @@ _SNAPSHOT_BUGS = {
     ),
 }
 """These are hunted only among seeds that have snapshots and end with drills."""
-BUGS |= _SNAPSHOT_BUGS | planted_voters.BUGS | serverless.BUGS
+_BUGS_FROM_MEMORY = {
+    "two-steps-from-memory": planted.BUGS["two-steps-from-memory"]._replace(breaks="one step"),
+    "early-restore-returns-at-once": Bug(
+        "stale restore|fifth promise",
+        "coordinator/records/rules.py",
+        {"is_tentative=held is not None": 'is_tentative=held is not None and pin.want == "held"'},
+    ),
+    "nothing-adopted": Bug(
+        "fifth promise", "coordinator/records/rules.py", {"parent.adopted, parent.failures = sequence, []": "pass"}
+    ),
+    "adopted-outlasts-a-newer-commit": Bug(
+        "stale restore|memory given back|fifth promise",
+        "coordinator/records/rules.py",
+        {"if seniority(each) < seniority(launch) or (each is launch": "if (each is launch"},
+    ),
+}
+BUGS |= _BUGS_FROM_MEMORY | _SNAPSHOT_BUGS | planted_voters.BUGS | serverless.BUGS
 _AFTERMATHS = dict.fromkeys(_SNAPSHOT_BUGS, DRILLS_AFTER_A_STORM) | planted_voters.AFTERMATHS
-_AFTERMATHS |= dict.fromkeys(serverless.BUGS, NO_SERVERS)
+_AFTERMATHS |= dict.fromkeys(serverless.BUGS, NO_SERVERS) | dict.fromkeys(_BUGS_FROM_MEMORY, CRASH_LOOP)
 # In the usual drills, the old hosts find a new leader as soon as the restart does.
 _AFTERMATHS["new-leader-awaits-no-hosts"] = DRILLS_WITH_LATE_HOSTS
 _CASES = planted_voters.CASES | serverless.CASES

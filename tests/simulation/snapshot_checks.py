@@ -320,7 +320,12 @@ class SnapshotChecks:
         lost = {host for time, host in losses if began <= time <= restore.ended}
         lost |= {host for host in old.hosts if self._was_out_of_reach(host, old, restore)}
         copies = min(len(old.hosts), 2 if call.status == "held" else 1)
-        holders = (self._copies[old.name, call.attempt, rank].keys() for rank in range(old.world_size))
+        # A later snapshot may have been held, on other partners, and have replaced this one before any rank heard so.
+        later = (each for each in self._history.versions.values() if each.launch is old)
+        attempts = {each.attempt for version in later for each in version.calls if each.began > call.began}
+        ranks = range(old.world_size)
+        attempts = {each for each in attempts if all(len(self._copies[old.name, each, rank]) > 1 for rank in ranks)}
+        holders = (self._copies[old.name, each, rank].keys() for each in {call.attempt, *attempts} for rank in ranks)
         most_lost = max(self._count_racks(lost & each, old) for each in holders)
         said = [text for time, _, text in cluster.trace if began <= time <= restore.ended]
         left_out = (old.hosts - restore.launch.hosts) & cluster.slowed_down if call.status == "staged" else ()

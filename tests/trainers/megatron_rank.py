@@ -61,12 +61,12 @@ class Rank:
     def commit(self, step: int) -> None:
         self.ckpt.commit(step, self._state(step), generation=1)
 
-    def load(self, without: tuple[str, ...] = ()) -> int | None:
+    def load(self, without: tuple[str, ...] = (), step: Any = None) -> int | None:
         state = {key: value for key, value in self._state(0, is_loading=True).items() if key not in without}
-        if (loaded := self.ckpt.load(state)) is None:
+        if (loaded := self.ckpt.load(state, step)) is None:
             return None
         assert vars(loaded["args"]) == vars(self.gpt.arguments()) | {"rank": 0}
-        assert self.ckpt.load({})["args"] == loaded["args"]  # type: ignore[index]
+        assert self.ckpt.load({}, step)["args"] == loaded["args"]  # type: ignore[index]
         self.gpt.take({key: value for key, value in loaded.items() if key not in without})
         return int(loaded["iteration"])
 

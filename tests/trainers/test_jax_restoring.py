@@ -52,6 +52,12 @@ def test_an_empty_node_that_cannot_grow_is_warned_of(ckpt: Checkpointer, caplog:
     assert "'stats.mean' and 0 more" in caplog.text
 
 
+def test_a_held_snapshot_is_restored_without_a_commit(ckpt):
+    assert ckpt.snapshot(4, {"w": jax.numpy.arange(6.0)}).wait().status == "held"
+    step, tree = ckpt.restore({"w": jax.numpy.zeros(6)}, "held")
+    assert (step, tree["w"].tolist(), ckpt.steps()) == (4, list(range(6)), [])
+
+
 def commit_only_names(ckpt: Checkpointer, state: Any) -> None:
     """As checkpoint format 2 did."""
     with mock.patch("shardline.jax.tree.tree_entries", return_value={}):

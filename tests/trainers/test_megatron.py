@@ -109,6 +109,15 @@ def test_a_job_that_is_killed_with_one_of_its_hosts_resumes_from_its_snapshot(cl
     assert [(each.step, each.rescued) for each in cluster.listing("run")] == [(3, True), (6, False)]
 
 
+def test_a_job_goes_back_to_its_held_snapshot_without_a_commit(healthy, four):
+    start(four, healthy, "held", **SPLIT).train(1, 2, 3)
+    four.call("begin", "snapshot", 3)
+    assert set(four.call("status")) == {"held"}
+    losses = four.train(*LATER_STEPS)
+    assert set(four.call("load", step="held")) == {3} and healthy.steps("held") == []
+    assert four.train(*LATER_STEPS) == losses
+
+
 def test_a_job_resumes_from_a_folder(hosted_folder, four):
     start(four, hosted_folder, "run", **SPLIT).train(1, 2, 3)
     four.call("commit", 3)

@@ -119,6 +119,8 @@ def test_a_killed_job_resumes_from_its_snapshot_exactly_and_on_another_layout(he
     for step in range(1, 6):
         killed.go_on(step - 1)
         eventually(lambda step=step: held_step(healthy, "snapshots") == step)  # type: ignore[misc]
+    from_held = use(healthy, "snapshots", resume_from_held=True)
+    assert_resumes_closely(start(2, *data, *from_held, LOAD_ONLY, *OTHER_WEIGHTS).finish(), reference, 5)
     assert healthy.steps("snapshots") == []
     killed.kill()
 

@@ -117,3 +117,17 @@ def test_wrong_ways_to_ask_are_refused(healthy: Cluster):
         assert job.ranks[0].restore({}, "held") is None
         with pytest.raises(InvalidInputError, match=r"asks to restore step=None.*step='held'"):
             job.ranks[1].restore({})
+
+
+def test_a_job_with_no_servers_is_read_and_resumed_from_memory(hosted_folder):
+    with crashing(hosted_folder.launch("run", 3, hosts=3)) as job:
+        assert snapshot(job, 1, 2) == {"held"}
+        with hosted_folder.launch("run", 2, site="reader", read_only=True) as readers:
+            assert_gets(readers, 2)
+        assert hosted_folder.steps("run") == []
+        assert snapshot(job, 3) == {"held"}
+    as_in_a_new_process()
+    with hosted_folder.launch("run", 2, site="spare") as restart:
+        assert_gets(restart, 3)
+        assert snapshot(restart, 4) == {"held"}
+    assert hosted_folder.steps("run")[-1] == 4

@@ -114,6 +114,21 @@ class Link:
         return crowd
 
 
+def test_an_urgent_transfer_does_not_wait_in_line(run):
+    async def enter_behind_a_queue():
+        control = AdmissionControl(Buffers(64, MIB))
+        async with contextlib.AsyncExitStack() as stack:
+            for _ in range(AT_ONCE_MIN):
+                await stack.enter_async_context(control.enter(Waiter()))
+            began = time.monotonic()
+            async with control.enter(Waiter(), is_urgent=True):
+                assert time.monotonic() == began
+            async with control.enter(Waiter()):
+                assert time.monotonic() > began
+
+    run(enter_behind_a_queue())
+
+
 def test_as_many_transfers_are_let_in_as_the_link_can_carry(run: Run) -> None:
     link = Link(3 * MIB)
     assert max(run(link.crowds([0] * 50))) == AT_ONCE_MIN

@@ -6,13 +6,15 @@ import math
 import pytest
 
 from shardline.agent.save.upload import Uploader
+from shardline.limits import MIB
 from shardline.protocol import operator_api
 from shardline.protocol.messages import Done
+from shardline.protocol.node_api import PutFragment
 from simulation.cases.test_kept import call
-from simulation.cases.test_outages import change_leader, warnings_of
+from simulation.cases.test_outages import change_leader, flush, warnings_of
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Shape
-from simulation.faults import rot_snapshot
+from simulation.faults import rot_snapshot, slow_down
 from simulation.history import Rewind
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
@@ -276,5 +278,30 @@ def test_readers_cost_a_live_job_no_snapshot_however_slow_or_dead(upload_seconds
         assert all(len(snapshots_on(cluster, host)) <= 3 for host in OLD)
         for each in (job, *stuck):
             each.kill()
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize(("is_dead", "serves_from"), [(True, 0), (True, 1), (False, 0)])
+def test_a_rescue_gives_way_to_a_restore_and_a_live_job_does_not(is_dead, serves_from):
+    async def script(cluster, history):
+        def note(sender, _, message):
+            if isinstance(message, PutFragment) and sender.machine == "host0":
+                puts.append(cluster.loop.now - began)
+
+        job = start(cluster, history, OLD, [Action("snapshot"), FOR_GOOD])
+        await outcomes(job, 1)
+        for machine in cluster.nodes.values():
+            slow_down(cluster, machine, "receiving", 1.2)
+        puts, began = [], cluster.loop.now
+        cluster.taps.append(note)
+        cluster.loop.call_later(0.1, job.kill if is_dead else lambda: flush(cluster))
+        await asyncio.sleep(serves_from)
+        with cluster.living_agents()["host0"]._context.link.serving_a_restore(MIB):
+            await asyncio.sleep(9 - serves_from)
+            assert commits(history) == ([] if is_dead else [1])
+        await asyncio.sleep(9)
+        assert commits(history) == [1]
+        assert (min(puts) < 9, max(puts) > 9) == (bool(serves_from) or not is_dead, is_dead)
 
     play(script, SHAPE)

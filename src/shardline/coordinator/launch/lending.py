@@ -118,7 +118,7 @@ class Lending:
         wanted = {*self._offered, *(each.sequence for each in rules.wanted_snapshots(run, record))}
         lent = [each for each in needless if each.sequence in wanted and each.is_sound and not each.stopping_agents]
         lasting = (each for each in ledger.live.values() if each.outcome or not each.is_snapshot)
-        needed = [each for each in lasting if each not in needless or ledger.is_open(each)]
+        needed = [each for each in lasting if each not in needless]
         has_room = len(needed) + 1 < ARENAS or bool(self._membership.departed)
         return [each for each in needless if not (has_room and each in lent[-1:])]
 

@@ -198,9 +198,9 @@ class Saves:
         self._keeps_all_snapshots = self.missing.awaits_hosts(now)
         committed = self.ledger.record.committed_sequence
         needless = [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, now)
-        for snapshot in self.lending.spare(needless):
-            if snapshot is not opened and snapshot is not self._advancing and not snapshot.committing:
-                self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))
+        idle = [each for each in needless if not (each is opened or each is self._advancing or each.committing)]
+        for snapshot in self.lending.spare(idle):
+            self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))
 
     async def _advance_snapshots(self) -> None:
         self._mirror_snapshots()
