@@ -1,6 +1,6 @@
 """Trains with Lightning and FSDP2, and resumes by itself on any number of ranks that divides the batch of 24.
 
-    torchrun --nproc-per-node 2 examples/train_lightning.py --store shardline://127.0.0.1:7000
+    torchrun --nproc-per-node 2 examples/train_lightning.py --store ./checkpoints
 
 To use Shardline in your own program, copy all that comes before `Model`, and the way in which `main` opens the
 Checkpointer.
