@@ -4,6 +4,7 @@ Packets are routed and not bridged, so a sender learns of a full queue only as i
 packets. Everything that is started here ends with the script, since it all runs in a namespace for processes too.
 """
 
+import ctypes
 import json
 import os
 import secrets
@@ -11,6 +12,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Mapping, Sequence
+from ipaddress import ip_address
 from pathlib import Path
 from statistics import mean
 from typing import Any
@@ -18,7 +20,7 @@ from typing import Any
 from shardline.admin.client import Admin
 
 _INSIDE = "SHARDLINE_OWN_NETWORK"
-_ROUTER = "192.0.2.1"
+_ROUTER = ip_address("198.18.0.1")  # in the range that is set aside for benchmarks
 _STORE = f"shardline://{_ROUTER}:7000"
 _UNSHARE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 
@@ -26,32 +28,60 @@ _UNSHARE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-c
 def enter_own_namespaces() -> None:
     """Run this script again in namespaces of its own. It is then the router, and the coordinator's machine."""
     if _INSIDE not in os.environ:
-        os.execvpe("unshare", [*_UNSHARE, sys.executable, *sys.argv], os.environ | {_INSIDE: "1"})
+        os.execvpe("unshare", [*_UNSHARE, sys.executable, *sys.orig_argv[1:]], os.environ | {_INSIDE: "1"})
     _run("mount -t tmpfs none /run", "ip link set lo up", f"ip address add {_ROUTER}/32 dev lo")
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
     os.environ["SHARDLINE_TOKEN"] = secrets.token_hex(16)
+    os.environ.pop("SHARDLINE_ADDRESS", None)  # Loopback would not reach from one machine to another.
+
+
+def move_to(machine: str) -> None:
+    """From now on, this thread and those that it starts use that machine's network."""
+    with open(f"/run/netns/{machine}") as namespace:
+        if ctypes.CDLL(None).setns(namespace.fileno(), 0):
+            raise OSError(f"Cannot enter the namespace of {machine}.")
 
 
 class Network:
     def __init__(self, mbit_by_machine: Mapping[str, float | None], mtu: int, queue: str) -> None:
         """A machine whose rate is None has no cap. `queue` is a capped link's, in the words of `tc`."""
-        self.addresses = {name: f"192.0.2.{number}" for number, name in enumerate(mbit_by_machine, 2)}
+        self.addresses = {name: str(_ROUTER + number) for number, name in enumerate(mbit_by_machine, 1)}
+        self._queue = queue
         self._processes: list[subprocess.Popen[bytes]] = []
         for name, mbit in mbit_by_machine.items():
             _run(
                 f"ip netns add {name}",
                 f"ip link add name {name} mtu {mtu} up type veth peer name wire mtu {mtu} netns {name}",
-                f"ip route add {self.addresses[name]} dev {name}",
                 f"ip -n {name} link set lo up",
                 f"ip -n {name} link set wire up",
                 f"ip -n {name} address add {self.addresses[name]} peer {_ROUTER} dev wire",
-                f"ip -n {name} route add default via {_ROUTER}",
             )
+            self.plug_in(name)
             if mbit:
-                # The burst is 5 ms of the link, or else a busy machine's late timers would lower the rate.
-                cap = f"root handle 1: tbf rate {mbit}mbit burst {max(70_000, int(mbit * 625))} limit 1"
-                for add in (f"tc qdisc add dev {name}", f"tc -n {name} qdisc add dev wire"):
-                    _run(f"{add} {cap}", f"{add} parent 1:1 {queue}")
+                self.cap(name, mbit)
+
+    def cap(self, machine: str, mbit: float) -> None:
+        """Cap a link that has no cap yet. Its queue has the handle `2:`."""
+        self.tc(machine, f"qdisc add DEVICE {_bucket(mbit)}", f"qdisc add DEVICE parent 1:1 handle 2: {self._queue}")
+
+    def change_cap(self, machine: str, mbit: float) -> None:
+        self.tc(machine, f"qdisc change DEVICE {_bucket(mbit)}")
+
+    def tc(self, machine: str, *commands: str) -> None:
+        """Run these for both ends of a machine's link, each of which takes the place of `DEVICE`."""
+        for where, device in (([], machine), (["-n", machine], "wire")):
+            batch = "\n".join(commands).replace("DEVICE", f"dev {device}")
+            subprocess.run(["tc", *where, "-batch", "-"], input=batch, text=True, check=True)
+
+    def unplug(self, machine: str) -> None:
+        """Lose every packet to and from this machine, and tell nobody."""
+        _run(f"ip route replace blackhole {self.addresses[machine]}", f"ip -n {machine} route del default")
+
+    def plug_in(self, machine: str) -> None:
+        _run(
+            f"ip route replace {self.addresses[machine]} dev {machine}",
+            f"ip -n {machine} route add default via {_ROUTER}",
+        )
 
     def start_store(self, folder: Path, nodes: Sequence[str]) -> None:
         """Each process logs to a file in `folder` that has its name."""
@@ -103,6 +133,11 @@ def judge(name: str, values: Sequence[float], *, at_most: float | None = None, a
     each = ", ".join(f"{value:.3g}" for value in values)
     print(f"{name}: mean {mean(values):.3f}, worst {worst:.3f}{limit}{'' if is_met else ', MISSED'} (runs: {each})")
     return is_met
+
+
+def _bucket(mbit: float) -> str:
+    """The burst is 5 ms of the link, or else a busy machine's late timers would lower the rate."""
+    return f"root handle 1: tbf rate {mbit}mbit burst {max(70_000, int(mbit * 625))} limit 1"
 
 
 def _run(*commands: str) -> None:
