@@ -27,14 +27,13 @@ from benchmarks.failures.rows import ROWS, TRIAL, Scale
 ALL_ROWS = ROWS | TRIAL
 SICK_RATIO_MAX = 1.5
 _LONG_STEPS = 30
+_HALF_THE_CORES = max(1, len(os.sched_getaffinity(0)) // 2)
 
 
 def main(
     rows: Annotated[list[str] | None, typer.Argument(help=f"By default all of: {', '.join(ROWS)}.")] = None,
     count: Annotated[int, typer.Option(min=1, help="Failures for each row, spread evenly from a random moment.")] = 5,
-    side_by_side: Annotated[int, typer.Option(min=1, help="By default, one for each core.")] = len(
-        os.sched_getaffinity(0)
-    ),
+    side_by_side: Annotated[int, typer.Option(min=1, help="Each job needs about two cores.")] = _HALF_THE_CORES,
     seed: Annotated[int | None, typer.Option(help="Repeats an earlier run's moments, racks and victims.")] = None,
     keep: Annotated[Path | None, typer.Option(help="A new folder in which to keep the logs and timelines.")] = None,
 ) -> None:

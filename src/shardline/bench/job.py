@@ -49,6 +49,7 @@ class BenchSettings:
     timeout: float = 600
     trainer: Trainer = Trainer.IDLE
     device: str | None = None
+    workers_per_rack: int | None = None
 
 
 class BenchJob:
@@ -90,7 +91,7 @@ class BenchJob:
         return saves
 
     def snapshot_and_crash(self) -> tuple[Figures, Figures]:
-        """Save step 1, take a snapshot of each later one, and then kill all writers and the agent of the first host.
+        """Save step 1, take a snapshot of each later one, and then kill all writers and the agents of the last rack.
 
         Return the figures of the save, and those of the last snapshot.
         """
@@ -104,11 +105,14 @@ class BenchJob:
                 self._progress(f"Taking a snapshot of step {step}")
                 pool.take(Rank.train, step)
                 held = pool.take(Rank.snapshot, step)
-            # Pause the agent before the workers die, or it would upload. If it were killed now, they would start
-            # another.
-            if agent := agent_pid(self._store, self._hosts[0]):
-                os.kill(agent, signal.SIGSTOP)
-        stop_agent(self._store, self._hosts.pop(0))
+            # Pause the agents before the workers die, or they would upload. If they were killed now, the workers would
+            # start others.
+            lost = list(self._hosts)[(writers - (settings.workers_per_rack or writers)) // settings.workers_per_host :]
+            for index in lost:
+                if agent := agent_pid(self._store, self._hosts[index]):
+                    os.kill(agent, signal.SIGSTOP)
+        for index in lost:
+            stop_agent(self._store, self._hosts.pop(index))
         return saved, held
 
     def restore(self, layout: WorkloadLayout) -> Figures:
@@ -162,6 +166,7 @@ class BenchJob:
             settings.keep_last,
             settings.timeout,
             settings.device,
+            settings.workers_per_rack,
         )
         pool = WorkerPool(launch, machines)
         try:

@@ -31,6 +31,7 @@ class BenchLaunch:
     keep_last: int
     timeout: float
     device: str | None = None
+    workers_per_rack: int | None = None
 
 
 class Rank:
@@ -62,6 +63,7 @@ class Rank:
             world_size=launch.layout.workers,
             launch=launch.name,
             host=self._host,
+            rack=f"rack{self.number // launch.workers_per_rack}" if launch.workers_per_rack else None,
             read_only=launch.layout.read_only or launch.layout.weights_only,
             keep_last=launch.keep_last,
             save_deadline=launch.timeout,
@@ -158,7 +160,7 @@ class Rank:
 
     def restore(self, step: int) -> Figures:
         start = perf_counter()
-        restored = self._checkpointer.restore(self._state)
+        restored = self._checkpointer.restore(self._state, "held" if self._launch.layout.from_memory else None)
         if restored != step:
             raise BenchError(f"the latest save is {step}, but the restore gave {restored}")
         return {"restore_seconds": perf_counter() - start}

@@ -1,6 +1,6 @@
 """The figures as a table for people, and as JSON for programs."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from statistics import median
 
 import msgspec
@@ -51,12 +51,7 @@ def as_json(settings: BenchSettings, saves: Sequence[Figures], restores: Sequenc
     return msgspec.json.format(msgspec.json.encode(report)).decode()
 
 
-def as_table(
-    settings: BenchSettings,
-    saves: Sequence[Figures],
-    restores: Sequence[Figures],
-    labels: Mapping[str, str] = LABELS,
-) -> Table:
+def as_table(settings: BenchSettings, saves: Sequence[Figures], restores: Sequence[Figures]) -> Table:
     first, *later = saves
     columns = [("first\nsave", first)]
     if later:
@@ -66,7 +61,7 @@ def as_table(
     table = Table("", box=box.SIMPLE_HEAD, caption="Times are the slowest worker's.")
     for title, _ in columns:
         table.add_column(title, justify="right")
-    for name, label in labels.items():
+    for name, label in LABELS.items():
         if any(name in figures for _, figures in columns):
             table.add_row(label, *(show(figures, name) for _, figures in columns))
     return table

@@ -45,6 +45,7 @@ class WorkloadLayout:
     weights_only: bool = False
     transposed: bool = False
     read_only: bool = False
+    from_memory: bool = False
 
 
 @dataclass(frozen=True)

@@ -2,58 +2,61 @@
 
 from rich.console import Console
 
+from shardline.admin.client import Admin
 from shardline.bench.job import BenchJob, BenchSettings, own_store, unwind_on_signals
 from shardline.bench.machines import Machines
-from shardline.bench.report import as_table, show
+from shardline.bench.report import show
 from shardline.bench.workload import Model, Workload, WorkloadLayout
 
 WORKLOAD = Workload(Model.DENSE, size=256 * 2**20, writers=16)
-LAST_STEP = 5
-READERS = WorkloadLayout(12), WorkloadLayout(24, transposed=True)
-SETTINGS = BenchSettings(WORKLOAD, READERS, saves=LAST_STEP, workers_per_host=4, warm=1, timeout=120)
+RUN, LAST_STEP = "demo", 5
+SHRUNK, GROWN = WorkloadLayout(12, from_memory=True), WorkloadLayout(24, transposed=True)
+SETTINGS = BenchSettings(
+    WORKLOAD, (SHRUNK, GROWN), saves=LAST_STEP, workers_per_host=2, workers_per_rack=4, warm=1, run=RUN, timeout=120
+)
 VICTIM = "node-2"
-ROWS = {
-    "workers": "workers",
-    "unique_bytes": "checkpoint",
-    "stored_bytes": "on disk, with parity",
-    "delivered_bytes": "delivered and checked",
-    "stall_seconds": "training stalled for",
-    "commit_seconds": "committed after",
-    "restore_seconds": "restored after",
-}
 
 
 def demo() -> None:
-    """Take snapshots on 16 workers, lose a host and then a storage node, resume on 12 and 24, and check every byte."""
+    """Take snapshots on 16 workers, lose a rack, resume from memory on 12 and from disk on 24, and check every byte."""
     console = Console(highlight=False)
+
+    def tell(news: str, detail: str = "", *, is_bad: bool = False) -> None:
+        console.print("[red]✗[/]" if is_bad else "[green]✓[/]", news + (f"\n  [dim]{detail}[/]" if detail else ""))
+
+    def tell_resumed(layout: WorkloadLayout) -> None:
+        figures = job.restore(layout)
+        source = "from memory" if layout.from_memory else "from disk"
+        tell(
+            f"Resumed at step {LAST_STEP} on {layout.workers} workers with another split, {source}",
+            f"That took {show(figures, 'restore_seconds')}, and read {show(figures, 'node_bytes_out')} from the nodes.",
+        )
+
     unwind_on_signals()
     with (
         console.status("Starting a store") as spinner,
         own_store() as store,
-        BenchJob(SETTINGS, store, Machines(), spinner.update, count_traffic=False) as job,
+        BenchJob(SETTINGS, store, Machines(), spinner.update) as job,
     ):
-        console.print("[green]✓[/] Started a coordinator and 6 storage nodes")
+        tell("Started a store with 6 storage nodes", "Every node, host and worker here is a process on this machine.")
         saved, held = job.snapshot_and_crash()
-        console.print(f"[green]✓[/] Saved step 1 from {_describe(WorkloadLayout(WORKLOAD.writers))} on 4 hosts")
-        console.print(f"[green]✓[/] Took snapshots of steps 2 to {LAST_STEP}, which only the hosts' memory holds")
-        console.print(
-            f"  [dim]The last stalled training for {show(held, 'stall_seconds')}, "
-            f"and was on a second host after {show(held, 'held_seconds')}[/]"
+        tell(
+            f"Saved step 1 to disk from {WORKLOAD.writers} workers, on 8 hosts in 4 racks",
+            f"The state has {show(saved, 'unique_bytes')}, and takes {show(saved, 'stored_bytes')} there with parity.",
         )
-        console.print("[red]✗[/] Killed every worker, and lost one of the hosts with its memory")
-        restores = [job.restore(READERS[0])]
-        console.print(f"[green]✓[/] Resumed from step {LAST_STEP} on {_describe(READERS[0])}")
+        tell(
+            f"Took snapshots of steps 2 to {LAST_STEP}, which stay in memory, each part in two racks",
+            f"The last stalled training for {show(held, 'stall_seconds')}, "
+            f"and was mirrored after {show(held, 'held_seconds')}.",
+        )
+        tell("Lost a rack with its 2 hosts and their memory, and killed every worker", is_bad=True)
+        tell_resumed(SHRUNK)
+        Admin(store.store).flush(RUN)
+        tell(f"The store has written step {LAST_STEP} to disk in the background")
         job.lose_hosts(surviving=0)
         store.kill(VICTIM)
-        console.print(f"[red]✗[/] Lost all hosts, and {VICTIM}, which held a sixth of the checkpoint")
-        restores.append(job.restore(READERS[1]))
-        console.print(f"[green]✓[/] Resumed from step {LAST_STEP} on {_describe(READERS[1])}")
+        tell("Lost all hosts, and a storage node with a sixth of the checkpoint", is_bad=True)
+        tell_resumed(GROWN)
         spinner.update("Cleaning up")
-    console.print(as_table(SETTINGS, [saved], restores, ROWS))
-    console.print("[bold green]Every restored byte was right.[/] The store is stopped and its files are gone.")
-
-
-def _describe(layout: WorkloadLayout) -> str:
-    grid = WORKLOAD.grid(layout.workers)
-    split = f"tensor {grid.tensor}, pipeline {grid.stages}, data {grid.copies}"
-    return f"{layout.workers} workers [dim]({split}{', rows as columns' * layout.transposed})[/]"
+    console.print("[bold green]No step was lost, and every restored byte was right.[/]")
+    console.print("The store is stopped and its files are gone.")
