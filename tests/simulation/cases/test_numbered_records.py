@@ -310,3 +310,36 @@ def test_the_ranks_of_a_fenced_launch_restore_one_step_though_they_reach_no_lead
         assert 1 < first == second < story.steps()[-1]
 
     tell(script, hosts=3)
+
+
+def test_a_restore_gets_the_latest_step_though_its_host_has_cached_an_old_listing():
+    """A file system that breaks its promise drops that cache at the latest when the host creates a file."""
+
+    async def script(story):
+        cluster, folder = story.cluster, f"{RUN}/records"
+        await story.commit()
+        cached = await cluster.bucket.client().list(folder)
+        old = {name: cluster.bucket.objects[name] for name in cluster.bucket.under(folder)}
+        await story.commit(8)
+        objects, is_stale = cluster.bucket.client(), True
+        fresh_list, fresh_get, fresh_create = objects.list, objects.get, objects.create
+
+        async def create(name, data):
+            nonlocal is_stale
+            is_stale = False
+            return await fresh_create(name, data)
+
+        objects.list = lambda name: asyncio.sleep(0, cached) if is_stale else fresh_list(name)
+        objects.get = lambda name: asyncio.sleep(0, old[name]) if is_stale else fresh_get(name)
+        objects.create = create
+        guest = await RunCoordinator.beside(objects, RUN, may_write=True)
+        assert guest._records.entry.run.checkpoints[-1].step == 1
+
+        def pin(run):
+            rules.begin_launch(run, "reader", 1, True, ())
+            rules.pin_restore(run, "reader", 0, None)
+
+        await guest._records.update(RUN, pin)
+        assert story.entry.run.launches[-1].pins[0].checkpoint.step == 9 and story.auditor.strays == 1
+
+    tell(script)
