@@ -62,5 +62,5 @@ These are medians on three cores of a machine that was busy with other work, wit
 - A fenced launch was given a coordinator of its own on each host, to tell it so. But a fenced launch may still restore, and its ranks then had no common pin. It is now served like a reader.
 - A reader without a pin reported a retired step as lost. Its pin in memory now ends with the checkpoint, and it says that.
 
-`tests/simulation/serverless/planted.py` has a breach of each rule. Random seeds find eight of the fourteen. The others need scripted cases, such as a stray in the very place that a paused reader has listed.
+`tests/simulation/serverless/planted.py` has a breach of each rule. Random seeds find seven of the fourteen, within 21 seeds. The others need scripted cases, such as a stray in the very place that a paused reader has listed.
 A leader that went on after a write of unknown outcome gave no wrong answer in the one case that we wrote for it, since the abort loses its number to the commit. It ends anyway, so that a host which reaches the storage takes over.

@@ -53,7 +53,7 @@ async def grow(log, count):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_racing_writers_agree_on_one_history_through_late_writes_and_compaction(seed):
+def test_racing_writers_agree_on_one_history(seed):
     async def script(bucket):
         random, made, unmade, seen = bucket.random, [], [], []
         bucket.weather = Weather(refused=0.05, unanswered=0.1, late=0.1, late_seconds=5)
@@ -66,7 +66,7 @@ def test_racing_writers_agree_on_one_history_through_late_writes_and_compaction(
                 before = list(made)
                 is_made, entry = await add(log, entry, change)
                 (made if is_made else unmade).append(change)
-                assert set(before) <= set(entry.run.kept_steps)
+                assert set(before) <= set(entry.run.kept_steps), "a stray is reported as made"
                 seen.append(entry.run.kept_steps)
 
         await asyncio.gather(*map(write, range(4)))
@@ -341,5 +341,26 @@ def test_a_restore_gets_the_latest_step_though_its_host_has_cached_an_old_listin
 
         await guest._records.update(RUN, pin)
         assert story.entry.run.launches[-1].pins[0].checkpoint.step == 9 and story.auditor.strays == 1
+
+    tell(script)
+
+
+@pytest.mark.parametrize("dies", [False, True])
+def test_a_long_outage_of_the_storage_costs_no_held_snapshot_and_stops_no_job(dies):
+    async def script(story):
+        cluster = story.cluster
+        job = story.job(Action("save"), *(Action("snapshot", 20, waits=False) for _ in range(50)), ranks=2)
+        await story.until(lambda: "held" in job.outcomes, 30, "a snapshot")
+        cluster.cut_from_storage += cluster.training_hosts
+        await asyncio.sleep(100)
+        if dies:
+            job.kill()
+        await asyncio.sleep(800)
+        cluster.cut_from_storage.clear()
+        if dies:
+            held = [each.step for each in story.history.versions.values() if each.calls[0].status == "held"]
+            assert story.restored(await story.commit(seconds=60))[0] >= held[-1] > 1
+        else:
+            assert (await story.finish(job, 200))[-1] == "held" and story.steps()[-1] == 51
 
     tell(script)

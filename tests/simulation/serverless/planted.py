@@ -8,7 +8,7 @@ _COORDINATOR, _ROLL_CALL = "coordinator/run/coordinator.py", "coordinator/run/ro
 BUGS = {
     # Which record is the newest.
     "writer-believes-its-stray": Bug(
-        "reported too soon|stale restore|final outcome",
+        "a stray is reported",
         _LOG,
         {"return newest.ids[-1 - age] == ids[-1], newest": "return is_created, newest"},
     ),
@@ -51,6 +51,7 @@ BUGS = {
     "garbage-stays": Bug("resumes", _COORDINATOR, {"        await self._keeper.delete_dead(dead)\n": ""}),
 }
 CASES = {
+    "writer-believes-its-stray": "test_numbered_records.py::test_racing_writers_agree_on_one_history",
     "reader-believes-a-stray": "test_numbered_records.py::test_a_reader_passes_over_a_stray_in_the_place_of_its_record",
     "answer-from-an-old-record": "test_numbered_records.py::test_a_coordinator_answers_from_the_newest_record",
     "refusal-from-an-old-record": "test_numbered_records.py::test_a_refusal_is_of_the_newest_record",
