@@ -124,13 +124,13 @@ _SNAPSHOT_BUGS = {
 """These are hunted only among seeds that have snapshots and end with drills."""
 _BUGS_FROM_MEMORY = {
     "two-steps-from-memory": planted.BUGS["two-steps-from-memory"]._replace(breaks="one step"),
-    "early-restore-returns-at-once": Bug(
-        "stale restore|fifth promise",
+    "early-return": Bug(
+        "assert",
         "coordinator/records/rules.py",
         {"is_tentative=held is not None": 'is_tentative=held is not None and pin.want == "held"'},
     ),
     "nothing-adopted": Bug(
-        "fifth promise", "coordinator/records/rules.py", {"parent.adopted, parent.failures = sequence, []": "pass"}
+        "assert", "coordinator/records/rules.py", {"parent.adopted, parent.failures = sequence, []": "pass"}
     ),
     "adopted-outlasts-a-newer-commit": Bug(
         "stale restore|memory given back|fifth promise",
@@ -138,6 +138,11 @@ _BUGS_FROM_MEMORY = {
         {"if seniority(each) < seniority(launch) or (each is launch": "if (each is launch"},
     ),
 }
+_CASES = {
+    "early-return": "test_from_memory.py::test_by_default_no_rank_returns_a_step_whose_commit_fails_for_good",
+    "nothing-adopted": "test_from_memory.py::test_a_second_crash_finds_the_adopted_snapshot_again",
+}
+"""Crash loops find these too, but only after 50 to 100 seeds."""
 BUGS |= _BUGS_FROM_MEMORY | _SNAPSHOT_BUGS | planted_voters.BUGS | serverless.BUGS
 _AFTERMATHS = dict.fromkeys(_SNAPSHOT_BUGS, DRILLS_AFTER_A_STORM) | planted_voters.AFTERMATHS
 _AFTERMATHS |= dict.fromkeys(serverless.BUGS, NO_SERVERS) | dict.fromkeys(_BUGS_FROM_MEMORY, CRASH_LOOP)

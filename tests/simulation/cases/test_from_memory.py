@@ -289,7 +289,7 @@ def test_a_rescue_gives_way_to_a_restore_and_a_live_job_does_not(is_dead, serves
             if isinstance(message, PutFragment) and sender.machine == "host0":
                 puts.append(cluster.loop.now - began)
 
-        job = start(cluster, history, OLD, [Action("snapshot"), FOR_GOOD])
+        job = start(cluster, history, OLD, [Action("snapshot"), FOR_GOOD], mirror=False)
         await outcomes(job, 1)
         for machine in cluster.nodes.values():
             slow_down(cluster, machine, "receiving", 1.2)
