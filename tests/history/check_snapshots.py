@@ -150,6 +150,10 @@ class _Snapshots:
     def _may_be_lost(self, claim: _Claim, at: float) -> bool:
         snapshot, allow = claim.snapshot, self.model.excuses.allow
         launch, hosts = snapshot.launch, set(snapshot.launch.hosts)
+
+        def count_racks(victims: set[str]) -> int:
+            return len(set(map(launch.rack_of, victims & hosts)))
+
         if at < snapshot.began:
             return False
         newer = (each for each in self.saves if each.launch is not launch and each.began < at)
@@ -164,7 +168,7 @@ class _Snapshots:
             return allow("snapshot of a launch that a newer one has fenced", True)
         bearable = 1 if launch.mirror and len(hosts) > 1 else 0
         lost = hosts & self._victims(snapshot.began, at, "kill", "kill all")
-        if len(lost) > bearable:
+        if count_racks(lost) > bearable:
             return allow("snapshot of which every copy may have been lost", True)
         # Other faults end, so they explain only what a restore gave up on while they lasted.
         waits = [
@@ -172,7 +176,7 @@ class _Snapshots:
         ]
         for began, end in waits:
             moments = [self._ailing_at(began + n * _TICK_SECONDS) for n in range(int((end - began) / _TICK_SECONDS))]
-            if sum(len(lost | hosts & each) > bearable for each in moments) * _TICK_SECONDS >= _SILENCE_SECONDS:
+            if sum(count_racks(lost | each) > bearable for each in moments) * _TICK_SECONDS >= _SILENCE_SECONDS:
                 return allow("snapshot of which every copy was out of reach", True)
         seconds = (snapshot.began + n for n in range(int(at - snapshot.began)))
         full = (self._victims(each, each, "full disk") for each in seconds)
@@ -322,6 +326,8 @@ class _Snapshots:
             yield "rescues behind a snapshot that was not whole"
         if any(isinstance(each, record.HostLost) for each in own):
             yield "rescues by a partner"
+        if got.launch.racks and len({each.host for each in own if isinstance(each, record.HostLost)}) > 1:
+            yield "rescues after a lost rack"
         if any(isinstance(each, record.AgentStopped) for each in own):
             yield "rescues after SIGTERM"
         if any(isinstance(each, record.Looked) and not each.error and each.at < got.known for each in own):
@@ -335,7 +341,7 @@ def _find_outages(model: Model) -> list[_Outage]:
     in_force: defaultdict[tuple[str, str], list[_Outage]] = defaultdict(list)
     for event in model.history:
         match event:
-            case record.Fault() if not event.target.startswith("worker"):
+            case record.Fault() if not (event.target.startswith("worker") or event.kind == "slow host"):
                 outages.append(_Outage(event.kind, set(event.victims), event.at))
                 in_force[event.kind, event.target].append(outages[-1])
             case record.Lifted() if in_force[event.kind, event.target]:
@@ -393,5 +399,5 @@ def floors(counts: Counter[str]) -> dict[str, int]:
         rarer = ["staged with no mirror", "whole, not overlapped", "saves committed behind snapshots in flight"]
         rarer += ["commits by the clock", "commits by close", "rollbacks past one"]
         rarer += ["rescues after describe and a missing step", "restores from memory"]
-        least |= dict.fromkeys([*rarer, "flushes", "rescues after SIGTERM"], 1)
+        least |= dict.fromkeys([*rarer, "flushes", "rescues after SIGTERM", "rescues after a lost rack"], 1)
     return {_PREFIX + name: count for name, count in least.items()}

@@ -76,7 +76,7 @@ class _Spell:
 
     def holds_up_at(self, moment: float) -> bool:
         """Retries back off while a fault lasts, so a short one is soon over."""
-        leaves_all_running = self.fault.kind in ("pause", "partition", "one-way partition", "hung files")
+        leaves_all_running = self.fault.kind in ("pause", "slow host", "partition", "one-way partition", "hung files")
         least = _NOTICING_SECONDS if leaves_all_running else _RESTARTING_SECONDS
         return self.is_felt_at(moment) and moment < self.ended + least + 2 * (self.ended - self.fault.at)
 

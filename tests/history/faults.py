@@ -23,6 +23,7 @@ from shardline.local.etcd.member import is_serving
 
 _PASSING = {"kill": 20, "pause": 20, "kill all": 1, "partition": 10, "one-way partition": 10, "full disk": 6}
 """Faults that leave no damage, by weight."""
+_PASSING |= {"slow host": 5}
 KINDS = [
     *_PASSING,
     "empty disk",
@@ -135,6 +136,10 @@ class Faults:
         match kind:
             case "kill" | "pause":
                 self._strike(kind, draw, seconds)
+            case "slow host":
+                name = draw.choice(HOSTS)
+                with self._fault(kind, f"agent-of-{name}", [], [name]):
+                    hardships.starve(lambda: self._offspring(name, _is_agent), 2 * seconds)
             case "kill all":
                 everyone = [*self._servers, *HOSTS]
                 with self._fault(kind, "all", everyone, everyone), self._supervisor.down(everyone):

@@ -54,6 +54,16 @@ def hang(find: Callable[[], Iterable[Path]], seconds: float) -> None:
             time.sleep(0.05)
 
 
+def starve(find: Callable[[], list[int]], seconds: float) -> None:
+    """These processes run for a tenth of the time, as on a host that has no CPU to spare."""
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        send(pids := find(), signal.SIGSTOP)
+        time.sleep(0.45)
+        send(pids, signal.SIGCONT)
+        time.sleep(0.05)
+
+
 def interrupt(find: Callable[[], list[int]], seconds: float) -> None:
     """A handler runs in the middle of whatever these workers are calling, about a hundred times a second."""
     end = time.monotonic() + seconds

@@ -71,6 +71,7 @@ class Rank:
                 world_size=len(launch.hosts),
                 launch=f"launch-{launch.number}",
                 host=launch.hosts[self._rank] + sort_of(launch.run),
+                rack=launch.racks.get(launch.hosts[self._rank]),
                 read_only=launch.is_read_only,
                 overwrite=launch.overwrite and not launch.is_read_only,
                 keep_last=launch.keep_last if launch.names_retention else None,

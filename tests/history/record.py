@@ -84,6 +84,8 @@ class Launch(Event):
     """If not, `keep_last` is what earlier launches have given the run."""
     commit_every: float = SELDOM
     mirror: bool = True
+    racks: dict[str, str] = {}
+    """By host, if the launch names them. A program that loses a host then loses all of its rack."""
     aim: str = ""
     """The name of a floor that the store has yet to meet, if this launch was chosen to bring about its case."""
     held: list[int] = msgspec.field(default_factory=list)
@@ -96,6 +98,9 @@ class Launch(Event):
     @property
     def is_warm(self) -> bool:
         return self.run.endswith(WARM)
+
+    def rack_of(self, host: str) -> str:
+        return self.racks.get(host, host)
 
     def stamp(self, step: int, rollbacks: int = 0) -> int:
         """Names a save, and is written into every word of it."""

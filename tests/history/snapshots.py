@@ -88,6 +88,7 @@ class SnapshotRank(Rank):
     def _end(self, ckpt: Checkpointer, torn: int) -> None:
         hosts = self._launch.hosts
         victim, is_first_of_host = self._together.choice(hosts), hosts.index(hosts[self._rank]) == self._rank
+        victim = "large" if self._launch.racks else victim
         match self._launch.program:
             case "closes":
                 self._close(ckpt)
@@ -99,7 +100,7 @@ class SnapshotRank(Rank):
                     self._call(ckpt, torn, copying="dies" if self._rank == 0 else None)
                 raise GiveUpError
             case "loses a host":
-                if hosts[self._rank] != victim:
+                if self._launch.rack_of(hosts[self._rank]) != victim:
                     self._call(ckpt, torn)
                 elif is_first_of_host:
                     self._lose_host()

@@ -35,6 +35,10 @@ class Snapshots(Story):
         self.add(*(record.Decided(1, rank, step, "skipped") for rank in RANKS))
         return self.add(record.Finished(1, 0, f"The last snapshot, of step {step}, did not commit (skipped)."))
 
+    def in_racks(self, *racks: str) -> Self:
+        self.launches[1].racks = dict(zip(("host-0", "host-1"), racks, strict=True))
+        return self
+
     def die(self) -> Self:
         return self.add(record.Gone(1, 0))
 
@@ -99,6 +103,9 @@ STORIES = {
     "no rescue with one host lost": ("rescue", Snapshots().suffer("kill", "host-0").die().restart(1)),
     "no rescue with the leader lost": ("rescue", Snapshots().die().suffer("kill", "coordinator-0").restart(1)),
     "both hosts lost": ("", Snapshots().suffer("kill", *BOTH).die().restart(1)),
+    "a rack lost": ("rescue", Snapshots().in_racks("a", "a").suffer("kill", *BOTH).die().restart(1)),
+    "a host of each rack lost": ("", Snapshots().in_racks("a", "b").suffer("kill", *BOTH).die().restart(1)),
+    "both hosts slow during it": ("rescue", Snapshots().die().restart_during(60, "slow host", *BOTH)),
     "both hosts lost before it": ("rescue", Snapshots().suffer("kill", *BOTH).snapshot(1, 3).die().restart(1)),
     "both hosts paused before the restart": ("rescue", Snapshots().suffer("pause", *BOTH).die().restart(1)),
     "both hosts paused during it": ("", Snapshots().die().restart_during(6, "pause", *BOTH)),

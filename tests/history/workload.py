@@ -63,6 +63,7 @@ _ENDINGS: list[Program] = [
     *("flushes", "loses a host", "is reclaimed", "crashes", "closes"),
 ]
 _UNMIRRORED_TURNS, _OFTEN_COMMITTED_TURNS = (1, 9), (3, 8)
+_RACK_TURN = 6
 _AIMS: dict[tuple[str, bool], dict[str, list[int]]] = {
     (f"steps{SNAP}", True): {
         "snapshots: held": [0],
@@ -72,6 +73,7 @@ _AIMS: dict[tuple[str, bool], dict[str, list[int]]] = {
         "snapshots: rescues by a partner": [0],
         "snapshots: rescues behind a snapshot that was not whole": [0, 1],
         "snapshots: rescues after describe and a missing step": [0, 1],
+        "snapshots: rescues after a lost rack": [_RACK_TURN],
         "snapshots: rescues after SIGTERM": [7],
         "snapshots: staged with no mirror": [1],
         "snapshots: saves committed behind snapshots in flight": [1],
@@ -139,6 +141,10 @@ def draw_snapshots(draw: random.Random, number: int, run: str, hosts: Sequence[s
         launch.restores = launch.restores[: 2 if launch.program == "rolls back" else 1]
     if launch.program == "loses a host":
         launch.hosts = sorted([*draw.sample(hosts, min(len(hosts), 2)), *launch.hosts[2:4]])
+    if turn == _RACK_TURN and len(hosts) > 2:
+        alone = draw.choice(hosts)
+        launch.hosts = sorted([*hosts, *launch.hosts[:1]])
+        launch.racks = {host: "small" if host == alone else "large" for host in hosts}
     if turn in _OFTEN_COMMITTED_TURNS:
         launch.commit_every = draw.choice([0.01, 0.3])
     return launch

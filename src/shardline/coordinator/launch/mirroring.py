@@ -63,7 +63,11 @@ class Mirroring:
         """The sequence of the newest snapshot that this leader has known to be held."""
         self.has_failed = False
         """Whether the last mirror was cut short. The newest held snapshot may then be of any age."""
+        self.restart_hosts: set[str] = set()
+        """Those of a restart that waits for the launch's snapshots."""
         self._membership = membership
+        self._late_senders: set[_Host] = set()
+        """Those that the last snapshot has shown to be slow themselves. Another partner would not help them."""
         self._transfers: list[_Transfer] = []
         self._began = 0.0
         self._pace: Pace | None = None
@@ -155,17 +159,24 @@ class Mirroring:
             self._find_late(pace, now)
 
     def _find_late(self, pace: Pace, now: float) -> None:
-        slow, arriving = self._membership.slow_agents, defaultdict[int, list[_Transfer]](list)
+        arriving, shunned = defaultdict[int, list[_Transfer]](list), self._shunned()
         for each in filter(lambda each: each.partners, self._transfers):
             arriving[each.partners[0].agent].append(each)
         for each in [each for each in self._transfers if each.partners and not (each.is_done or each.is_late)]:
             load = sum(other.size for other in arriving[each.partners[0].agent] if other.done_at > each.began)
+            # A doubt is enough for a rescue to turn to the held snapshot, which costs time at worst.
+            if now - each.began > pace.seconds_allowed(load, 0 if each.sender.name in shunned else load):
+                self._membership.slow_agents.add(each.sender.agent)
             if now - each.began > pace.seconds_allowed(load, load):
-                if each.passed_over or each.sender.agent in slow or len(each.partners) == 1:
+                if each.passed_over or each.sender in self._late_senders or len(each.partners) == 1:
                     each.is_late = True
-                    slow.add(each.sender.agent)
                 else:
                     each.pass_over("takes mirrors too slowly", now)
+
+    def _shunned(self) -> set[str]:
+        """The hosts that a restart leaves out, though it keeps most. Somebody may know that they are sick."""
+        left_out = {each.sender.name for each in self._transfers} - self.restart_hosts
+        return left_out if 2 * len(left_out) < len(self._transfers) else set()
 
     def _finish(self) -> None:
         """A snapshot that was cut short clears nobody."""
@@ -173,6 +184,7 @@ class Mirroring:
         is_whole = all(each.is_done for each in transfers)
         self._laggards, self.has_failed = blamed if is_whole else self._laggards | blamed, not is_whole
         self._membership.slow_agents -= {each.sender.agent for each in transfers if each.is_done and not each.is_late}
+        self._late_senders = {each.sender for each in transfers if each.is_late}
         if is_whole and not blamed:
             self._usual_pace = self._pace
         self.attempt, self._transfers = None, []

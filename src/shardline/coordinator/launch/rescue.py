@@ -199,6 +199,7 @@ class _Wait:
             if not (is_adopted or membership.are_workers_failing(world_size, now)):
                 return True
             self.has_requested = True
+            saves.mirroring.restart_hosts.update(hosts)
             saves.schedule.request(newest.sequence, True, now)
             saves.timekeeper.pass_time(now)
         if is_gone := self._streak.is_long(now) and all(is_lost(each, now) for each in wanted):
