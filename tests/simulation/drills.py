@@ -238,7 +238,9 @@ class Drill:
                 for each in sorted(cluster.rack_mates(host, job.launch.hosts)):
                     cluster.power_off(each)
             case "slow host":
-                slow_down(cluster, host, random.choice(WAYS), random.choice([10, 300]))
+                # A restart waits for the only copy of a save, or of a snapshot with no recent held one before it.
+                is_needed = plot.save_every or plot.prelude or plot.leader_fault or not plot.mirror
+                slow_down(cluster, host, random.choice(WAYS), random.choice([3, 10 if is_needed else 300]))
                 await asyncio.sleep(random.choice([0, 3, 20]) * random.random())
             case "host cut off":
                 others = set(cluster.machines()) - {host}
