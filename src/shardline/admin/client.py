@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -19,7 +20,9 @@ from shardline.admin.arguments import (
     check_timeout,
     refuse,
 )
-from shardline.errors import NotFoundError, RefusedError, UnavailableError
+from shardline.admin.transfer import copying
+from shardline.copying.checkpoint import TARGET_TOKEN_VARIABLE
+from shardline.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
 from shardline.format.manifest import read_tensor_pages
 from shardline.format.records import Checkpoint, SaveId, check_run_name
 from shardline.format.timeline import Timeline, unpack_timeline
@@ -162,6 +165,25 @@ class Admin:
         """Check every stored byte. `progress` is called with the bytes done and the total."""
         run, step, check = check_run_name(run), check_step_if_named(step), self._access.check_bytes
         return self.converse(lambda leader: verification.verify(leader, run, step, progress, check))
+
+    def copy(
+        self,
+        run: str,
+        step: int | None = None,
+        *,
+        to: StoreAddress,
+        token: str | None = None,
+        progress: Callable[[int, int], None] = _ignore,
+    ) -> copying.CopyResult:
+        """Copy a checkpoint, by default the latest, to another store. A repeat goes on where this one stopped.
+
+        `token` is the target's. By default it is `SHARDLINE_TARGET_TOKEN`, and then this store's.
+        """
+        run, step = check_run_name(run), check_step_if_named(step)
+        token = (os.environ.get(TARGET_TOKEN_VARIABLE) or self._token) if token is None else token
+        if (target := Admin(to, token, self._timeout))._store == self._store:
+            raise InvalidInputError(f"{self._store} is both the source and the target. Name another store.")
+        return self.converse(lambda leader: copying.copy(leader, target._access, run, step, progress))
 
     # `undo` is off for the reasons that cli/keep.py gives.
     def keep(self, run: str, step: int, *, undo: bool = False) -> None:

@@ -9,9 +9,8 @@ from typing import Any
 
 import msgspec
 
-from shardline.admin.agentless import AgentlessLaunch
 from shardline.errors import DataLossError, NotFoundError, PinExpiredError, UnavailableError
-from shardline.format.records import SaveId
+from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import NODE_POLL_SECONDS, TRANSFER_SECONDS
 from shardline.objects import layout
@@ -19,9 +18,9 @@ from shardline.objects.interface import Objects
 from shardline.protocol.coordinator_api import Find, Found, Placement, Placements
 from shardline.protocol.node_api import Fragment, Inspect, Inspected
 from shardline.protocol.operator_api import GetStatus, LocateAll, Status
+from shardline.rpc.agentless import while_pinned
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.config import named, split_named
-from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
 from shardline.tiers.checking import read_through
 from shardline.tiers.nodes.redundancy import tolerance_of
@@ -89,19 +88,11 @@ async def _require_listed(leader: LeaderClient, save: SaveId, step: int) -> None
 async def verify(
     leader: LeaderClient, run: str, step: int | None, progress: Progress, check: Check = ask_nodes
 ) -> Verification:
-    await leader.call(Find(run, step), Found)  # fail now, or joining would create a run with a mistyped name
-    agentless = AgentlessLaunch(leader, run, read_only=True)
-    async with agentless.joined():
-        agentless.news.restores = {0: step}
-        deadline = clock.now() + leader.patience
-        while not (pins := (await agentless.exchange()).pins):
-            if clock.now() > deadline:
-                raise UnavailableError(f"The store did not pin a step of run {run!r} in time. See `shardline status`.")
-        if (checkpoint := pins[0].checkpoint) is None:
-            raise NotFoundError(f"Step {step} of run {run!r} has just been retired.")
-        save, findings = SaveId(run, checkpoint.serial), Verification(run, checkpoint.step)
-        await agentless.during(check(leader, save, findings, progress))
-    return findings
+    async def check_pinned(checkpoint: Checkpoint) -> Verification:
+        await check(leader, SaveId(run, checkpoint.serial), findings := Verification(run, checkpoint.step), progress)
+        return findings
+
+    return await while_pinned(leader, run, step, check_pinned)
 
 
 class _Verifier:

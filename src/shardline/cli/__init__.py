@@ -27,6 +27,7 @@ _VERBS = (
     "flush",
     "drain",
     "maintenance",
+    "copy",
     "import",
     "export",
     "recover",

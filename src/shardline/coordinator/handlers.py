@@ -11,6 +11,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from shardline.coordinator.arrivals import Arrivals
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.choice import list_newest
 from shardline.coordinator.launch.keeping import Keeping
@@ -37,7 +38,7 @@ from shardline.format.records import (
 from shardline.format.timeline import pack_timeline
 from shardline.limits import RETRY_SECONDS
 from shardline.protocol import coordinator_api as api
-from shardline.protocol import operator_api
+from shardline.protocol import copy_api, operator_api
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
 from shardline.rpc.connection import Connection
 from shardline.runtime import clock
@@ -58,7 +59,9 @@ _OfOperator = (
     | operator_api.Flush
 )
 
-JobRequest = _OfLaunch | _OfManifest | _Listing
+_OfCopy = copy_api.GetHistory | copy_api.LocateManifest | copy_api.ToTarget
+
+JobRequest = _OfLaunch | _OfManifest | _Listing | _OfCopy
 Request = JobRequest | _OfOperator
 
 PIN_SECONDS = 600.0
@@ -80,6 +83,7 @@ class Handlers(abc.ABC):
         self._crashes: dict[api.LaunchId, Failure] = {}
         self._readers = Readers()
         self._tickets = Tickets()
+        self._arrivals = Arrivals(context, self._write_off, self._call_roll)
 
     @abc.abstractmethod
     async def _describe_all(self) -> list[api.CheckpointInfo]:
@@ -126,6 +130,8 @@ class Handlers(abc.ABC):
         if isinstance(request, operator_api.GetTicket):
             return self._tickets.issue()
         await self._confirm()
+        if isinstance(request, _OfCopy):
+            return await self._serve_copy(request)
         return await (self._list(request) if isinstance(request, _Listing) else self._handle_admin(request))
 
     async def _confirm(self) -> None:
@@ -206,6 +212,15 @@ class Handlers(abc.ABC):
             case api.ListCheckpoints():
                 return api.Checkpoints(await self._describe_all())
 
+    async def _serve_copy(self, request: _OfCopy) -> Message:
+        match request:
+            case copy_api.GetHistory(name):
+                latest = rules.find_step(run := self._records.run(name), None)
+                return copy_api.History(rules.history_of(run), run.retention, latest.step if latest else None)
+            case copy_api.LocateManifest(save):
+                return api.Placements(await self._manifest_store.locate_manifest(save))
+        return await self._arrivals.serve(request)
+
     async def _handle_admin(self, request: _OfOperator) -> Message:
         match request:
             case operator_api.LocateAll(save):
@@ -271,6 +286,9 @@ class Handlers(abc.ABC):
         else:
             await self._records.update(name, self._guarded(request, name, remove), caller_repeats=True)
             log.warning("An operator removed saves %s of run %r", serials, name)
+
+    async def _call_roll(self) -> None:  # noqa: B027
+        """Find out which of the launches that other coordinators serve are gone."""
 
     def _write_off(self, run: Run) -> set[str]:
         """Return the tokens of the launches whose jobs have long been gone, so that they do not hold up a removal."""

@@ -8,18 +8,17 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import starmap
 
 from shardline.coordinator.records import rules
 from shardline.coordinator.records.interface import RunRecords
 from shardline.errors import PinExpiredError
-from shardline.format.manifest import Manifest, pack_manifest, unpack_head, unpack_manifest
+from shardline.format.manifest import Manifest, unpack_head, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
-from shardline.format.segments import Segment, spans_of
-from shardline.limits import BLOCK_BYTES, SECTION_BYTES
+from shardline.format.segments import Segment
+from shardline.limits import SECTION_BYTES
 from shardline.protocol.coordinator_api import Placement
-from shardline.runtime.tasks import run_all
-from shardline.tiers.interface import EXTENTS_AT_ONCE, Keeper
+from shardline.tiers.interface import Keeper
+from shardline.tiers.manifests import read_manifest, write_manifest
 
 MANIFESTS_CACHED = 16
 
@@ -56,9 +55,7 @@ class ManifestStore:
                 del cache[save]
 
     async def store(self, save: SaveId, manifest: Manifest) -> tuple[Segment, ...]:
-        data = memoryview(pack_manifest(manifest))
-        parts = [data[start : start + SECTION_BYTES] for start in range(0, len(data), SECTION_BYTES)]
-        stored = tuple(each.segment for each in await self._keeper.writer(save).write_all(map(spans_of, parts), 0, 1))
+        stored = await write_manifest(self._keeper.writer(save), manifest)
         self.forget_dead()  # saves that fail after this point never become checkpoints
         self._summaries[save] = _Summary(segments=(*stored, *manifest.segments))
         self._open(save).manifest = manifest
@@ -91,21 +88,16 @@ class ManifestStore:
         """Say where these data segments are."""
         return await self._keeper.locate(save, (await self.manifest(save)).segments, numbers)
 
+    async def locate_manifest(self, save: SaveId) -> list[Placement]:
+        return await self._keeper.locate(save, self._find(save).manifest)
+
     async def _read_whole(self, save: SaveId, checkpoint: Checkpoint) -> Manifest:
         return unpack_manifest(await self._read(save, checkpoint, sum(each.size for each in checkpoint.manifest)))
 
     async def _read(self, save: SaveId, checkpoint: Checkpoint, size: int) -> bytearray:
         """Read the first `size` bytes of the manifest."""
-
-        async def read_part(number: int, placement: Placement) -> None:
-            start = number * SECTION_BYTES
-            blocks = placement.segment.blocks[: -(-(size - start) // BLOCK_BYTES)]
-            await self._keeper.reader.read(save, placement, blocks, memoryview(data)[start:])
-
-        data = bytearray(size + BLOCK_BYTES)
         placements = await self._keeper.locate(save, checkpoint.manifest[: -(-size // SECTION_BYTES)])
-        await run_all(starmap(read_part, enumerate(placements)), min(len(placements), EXTENTS_AT_ONCE))
-        return data[:size]
+        return await read_manifest(self._keeper.reader, save, placements, size)
 
     def _find(self, save: SaveId) -> Checkpoint:
         checkpoint = rules.readable(self._records.run(save.run)).get(save.serial)

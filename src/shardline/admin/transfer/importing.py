@@ -10,7 +10,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardline.admin.agentless import AgentlessLaunch
 from shardline.admin.router import tier_of
 from shardline.errors import InvalidInputError, NotSavedError, RefusedError, UnavailableError
 from shardline.format.records import Attempt, SaveId, SaveOutcome
@@ -21,6 +20,7 @@ from shardline.plan.boxes import PER_RANK, VALUE
 from shardline.plan.layout import sizes_of
 from shardline.plan.save import segment_starts
 from shardline.protocol.coordinator_api import HostSave, LaunchView, ListSteps, Steps, UploadResult
+from shardline.rpc.agentless import AgentlessLaunch
 from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
 from shardline.runtime.tasks import in_thread, run_all

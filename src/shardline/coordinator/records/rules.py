@@ -223,17 +223,8 @@ def commit_save(
         raise LaunchError("The save was aborted before it could commit.")
     _require_not_undone(launch, launch.open.attempt)
     require_replaceable(run, step := checkpoint.step, intent)
-    if run.checkpoints and run.checkpoints[-1].step < step:  # the step was trained again, so forget the rewind to it
-        run.rewinds.pop(step, None)
-    if (replaced := find_step(run, step)) and not replaced.is_rescue:  # a rescue must not cost an ordinary checkpoint
-        checkpoint = msgspec.structs.replace(checkpoint, is_rescue=False)
-    _note_turn(run, Turn(checkpoint.serial))
-    run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
-    if not intent.is_import:
-        warnings += retention.adopt(run, intent.retention)
-        warnings += _keep_if_periodic(run, step)
-        run.checkpoints = retention.survivors(run)
-    _set_abandoned(run, sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned)))
+    warnings += add_checkpoint(run, checkpoint, intent)
+    checkpoint = run.checkpoints[-1]
     point = ResumePoint(step, checkpoint.serial, _job_of(launch))
     outcome = SaveOutcome(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
     if outcome.attempt.is_snapshot:
@@ -245,6 +236,43 @@ def commit_save(
         each.pins = [_with_commit(pin, checkpoint, launch.committed_sequence, plan_digest) for pin in each.pins]
         if seniority(each) < seniority(launch) or (each is launch and launch.committed_sequence >= launch.adopted):
             disown(run, each.token)
+
+
+def add_checkpoint(run: Run, checkpoint: Checkpoint, intent: Intent) -> tuple[str, ...]:
+    """Make it the latest, apply retention, and return the warnings."""
+    step, warnings, history = checkpoint.step, tuple[str, ...](), history_of(run)
+    if run.checkpoints and run.checkpoints[-1].step < step:  # the step was trained again, so forget the rewind to it
+        run.rewinds.pop(step, None)
+    if (replaced := find_step(run, step)) and not replaced.is_rescue:  # a rescue must not cost an ordinary checkpoint
+        checkpoint = msgspec.structs.replace(checkpoint, is_rescue=False)
+    _note_turn(run, Turn(checkpoint.serial))
+    run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
+    run.history = history
+    if not intent.is_import:
+        warnings += retention.adopt(run, intent.retention)
+        warnings += _keep_if_periodic(run, step)
+        run.checkpoints = retention.survivors(run)
+    _set_abandoned(run, sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned)))
+    return warnings
+
+
+def history_of(run: Run) -> int:
+    """The `identity` of the run's first checkpoint, or 0 while it has none. In an older record, its oldest will do."""
+    stored = (each for each in run.checkpoints if each.manifest)
+    oldest = min(stored, key=lambda each: each.serial, default=None)
+    return (run.history or oldest.identity) if oldest else 0
+
+
+def writers(run: Run, vanished: Collection[str]) -> list[str]:
+    """The tokens of the launches that may be saving."""
+    present = (each for each in run.launches if each.token not in vanished)
+    return [each.token for each in present if each.open or may_have_staged_work(run, each)]
+
+
+def take_over_for_operator(run: Run) -> None:
+    """Take an epoch of no launch, which fences every launch so far."""
+    _take_over(run, 0, run.next_epoch)
+    run.next_epoch += 1
 
 
 def set_kept(run: Run, step: int, is_kept: bool) -> None:
@@ -297,16 +325,17 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
         if readable(run):
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
         run.retention, run.earlier_retentions, run.rewinds = Retention(), [], {}
+        run.arrivals = []
         _set_abandoned(run, [])
     elif not serials and may_have_left_work(run, vanished):
         _give_up_latest(run, [], vanished)
-        run.retention = Retention()
+        run.retention, run.arrivals = Retention(), []
 
 
 def may_have_left_work(run: Run, vanished: Collection[str]) -> bool:
-    """Whether a dead job may have left a snapshot in its hosts, or half an upload, which a fence would free."""
+    """Whether a dead job may have left a snapshot in its hosts, or anybody half an upload or copy."""
     dead = (each for each in run.launches if each.token in vanished and not is_void(run, each))
-    return any(each.takes_snapshots or each.open for each in dead)
+    return bool(run.arrivals) or any(each.takes_snapshots or each.open for each in dead)
 
 
 def is_removed(run: Run) -> bool:
@@ -442,8 +471,7 @@ def rewind(run: Run, step: int, overwrite: bool) -> None:
             "To fence that launch too, and discard its snapshots, pass --overwrite."
         )
     _make_latest(run, checkpoint, run.next_epoch, overwrite)
-    _take_over(run, 0, run.next_epoch)
-    run.next_epoch += 1
+    take_over_for_operator(run)
 
 
 def note_change(run: Run, change_id: int) -> None:
@@ -469,7 +497,7 @@ def open_serials(run: Run) -> list[int]:
 
 
 def live_serials(run: Run) -> tuple[int, ...]:
-    return (*readable(run), *open_serials(run))
+    return (*readable(run), *open_serials(run), *(each.serial for each in run.arrivals))
 
 
 def _add_pin(run: Run, launch: Launch, pin: Pin) -> None:
@@ -629,18 +657,16 @@ def _without(run: Run, serials: Collection[int]) -> Run:
 
 def _give_up_latest(run: Run, remaining: list[Checkpoint], vanished: Collection[str]) -> None:
     """Like an operator's rewind this fences every launch so far, in case one that seemed to have ended was cut off."""
-    present = (each for each in run.launches if each.token not in vanished)
-    if writers := [each.token for each in present if each.open or may_have_staged_work(run, each)]:
+    if tokens := writers(run, vanished):
         raise RefusedError(
-            f"Nothing was removed: run {run.name!r} is being written by launch {writers[-1]!r}. Stop that job first. "
+            f"Nothing was removed: run {run.name!r} is being written by launch {tokens[-1]!r}. Stop that job first. "
             "If its hosts are gone, try again in a minute."
         )
     if remaining:
         history = [each for each in remaining if each.serial not in run.abandoned]
         newest = max(history, key=lambda each: each.serial, default=remaining[-1])  # rewinds reorder the list
         _make_latest(run, newest, run.next_epoch, overwrite=True)
-    _take_over(run, 0, run.next_epoch)
-    run.next_epoch += 1
+    take_over_for_operator(run)
 
 
 def _take_over(run: Run, job: int, epoch: int) -> None:

@@ -131,6 +131,12 @@ class RunHandlers(handlers.Handlers):
             await roll_call.call_roll(self._records, others, ROLL_CALL_SECONDS)
         await super()._remove(request)
 
+    async def _call_roll(self) -> None:
+        entry = self._records.entry
+        others = {entry.coordinator_of(each) for each in rules.writers(entry.run, ())} - {self._records.id}
+        if others := others - roll_call.silent_in(entry):
+            await roll_call.call_roll(self._records, others, ROLL_CALL_SECONDS)
+
     def _could_remove(self, request: operator_api.Remove, gone: Collection[int]) -> bool:
         run = copy_of(self._records.entry.run)
         try:

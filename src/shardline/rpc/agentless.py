@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any, TypeVar
 
-from shardline.errors import ShardlineError, UnavailableError
-from shardline.format.records import check_run_name
+from shardline.errors import NotFoundError, ShardlineError, UnavailableError
+from shardline.format.records import Checkpoint, check_run_name
 from shardline.protocol.coordinator_api import (
+    Find,
+    Found,
     HostStatus,
     HostStatusReply,
     LaunchId,
@@ -91,3 +93,20 @@ class AgentlessLaunch:
                 member.left = True
             with contextlib.suppress(ShardlineError):  # pins and open saves also expire
                 await self._leader.call(self.news, HostStatusReply)
+
+
+async def while_pinned(
+    leader: LeaderClient, run: str, step: int | None, job: Callable[[Checkpoint], Coroutine[Any, Any, T]]
+) -> T:
+    """Run the job on a committed step, by default the latest, which retention spares meanwhile."""
+    await leader.call(Find(run, step), Found)  # fail now, or joining would create a run with a mistyped name
+    agentless = AgentlessLaunch(leader, run, read_only=True)
+    async with agentless.joined():
+        agentless.news.restores = {0: step}
+        deadline = clock.now() + leader.patience
+        while not (pins := (await agentless.exchange()).pins):
+            if clock.now() > deadline:
+                raise UnavailableError(f"The store did not pin a step of run {run!r} in time. See `shardline status`.")
+        if (checkpoint := pins[0].checkpoint) is None:
+            raise NotFoundError(f"Step {step} of run {run!r} has just been retired.")
+        return await agentless.during(job(checkpoint))

@@ -1,0 +1,82 @@
+"""Answers those who copy a checkpoint into this store. They write its bytes and its manifest themselves."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.records import arrivals, rules
+from shardline.errors import DataLossError, RefusedError, UnavailableError
+from shardline.format.manifest import head_size
+from shardline.format.records import Run, check_run_name
+from shardline.limits import RETRY_SECONDS
+from shardline.protocol.copy_api import CommitCopy, CopyState, NoteCopy, OpenCopy, ToTarget
+from shardline.runtime import clock
+
+_ENDING_SECONDS = 1.5
+"""A job that has just closed is recorded as ended within this time."""
+
+
+class Arrivals:
+    def __init__(
+        self, context: LeaderContext, write_off: Callable[[Run], set[str]], call_roll: Callable[[], Awaitable[None]]
+    ) -> None:
+        """`write_off` names the launches whose jobs are known to be gone, and `call_roll` finds out of which that is so."""
+        self._context, self._records = context, context.records
+        self._write_off, self._call_roll = write_off, call_roll
+
+    async def serve(self, request: ToTarget) -> CopyState:
+        match request:
+            case OpenCopy(name):
+                serial = await self._open(request)
+            case NoteCopy(save, copied):
+                name, serial = save.run, save.serial
+                await self._records.update(name, lambda run: arrivals.note(run, serial, copied), caller_repeats=True)
+            case CommitCopy(save):
+                name, serial = save.run, save.serial
+                await self._commit(request)
+        arrival = arrivals.require_open(run := self._records.run(name), serial)
+        state = CopyState(serial, not arrival, False, self._context.keeper.targets())
+        state.is_latest = not arrival and run.checkpoints[-1].serial == serial
+        state.copied = arrival.copied if arrival and isinstance(request, OpenCopy) else {}
+        return state
+
+    async def _open(self, request: OpenCopy) -> int:
+        name, offer, give_up = check_run_name(request.run), request.offer, clock.now() + _ENDING_SECONDS
+        if reason := self._context.keeper.why_saves_are_refused():
+            raise RefusedError(reason)
+        while arrivals.becomes_latest(run := self._records.run(name), offer) and rules.writers(run, ()):
+            if clock.now() > give_up:
+                await self._call_roll()
+                break
+            await asyncio.sleep(RETRY_SECONDS)
+        return await self._records.update(
+            name, lambda run: arrivals.open_copy(run, offer, self._write_off(run)), caller_repeats=True
+        )
+
+    async def _commit(self, request: CommitCopy) -> None:
+        context, save, original = self._context, request.save, request.offer.checkpoint
+        if not arrivals.require_open(self._records.run(save.run), save.serial):
+            return
+        nodes = set(context.node_addresses())
+        try:
+            await context.keeper.confirm(save, [*request.segments, *request.manifest])
+        except DataLossError as error:
+            await self._records.update(save.run, lambda run: arrivals.abort(run, save.serial))
+            raise DataLossError(f"{error} The copy was given up, and another try begins anew.") from None
+        checkpoint = msgspec.structs.replace(
+            original,
+            serial=save.serial,
+            epoch=0,
+            manifest=request.manifest,
+            head_size=head_size(request.segments),
+            original=original.identity,
+        )
+
+        def commit(run: Run) -> None:
+            if not nodes <= context.node_addresses().keys():  # a drain waits for no copy
+                raise UnavailableError("a node has been drained since the copy was checked")
+            arrivals.commit(run, request.offer, checkpoint, self._write_off(run))
+
+        await self._records.update(save.run, commit, caller_repeats=True)

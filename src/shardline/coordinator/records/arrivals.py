@@ -1,0 +1,101 @@
+"""The rules for a checkpoint that is copied into a run from another store. Pure.
+
+An arrival belongs to no launch, so it outlives the process that fills it, and the next try goes on with it. No restore
+sees it before its commit. It ends with that, with a rival copy of its step, or when an operator removes the run.
+"""
+
+from collections.abc import Collection
+
+import msgspec
+
+from shardline.coordinator.records import rules
+from shardline.errors import NotSavedError, RefusedError
+from shardline.format.records import Arrival, Checkpoint, RetentionChange, Run
+from shardline.protocol.copy_api import Copied, Offer
+
+_ARRIVALS_MAX = 4
+_NOTED_SEGMENTS_MAX = 8192
+"""They take 300 kB of the run's record, and are up to 16 TiB. A later try copies any others again."""
+
+
+def open_copy(run: Run, offer: Offer, vanished: Collection[str]) -> int:
+    """Return the serial to store it under, or the one that it has been committed under."""
+    wanted, is_archive = offer.checkpoint, offer.purpose != "copy"
+    found = rules.find_step(run, wanted.step)
+    is_there = found and found.identity == wanted.identity and not (is_archive and found is not run.checkpoints[-1])
+    if not is_there:
+        _require_welcome(run, offer, vanished)
+    if is_archive:  # so a job that has been replaced cannot commit after its successor
+        run.arrivals = [each for each in run.arrivals if not each.is_archive or each.identity == wanted.identity]
+    if found and is_there:
+        return found.serial
+    if not (arrival := next((each for each in run.arrivals if each.identity == wanted.identity), None)):
+        arrival = Arrival(run.next_serial, wanted.step, wanted.identity, is_archive)
+        run.arrivals = [*run.arrivals, arrival][-_ARRIVALS_MAX:]
+        run.next_serial += 1
+    return arrival.serial
+
+
+def note(run: Run, serial: int, copied: Copied) -> None:
+    if arrival := require_open(run, serial):
+        room = _NOTED_SEGMENTS_MAX - sum(len(parts) for each in run.arrivals for parts in each.copied.values())
+        for number, parts in copied.items():
+            if number not in arrival.copied and (room := room - len(parts)) >= 0:
+                arrival.copied[number] = parts
+
+
+def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[str]) -> None:
+    """A copy that becomes the latest fences the run's earlier launches, as an operator's rewind does."""
+    if not require_open(run, checkpoint.serial):
+        return
+    _require_welcome(run, offer, vanished)
+    run.arrivals = [each for each in run.arrivals if each.step != checkpoint.step]
+    if not becomes_latest(run, offer):
+        # Its serial is the highest, so retention would otherwise take it for the newest.
+        run.checkpoints.insert(sum(each.step < checkpoint.step for each in run.checkpoints[:-1]), checkpoint)
+        run.abandoned.append(checkpoint.serial)
+        return
+    rules.take_over_for_operator(run)
+    if offer.purpose == "copy":
+        intent = rules.Intent(is_import=True)
+    else:
+        run.abandoned += [each.serial for each in run.checkpoints if each.step > checkpoint.step]
+        intent = rules.Intent(retention=RetentionChange(**msgspec.structs.asdict(offer.history.retention)))
+    rules.add_checkpoint(run, checkpoint, intent)
+    run.history = offer.history.id
+
+
+def abort(run: Run, serial: int) -> None:
+    run.arrivals = [each for each in run.arrivals if each.serial != serial]
+
+
+def require_open(run: Run, serial: int) -> Arrival | None:
+    """Return None if it has been committed."""
+    arrival = next((each for each in run.arrivals if each.serial == serial), None)
+    if not (arrival or any(each.serial == serial for each in run.checkpoints)):
+        raise NotSavedError(f"The copy into run {run.name!r} was ended by another, or by `shardline rm`. Try again.")
+    return arrival
+
+
+def becomes_latest(run: Run, offer: Offer) -> bool:
+    return offer.purpose != "copy" or not run.checkpoints or offer.checkpoint.step > run.checkpoints[-1].step
+
+
+def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
+    step = offer.checkpoint.step
+    if offer.purpose == "copy" and rules.find_step(run, step):
+        raise RefusedError(
+            f"The target has a different checkpoint as step {step} of run {run.name!r}. Nothing was changed. "
+            "Remove that one with `shardline rm`, or choose another store."
+        )
+    if offer.purpose == "archive" and rules.history_of(run) not in (0, offer.history.id):
+        raise RefusedError(
+            f"The archive has checkpoints of another run named {run.name!r}, which this one would replace. "
+            "Choose another archive, or pass `overwrite=True`."
+        )
+    rules.require_replaceable(run, step, rules.Intent(overwrite=offer.purpose == "overwrite"))
+    if becomes_latest(run, offer) and (writers := rules.writers(run, vanished)):
+        raise RefusedError(
+            f"In the target, run {run.name!r} is being written by launch {writers[-1]!r}, and step {step} would become "
+            "its latest. Stop that job first. If its hosts are gone, try again in a minute."
+        )

@@ -1,0 +1,115 @@
+"""One copy from start to end: it opens a save in the target, has its segments filled, and commits the same pages."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+import msgspec
+
+from shardline.copying.segments import SegmentCopier
+from shardline.errors import NotSavedError, ShardlineError
+from shardline.format.manifest import Manifest, unpack_manifest
+from shardline.format.records import Checkpoint, SaveId
+from shardline.limits import TRANSFER_SECONDS
+from shardline.protocol.coordinator_api import NodeSet, Placements
+from shardline.protocol.copy_api import (
+    CommitCopy,
+    Copied,
+    CopyState,
+    GetHistory,
+    History,
+    LocateManifest,
+    NoteCopy,
+    Offer,
+    OpenCopy,
+    Purpose,
+)
+from shardline.rpc.client import LeaderClient
+from shardline.runtime import clock
+from shardline.runtime.tasks import cancel_all
+from shardline.tiers.interface import Tier
+from shardline.tiers.manifests import read_manifest, write_manifest
+
+TARGET_TOKEN_VARIABLE = "SHARDLINE_TARGET_TOKEN"
+"""The token of the store that is copied or archived to, if that has servers. By default it is `SHARDLINE_TOKEN`."""
+_LAST_NOTE_SECONDS = 3.0
+
+
+class End(NamedTuple):
+    leader: LeaderClient
+    tier: Tier
+
+
+class CheckpointCopy:
+    def __init__(self, source: End, target: End, run: str, checkpoint: Checkpoint) -> None:
+        """The checkpoint should be pinned."""
+        self.source_save = self.target_save = SaveId(run, checkpoint.serial)
+        """The second is known once `run` has opened the copy."""
+        self.copied: Copied = {}
+        self.lacking: dict[int, int] = {}
+        """By number, the first section of each segment that no earlier try has copied."""
+        self.resumed_bytes = 0
+        self.was_there = False
+        self.state = CopyState(0, False, False, NodeSet({}, 0))
+        self.answered_at = clock.now()
+        """When the target last answered."""
+        self._source, self._target, self._checkpoint = source, target, checkpoint
+        self._noted: set[int] = set()
+
+    def copier(self, advance: Callable[[int], object] = lambda _: None) -> SegmentCopier:
+        source, saves = self._source, (self.source_save, self._target.tier, self.target_save)
+        return SegmentCopier(source.leader, source.tier.reader, *saves, lambda: self.state.nodes, advance)
+
+    async def run(self, purpose: Purpose, fill: Callable[[], Awaitable[None]], note_seconds: float) -> None:
+        """Return once the target has it. `fill` must see to it that all of `lacking` is in `copied`."""
+        run = self.source_save.run
+        offer = Offer(self._checkpoint, await self._source.leader.call(GetHistory(run), History), purpose)
+        await self._ask(OpenCopy(run, offer))
+        self.target_save, self.was_there = SaveId(run, self.state.serial), self.state.is_committed
+        if self.was_there:
+            return None
+        self.copied, self._noted = dict(self.state.copied), set(self.state.copied)
+        manifest = await self._read_manifest()
+        firsts = enumerate(manifest.first_sections[:-1].tolist())
+        self.lacking = {number: first for number, first in firsts if number not in self.copied}
+        self.resumed_bytes = sum(part.size for parts in self.copied.values() for part in parts)
+
+        async def finish() -> CommitCopy:
+            await fill()
+            if [sum(part.size for part in self.copied.get(number, ())) for number in range(len(sizes))] != sizes:
+                raise NotSavedError("The copied segments do not add up to the checkpoint.")
+            segments = [part for number in range(len(sizes)) for part in self.copied[number]]
+            writer = self._target.tier.writer(self.target_save, lambda: self.state.nodes)
+            stored = await write_manifest(writer, msgspec.structs.replace(manifest, segments=segments, keepers=[]))
+            await self.copier().check(stored)
+            return CommitCopy(self.target_save, offer, segments, stored)
+
+        sizes, finishing = [each.size for each in manifest.segments], asyncio.create_task(finish())
+        try:
+            while not ((await asyncio.wait([finishing], timeout=note_seconds))[0] or self.state.is_committed):
+                await self._note()
+            if finishing.done() and not finishing.exception():
+                return await self._ask(finishing.result())
+            with contextlib.suppress(ShardlineError, TimeoutError):  # a twin may have committed it meanwhile
+                async with asyncio.timeout(_LAST_NOTE_SECONDS):
+                    await self._note()
+            if not self.state.is_committed:
+                finishing.result()
+        finally:
+            await cancel_all([finishing])
+
+    async def _read_manifest(self) -> Manifest:
+        placements = (await self._source.leader.call(LocateManifest(self.source_save), Placements)).placements
+        size = sum(each.segment.size for each in placements)
+        return unpack_manifest(await read_manifest(self._source.tier.reader, self.source_save, placements, size))
+
+    async def _note(self) -> None:
+        news = {number: parts for number, parts in self.copied.items() if number not in self._noted}
+        await self._ask(NoteCopy(self.target_save, news))
+        self._noted.update(news)
+
+    async def _ask(self, request: OpenCopy | NoteCopy | CommitCopy) -> None:
+        held_seconds = 0 if isinstance(request, NoteCopy) else TRANSFER_SECONDS
+        self.state = await self._target.leader.call(request, CopyState, held_seconds)
+        self.answered_at = clock.now()

@@ -1,0 +1,76 @@
+"""Moves one segment between two tiers.
+
+The copy keeps the seal and the addresses, so its blocks have the very checksums that were made when they were staged.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardline.errors import DataLossError, UnavailableError
+from shardline.format.records import SaveId
+from shardline.format.segments import Scattered, Segment
+from shardline.limits import BLOCK_BYTES, RETRY_SECONDS, SECTION_BYTES, TRANSFER_SECONDS
+from shardline.protocol.coordinator_api import Locate, NodeSet, Placement, Placements
+from shardline.rpc.client import LeaderClient
+from shardline.runtime import clock
+from shardline.tiers.checking import read_through
+from shardline.tiers.interface import Reader, Tier
+
+
+class SegmentCopier:
+    def __init__(
+        self,
+        leader: LeaderClient,
+        reader: Reader,
+        source: SaveId,
+        tier: Tier,
+        target: SaveId,
+        nodes: Callable[[], NodeSet],
+        advance: Callable[[int], object] = lambda _: None,
+    ) -> None:
+        """The first three are the source's. `advance` is given the size of each section as it is first read."""
+        self._leader, self._reader, self._source = leader, reader, source
+        self._tier, self._target, self._nodes = tier, target, nodes
+        self._advance = advance
+
+    async def copy(self, number: int, first_section: int) -> tuple[Segment, ...]:
+        """Return once the copy is durable and checked. It holds one section, besides the tiers' own buffers."""
+        placement = await self._locate(first_section)
+        segment, checksums = placement.segment, dict[int, NDArray[np.uint64]]()
+        buffer = np.empty(min(segment.size, SECTION_BYTES) + BLOCK_BYTES, np.uint8).data
+
+        async def read(address: int, size: int) -> Scattered:
+            nonlocal placement
+            section, give_up = (address - segment.address) // SECTION_BYTES, clock.now() + TRANSFER_SECONDS
+            while True:
+                try:
+                    found = await self._reader.read(self._source, placement, segment.section(section), buffer)
+                    break
+                except (UnavailableError, DataLossError) as error:  # repair may have moved its fragments
+                    before, placement = placement, await self._locate(first_section)
+                    if clock.now() > give_up or (isinstance(error, DataLossError) and placement == before):
+                        raise
+                    await asyncio.sleep(RETRY_SECONDS)
+            self._advance(0 if section in checksums else size)
+            checksums[section] = found
+            return Scattered.of(buffer[:size])
+
+        seal = segment.id if segment.seal is None else segment.seal
+        writer = self._tier.writer(self._target, self._nodes, read=read, seal=seal)
+        written = await writer.write_all([np.array([[segment.address, segment.size]])], number, at_once=1)
+        stored, expected = [each.checksums for each in written], [checksums[each] for each in range(segment.sections)]
+        if not np.array_equal(np.concatenate(stored), np.concatenate(expected)):
+            raise DataLossError("Some bytes changed in this machine's memory while they were being copied.")
+        await self.check(parts := tuple(each.segment for each in written))
+        return parts
+
+    async def check(self, segments: tuple[Segment, ...]) -> None:
+        """Nodes check what they are sent. A folder or a bucket cannot, so its objects are read back."""
+        for segment in () if self._nodes().total else segments:
+            await read_through(self._tier.reader, self._target, Placement(segment, []))
+
+    async def _locate(self, section: int) -> Placement:
+        return (await self._leader.call(Locate(self._source, [(section, section + 1)]), Placements)).placements[0]
