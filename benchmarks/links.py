@@ -31,6 +31,12 @@ def cap(mbit_by_port: Mapping[int, float]) -> None:
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
+def let_small_packets_pass() -> None:
+    """Call this after `cap`. Heartbeats and records do not shrink with the state, so they would wait for seconds."""
+    rule = "filter add dev lo parent 1: protocol ip prio 1 u32 match u16 0 0xf000 at 2 flowid 1:0"  # under 4 KiB
+    subprocess.run(["tc", *rule.split()], check=True)
+
+
 def bytes_received() -> list[int]:
     """What each capped port has taken in since `cap`, headers included, in the order in which `cap` was given them."""
     return _bytes_by_flow()[1::2]

@@ -69,11 +69,11 @@ class Job:
         kill(*self._ranks)
         self._launch("second", hosts, axis=int(kind == "regrowth" or not target.counts_transfer))
         restarted = max(failed + target.restart, time.monotonic())
-        steps, chosen_at, ended = zip(*self._ask("restore", restarted, held), strict=True)
+        steps, ended = zip(*self._ask("restore", restarted, held), strict=True)
         if set(steps) not in ({_COMMITTED}, {_FIRST - 1}, {_FIRST}):
             raise RuntimeError(f"The ranks resumed from the steps {steps}.")
         redone = None if steps[0] == _COMMITTED else round(failed - began + (_FIRST - steps[0]) * target.step, 1)
-        return Loss(redone, round(max(chosen_at) - restarted, 1), round(max(ended) - max(chosen_at), 1))
+        return Loss(redone, round(max(ended) - restarted, 1))
 
     def _add_host(self, rack: str) -> str:
         self._racks[host := f"host{next(self._numbers)}"] = rack
@@ -124,6 +124,7 @@ def run(orders: Orders) -> Loss:
         mbit, ports = STATE_BYTES * 8 / 1e6, [each.port for each in local.processes if each.role == "node"]
         node_links = dict.fromkeys(ports, mbit * STORED_RATIO / NODES / target.commit)
         links.cap(node_links | dict.fromkeys(PEER_PORTS, mbit / target.hosts / target.mirror))
+        links.let_small_packets_pass()
         print("ready", flush=True)
         sys.stdin.readline()  # Jobs that are still starting would slow this one.
         return job.suffer(orders.kind, orders.phase, orders.restore == "held")

@@ -23,7 +23,7 @@ class Target(NamedTuple):
     failures: dict[str, float]
     """How many of each kind a day has. job.py says what each kind takes."""
     counts_transfer: bool
-    """Whether a restore counts until the ranks have their bytes, or only until they know the step."""
+    """If not, a restore counts only beyond the time that a host's link takes for its bytes."""
     leader: float
     """What the leader adds to a restart at the real count of ranks, to let them join and to plan their restore.
     It alone is measured, by benchmarks/headroom.py."""
@@ -72,9 +72,8 @@ class Loss(NamedTuple):
 
     redone: float | None
     """None if the job went back to its last commit."""
-    wait: float
-    """From the end of the scheduler's delay, through the joining, until the restore knows its step."""
-    transfer: float
+    restore: float
+    """From the end of the scheduler's delay, through the joining, until the slowest rank's restore has returned."""
 
 
 class Day(NamedTuple):
@@ -107,8 +106,9 @@ def best_interval(target: Target, call_ms: float) -> float:
 
 def day_of_snapshots(target: Target, call_ms: float, losses: Mapping[str, list[Loss]]) -> Day:
     redone = restores = 0.0
+    transfer = 0 if target.counts_transfer else target.mirror
     for kind, times in target.failures.items():
-        for loss in (own := [Loss(None, 0, target.commit)] if kind == FROM_STORAGE else losses[kind]):
+        for loss in (own := [Loss(None, target.commit)] if kind == FROM_STORAGE else losses[kind]):
             redone += times / len(own) * (since_commit(target, target.interval) if loss.redone is None else loss.redone)
-            restores += times / len(own) * (target.leader + loss.wait + loss.transfer * target.counts_transfer)
+            restores += times / len(own) * (target.leader + max(loss.restore - transfer, 0))
     return Day(DAY / target.step * call_ms / 1e3, redone, restores)

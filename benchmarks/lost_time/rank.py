@@ -3,13 +3,11 @@
 Its state is a function of the step and the global position, so that a rank of any layout can check every byte.
 """
 
-import contextlib
 import itertools
 import json
 import sys
 import time
-from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from shardline import Checkpointer, Shard
 from shardline.bench import content
@@ -29,18 +27,6 @@ class Place(NamedTuple):
     replicated_tensors: int
 
 
-class _TimedCheckpointer(Checkpointer):
-    """Notes where a restore's wait ends and its transfer begins."""
-
-    chosen_at = 0.0
-
-    @contextlib.contextmanager
-    def pin(self, *arguments: Any, **options: Any) -> Iterator[Any]:
-        with super().pin(*arguments, **options) as pinned:
-            self.chosen_at = time.monotonic()
-            yield pinned
-
-
 class Rank:
     """Moments are on the monotonic clock, which all processes of a machine share."""
 
@@ -54,17 +40,17 @@ class Rank:
             self._state[piece.name] = Shard(self._arrays[piece], SHAPE, piece.offset, *replica)
         self._fill(-1)
 
-    def restore(self, at: float, held: bool) -> tuple[int | None, float, float]:
-        """Join and restore at that moment. Return the step, when it was known, and when the bytes were there."""
+    def restore(self, at: float, held: bool) -> tuple[int | None, float]:
+        """Join and restore at that moment. Return the step, and when the restore returned."""
         place = self._place
         sleep_until(at)
         identity = {"rank": place.rank, "world_size": place.world_size, "launch": place.launch, "host": place.host}
-        self._ckpt = _TimedCheckpointer(place.store, "lost-time", **identity)
+        self._ckpt = Checkpointer(place.store, "lost-time", **identity)
         step, ended = self._ckpt.restore(self._state, "held" if held else None), time.monotonic()
         for piece, array in self._arrays.items():
             if step is not None and (position := content.first_wrong(array, piece, 0, step)):
                 raise RuntimeError(f"Step {step} has a wrong byte in {piece.name} at {position}.")
-        return step, self._ckpt.chosen_at, ended
+        return step, ended
 
     def commit(self, step: int) -> None:
         self._fill(step)

@@ -54,7 +54,7 @@ def report(results: Results) -> tuple[str, bool]:
     failures = [_failures(key, losses) for key, losses in sorted(results.losses.items())]
     tables = [
         _markdown(("One call", *Cost._fields), costs),
-        _markdown(("Seconds: mean (worst)", "Failures", "Back to a commit", "Redone", "Wait", "Transfer"), failures),
+        _markdown(("Seconds: mean (worst)", "Failures", "Back to a commit", "Redone", "Restore"), failures),
     ]
     limits = [(f"A call costs {CALL_MS_MAX} ms", call := results.call_ms("snapshot"), call <= CALL_MS_MAX)]
     for name, target in TARGETS.items():

@@ -29,17 +29,17 @@ def test_calls_are_timed_in_a_training_loop(tmp_path):
 
 @pytest.mark.skipif(not is_possible(), reason="It needs network namespaces.")
 def test_a_job_loses_a_host_and_resumes_from_a_snapshot(tmp_path):
-    options = "--targets", "trial", "--restores", "default", "--count", 1, "--dir", tmp_path
-    ((redone, _, _),) = printed("failures", *options)["failures"]["trial default host"]
+    options = "--targets", "trial", "--restores", "held", "--count", 1, "--dir", tmp_path
+    ((redone, _),) = printed("failures", *options)["failures"]["trial held host"]
     assert redone is not None
 
 
 def test_a_day_adds_up(tmp_path):
     costs = {"snapshot": [5, 0, 4, 4, *[0] * 6], "dcp_blocking": [500, 0, 400, 400, *[0] * 6]}
     losses = {
-        "first held workers": [[10, 0.8, 9]],
-        "first held host": [[20, 3.8, 9]],
-        "first held many": [[None, 8.8, 9]],
+        "first held workers": [[10, 10.8]],
+        "first held host": [[20, 13.8]],
+        "first held many": [[None, 18.8]],
     }
     (path := tmp_path / "lines").write_text(json.dumps({"calls": costs, "failures": losses}))
     done = run("report", path)
