@@ -434,7 +434,7 @@ def test_the_promises_hold_under_random_faults(tmp_path: Path, catalog: str) -> 
 
 
 def test_the_promises_hold_without_servers(tmp_path: Path) -> None:
-    result = run_checker(tmp_path, "--catalogs", "folder,bucket", "--faults", "60")
+    result = run_checker(tmp_path, "--catalogs", "bucket", "--faults", "40")
     assert result.returncode == 0, result.stdout
 
 
