@@ -21,3 +21,17 @@ if most of the state is frozen. So the documents tell a trainer to call `wait_st
 
 **The stand-in takes no time.** Where a real call would wait for running kernels, it raises, so no test depends on a clock. Its tensors are a subclass, and so do not take the path that keeps views
 ([the cost of a call](cost-of-a-call.md)). That path is tested with CPU tensors that are forced through torch's copy. It uses `torch._C._construct_storage_from_data_pointer`, which is private, and is the first thing to check on a real device.
+
+## Restores, checks and clones
+
+The guard of samples has since [given way to a clone](overlap-without-guesses.md). These changes came after that, and were checked on the stand-in alone.
+
+| Problem | Choice | Rejected |
+|---|---|---|
+| A restore made a blocking copy from pageable memory for each piece. | It queues all pieces of a batch, and waits once. The window is page-locked in stretches of 32 MiB, each once as many bytes have come through it as it holds. | To lock the whole window would fault in 512 MiB for one reader and 2.3 GiB for eight, of which the agent mostly uses a few slots. A page-locked buffer in between would copy each byte once more. |
+| Torch gathers a piece with gaps, such as some columns, into pageable memory. | The piece crosses with its gaps, and the device gathers it. | A gather on the host takes the trainer's cores. But it would send fewer bytes, so it may win where a rank wants under an eighth of each row. |
+| The parts that a replica only checks came into new pageable arrays, all at once. For the first writer that is nearly the whole state. | They come in batches through one page-locked buffer, and are hashed between the batches. | Torch's page-locked allocator rounds each size up to a power of two, and never gives it back. |
+| The clone was one `torch.cat` of single bytes, and made a new flat view of each tensor at each call. | There is one `cat` for each width of word, up to 8 bytes, and the views are kept. | |
+
+**A restore cannot reach 80% of a raw copy yet.** Every byte passes through the agent, which checks it and copies it to the window. That gives one host 7 to 10 GB/s at best, and PCIe 5 carries about 50.
+The workers would have to read their host's arena themselves. `benchmarks/device_restore.py` times the same restore to the host too, so that this limit shows.

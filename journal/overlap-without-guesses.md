@@ -23,7 +23,7 @@ Shared pages must be told from private ones at the call. Each figure is the rang
 
 The third way failed one sound save in a test, while the machine was compacting memory. It did not recur in 15,000 tries, so its cause is inferred from the kernel's source:
 a page that is protected during its migration comes back writable, and so looks written. `UFFDIO_WRITEPROTECT` handles such pages, but took 51 to 54 ms.
-In the last way such a page is not present, so its array is copied at once.
+In the last way such a page is not present, so its array is copied at once. [Huge pages](a-cheap-watch.md) have since made the watch cheap.
 
 | Freed memory | Result |
 |---|---|
