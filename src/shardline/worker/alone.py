@@ -66,6 +66,12 @@ class LoneClient(AgentClient):
                 "The store is read-only or full, so these ranks cannot agree there on its latest step. Pass the same "
                 "`step` on all of them, such as the last that `steps()` gives on one."
             )
+        if agreed is None and pin.checkpoint and pin.checkpoint.is_redone:
+            raise InvalidInputError(
+                f"Step {pin.checkpoint.step} may have been saved more than once. The store is read-only or full, so "
+                "these ranks cannot agree there on which save they read. Override `choice_of_rank_0`, or, if no job "
+                "writes the run, give each rank a Checkpointer with world_size=1."
+            )
         if agreed is None or agreed == _choice_in(pin):
             return pin
         if agreed == _NOTHING:

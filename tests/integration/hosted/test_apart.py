@@ -102,6 +102,17 @@ def test_read_only_access_restores_and_cannot_save(folder):
     assert folder.entry("run").term == 1
 
 
+def test_ranks_with_read_only_access_get_no_two_saves_of_one_step(folder):
+    with folder.launch("run", 2) as job, apart(folder, read_only=True) as reader:
+        job.commit(1)
+        assert reader("join(read_only=True, rank=0, world_size=2) or restore(1)") == "1"
+        job.commit(1)
+        assert "may have been saved more than once" in reader(
+            "join(read_only=True, rank=1, world_size=2) or restore(1)"
+        )
+        assert reader("join(launch='alone', read_only=True) or restore(1)") == "1"
+
+
 def test_ranks_with_read_only_access_take_what_rank_0_has_chosen(folder):
     with folder.launch("run", 2) as job, apart(folder, read_only=True) as reader:
         job.commit(1)

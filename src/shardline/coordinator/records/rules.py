@@ -227,6 +227,10 @@ def commit_save(
         run.rewinds.pop(step, None)
     if (replaced := find_step(run, step)) and not replaced.is_rescue:  # a rescue must not cost an ordinary checkpoint
         checkpoint = msgspec.structs.replace(checkpoint, is_rescue=False)
+    if run.highest_step is None or step > run.highest_step:
+        run.highest_step = step
+    else:
+        checkpoint = msgspec.structs.replace(checkpoint, is_redone=True)
     _note_turn(run, Turn(checkpoint.serial))
     run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
     if not intent.is_import:
