@@ -1,0 +1,58 @@
+# Snapshots are held at the slowest host's pace
+
+All figures are for 16 hosts with 16 MiB each, in network namespaces on links of 20 Mbit/s. A step takes 10 s, a mirror 7 s and a commit 30 s. Each is one run, on a machine that was busy with other work.
+
+**Problem.** A mirror was given up after 60 s, and any failed transfer made the whole snapshot `staged`. With one link at 10%, where a mirror takes 70 s, no snapshot was held for 400 s, and the host's death cost 38 of 40 steps. Nothing named the host.
+
+## The rules, and what each gains
+
+| Rule | Without it | With it |
+|---|---|---|
+| A mirror runs until it ends, or until `save_deadline` | 38 steps lost | The steps of three mirrors, by arithmetic |
+| A snapshot that has waited behind a sick host is not mirrored if the job has skipped a later one | Three mirrors, since the next one begins with a step that is a mirror old | Two: 9 steps lost at 400 s, and 16 at the worst moment of the run |
+| A part that fails or falls behind goes to its next partner | A host with closed ports ends all holding: 10 steps lost after 100 s | 1 step, and a mirror takes 14 s |
+| A job that skips snapshots behind a mirror does not count as hung | A commit 30 s into each slow mirror, on the same link | None |
+
+The second rule applies only while a host is named. A healthy job whose steps are shorter than a mirror would otherwise hear `staged` half of the time.
+
+## Which host is it?
+
+A slow transfer has two ends. Partners half the job apart are mutual, so even a link that is slow both ways spoils just one pair, and shows nothing.
+
+- Turning the ring after each snapshot tells them apart, but only after a whole slow mirror.
+- Sending to a second partner as well halves the pace if the sender is the sick one.
+- **Moving the part to its next partner** is the experiment and the cure in one. If it arrives in time, the first partner is at fault. If it is late again, the sender is, and is never moved again while it stays slow.
+
+The move wastes 16 s once for a slow sender, which is why the worst moment is 16 steps and later ones 14 or 15. Until the experiment has ended, both ends are named. That was 19 s after the link slowed, and the right one alone after 26 s.
+Lateness is the rule of [uploads](sick-hosts.md): twice the time of the first half, and 2 s. With under four hosts there is no healthy half, so the last good snapshot sets the pace.
+
+Each snapshot tries the first partner again, so nothing has to find out that a host is well again, and no state is lost with a leader. That costs the wait in each snapshot. On these links it hides behind the other host's two mirrors.
+
+## What went wrong
+
+- **Five seconds of silence ended a piece.** Eight pieces on a link of 2 Mbit/s starve each other for longer, so one slow mirror in four failed at all three partners, and 15 steps were lost. Pieces now get the usual 30 s.
+- **The second partner's own mirror counted towards the allowance,** though it had long arrived. An agent that ran for a tenth of the time was then in time at its second try, and its healthy first partner got the blame.
+- **A new leader called the snapshot `staged`** if it heard of a mirror before that part's own host. That cost little when a mirror took 7 s. It now waits for the host as it does for a missing part.
+- **Giving up every staged snapshot that needs a slow host** would have lost much. A host that reaches no peer looks slow before it fails, yet reaches the nodes, and the last held snapshot may be 20 minutes old. So the restart waits if the last mirror has failed.
+
+## A restart that leaves the slow host out
+
+The newest snapshot is then not held, and only the sick link has one of its parts. The leader commits the held one first, and has the slow host's partner upload from the start. The restart then goes on, with a warning.
+Leaving the host out is the operator's word that it is as good as lost. A restart that uses it again must pull its state through that link anyway, and waits.
+
+RESTART_TABLE
+
+## Notice
+
+Four of the 16 hosts, two of them partners, got SIGTERM with 45 s of grace. No code was changed for this.
+
+| At the signal | Steps lost | |
+|---|--:|---|
+| No commit is running | 0 | The agents exit after 32 s. |
+| A periodic commit is 5 s old | 0 | |
+| A periodic commit is 15 s old | 1 | It ends first, and the newer snapshot runs out of time. |
+| Only the agents get it, and the job trains on until they exit | 3 | Those steps are made after the signal, and their snapshots are skipped. |
+
+NOTICE_256
+
+Uploading the stopping hosts' parts first would save the step in the third row. It needs every other host to wait on hosts that may already be gone, so it was left out.
