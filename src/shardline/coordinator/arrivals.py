@@ -22,7 +22,7 @@ class Arrivals:
     def __init__(
         self, context: LeaderContext, write_off: Callable[[Run], set[str]], call_roll: Callable[[], Awaitable[None]]
     ) -> None:
-        """`write_off` names the launches whose jobs are known to be gone, and `call_roll` finds out of which that is so."""
+        """`write_off` names the launches whose jobs are known to be gone, and `call_roll` looks for more."""
         self._context, self._records = context, context.records
         self._write_off, self._call_roll = write_off, call_roll
 
