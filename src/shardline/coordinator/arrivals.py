@@ -71,6 +71,7 @@ class Arrivals:
             epoch=0,
             manifest=request.manifest,
             head_size=head_size(request.segments),
+            is_redone=False,
             original=original.identity,
         )
 

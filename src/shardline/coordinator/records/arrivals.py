@@ -51,9 +51,9 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
     _require_welcome(run, offer, vanished)
     run.arrivals = [each for each in run.arrivals if each.step != checkpoint.step]
     if not becomes_latest(run, offer):
-        # Its serial is the highest, so retention would otherwise take it for the newest.
-        run.checkpoints.insert(sum(each.step < checkpoint.step for each in run.checkpoints[:-1]), checkpoint)
-        run.abandoned.append(checkpoint.serial)
+        place = sum(each.step < checkpoint.step for each in run.checkpoints[:-1])
+        run.checkpoints.insert(place, msgspec.structs.replace(checkpoint, is_redone=True))
+        run.abandoned.append(checkpoint.serial)  # or retention would take it for the newest, by its serial
         return
     rules.take_over_for_operator(run)
     if offer.purpose == "copy":

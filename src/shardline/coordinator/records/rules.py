@@ -223,26 +223,8 @@ def commit_save(
         raise LaunchError("The save was aborted before it could commit.")
     _require_not_undone(launch, launch.open.attempt)
     require_replaceable(run, step := checkpoint.step, intent)
-<<<<<<< HEAD
     warnings += add_checkpoint(run, checkpoint, intent)
     checkpoint = run.checkpoints[-1]
-=======
-    if run.checkpoints and run.checkpoints[-1].step < step:  # the step was trained again, so forget the rewind to it
-        run.rewinds.pop(step, None)
-    if (replaced := find_step(run, step)) and not replaced.is_rescue:  # a rescue must not cost an ordinary checkpoint
-        checkpoint = msgspec.structs.replace(checkpoint, is_rescue=False)
-    if run.highest_step is None or step > run.highest_step:
-        run.highest_step = step
-    else:
-        checkpoint = msgspec.structs.replace(checkpoint, is_redone=True)
-    _note_turn(run, Turn(checkpoint.serial))
-    run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
-    if not intent.is_import:
-        warnings += retention.adopt(run, intent.retention)
-        warnings += _keep_if_periodic(run, step)
-        run.checkpoints = retention.survivors(run)
-    _set_abandoned(run, sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned)))
->>>>>>> next
     point = ResumePoint(step, checkpoint.serial, _job_of(launch))
     outcome = SaveOutcome(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
     if outcome.attempt.is_snapshot:
@@ -263,6 +245,10 @@ def add_checkpoint(run: Run, checkpoint: Checkpoint, intent: Intent) -> tuple[st
         run.rewinds.pop(step, None)
     if (replaced := find_step(run, step)) and not replaced.is_rescue:  # a rescue must not cost an ordinary checkpoint
         checkpoint = msgspec.structs.replace(checkpoint, is_rescue=False)
+    if run.highest_step is None or step > run.highest_step:
+        run.highest_step = step
+    else:
+        checkpoint = msgspec.structs.replace(checkpoint, is_redone=True)
     _note_turn(run, Turn(checkpoint.serial))
     run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
     run.history = history
