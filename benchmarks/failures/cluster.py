@@ -8,6 +8,7 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from itertools import pairwise
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
@@ -52,6 +53,7 @@ class Cluster:
             for name in (*self.hosts, *self.spares, *self.nodes):
                 self.network.cap(name, self._scale.mbit)
                 self.network.tc(name, *_QUEUES)
+            multiprocessing.get_context("fork").Process(target=self._log_traffic).start()
 
     def slow_down(self, machines: Iterable[str], speed: float) -> None:
         for name in machines:
@@ -93,6 +95,17 @@ class Cluster:
     def _have_agents(self) -> bool:
         sockets = (Path(f"/proc/{self.services[host].pid}/net/unix") for host in (*self.hosts, *self.spares))
         return all("@shardline" in each.read_text() for each in sockets)
+
+    def _log_traffic(self) -> None:
+        """Each line has a moment, and the megabits that each link has carried in the second before it."""
+        with (self.folder / "traffic.txt").open("w", buffering=1) as log:
+            for before, after in pairwise(iter(lambda: time.sleep(1) or self.network.traffic(), None)):
+                print(f"{time.monotonic():.1f}", end="", file=log)
+                for kind, names in (("nodes", self.nodes), ("hosts", [*self.hosts, *self.spares])):
+                    for way, word in enumerate(("into", "out of")):
+                        mbit = (f"{(after[name][way] - before[name][way]) * 8e-6:2.0f}" for name in names)
+                        print(f" | {word} {kind}", *mbit, end="", file=log)
+                print(file=log)
 
     def _command(self, name: str) -> list[str]:
         if name not in self.servers:
