@@ -46,11 +46,10 @@ def main(
     moments = [(start + part) / count for part in range(count)]
     with TemporaryDirectory(prefix="shardline-") as temporary:
         losses = _measure(names, moments, side_by_side, keep.expanduser().resolve() if keep else Path(temporary))
-    print(f"Seed {seed}, moments {' '.join(f'{each:.2f}' for each in moments)}.", end=" ")
-    mirrors = [
-        each.mirror_seconds for name in names if ALL_ROWS[name].scale == Scale() for each in losses[name] if each
-    ]
-    print(f"Mirrors took {min(mirrors)} to {max(mirrors)} s." if mirrors else "")
+    print(f"Seed {seed}, moments {' '.join(f'{each:.2f}' for each in moments)}.")
+    if usual := [each for name in names if ALL_ROWS[name].scale == Scale() for each in losses[name] if each]:
+        _, _, mirrors, commits = zip(*usual, strict=True)
+        print(f"Mirrors took {min(mirrors)} to {max(mirrors)} s, and commits {min(commits)} to {max(commits)} s.")
     verdicts = [_judge(name, losses) for name in names]
     raise typer.Exit(1 if any(None in each for each in losses.values()) else 0 if all(verdicts) else 3)
 
@@ -99,7 +98,7 @@ def _judge(name: str, losses: dict[str, list[Loss | None]]) -> bool:
         worst, limit, unit = max(each.seconds for each in own), row.seconds_max, "s"
     is_met = limit is None or worst <= limit
     target = "" if limit is None else f", target {limit:.3g}{'' if is_met else ', MISSED'}"
-    each = ", ".join(f"{loss.seconds:.1f} s and {loss.steps} lost" for loss in own)
+    each = "; ".join(f"{loss.seconds:.1f} s, {loss.steps} lost" for loss in own)
     print(f"{name}: worst {worst:.3g} {unit}{target} ({each})")
     return is_met
 
