@@ -48,15 +48,15 @@ def main(
         losses = _measure(names, moments, side_by_side, keep.expanduser().resolve() if keep else Path(temporary))
     print(f"Seed {seed}, moments {' '.join(f'{each:.2f}' for each in moments)}.")
     if usual := [each for name in names if ALL_ROWS[name].scale == Scale() for each in losses[name] if each]:
-        _, _, mirrors, commits = zip(*usual, strict=True)
-        print(f"Mirrors took {min(mirrors)} to {max(mirrors)} s, and commits {min(commits)} to {max(commits)} s.")
+        mirrors = [each.mirror_seconds for each in usual]
+        print(f"Mirrors took {min(mirrors)} to {max(mirrors)} s.")
     verdicts = [_judge(name, losses) for name in names]
     raise typer.Exit(1 if any(None in each for each in losses.values()) else 0 if all(verdicts) else 3)
 
 
 def _measure(names: list[str], moments: list[float], side_by_side: int, folder: Path) -> dict[str, list[Loss | None]]:
     """The longest go first. A large job would slow the others, so it runs when only the longest are left."""
-    large = [name for name in names if ALL_ROWS[name].scale.hosts > Scale().hosts]
+    large = [name for name in names if ALL_ROWS[name].scale.is_large]
     futures: dict[str, list[Future[Loss | None]]] = {}
     with ThreadPoolExecutor(side_by_side) as threads:
         for name in sorted(set(names) - set(large), key=lambda name: -ALL_ROWS[name].trouble_steps):

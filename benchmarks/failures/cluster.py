@@ -47,9 +47,11 @@ class Cluster:
         if self.nodes:
             admin = Admin(self.store, timeout=PATIENCE_SECONDS)
             wait_for(lambda: sum(node.up for node in admin.status().nodes) == scale.nodes, "The nodes are not up.")
-        if scale.mbit:
+
+    def cap_links(self) -> None:
+        if self._scale.mbit:
             for name in (*self.hosts, *self.spares, *self.nodes):
-                self.network.cap(name, scale.mbit)
+                self.network.cap(name, self._scale.mbit)
                 self.network.tc(name, *_QUEUES)
             multiprocessing.get_context("fork").Process(target=self._log_traffic).start()
 

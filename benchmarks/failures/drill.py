@@ -10,7 +10,7 @@ from statistics import median
 from typing import NamedTuple
 
 from benchmarks.failures.cluster import ETCD, Cluster
-from benchmarks.failures.launch import Launch
+from benchmarks.failures.launch import FIRST_STEP, Launch
 from benchmarks.failures.rows import ROWS, TRIAL, Row
 from benchmarks.lost_time.rank import sleep_until
 from benchmarks.network import enter_own_namespaces
@@ -29,8 +29,7 @@ class Loss(NamedTuple):
     steps: int
     """Those that were finished, and must be trained again."""
     mirror_seconds: float
-    commit_seconds: float
-    """These two are the job's first, before any trouble."""
+    """How long the first snapshot on capped links took to be held."""
 
 
 def suffer(row: Row, moment: float, folder: Path) -> Loss:
@@ -41,8 +40,8 @@ def suffer(row: Row, moment: float, folder: Path) -> Loss:
     victims = _choose(row, racks, chance)
     cluster = Cluster(scale, len(victims) * (row.fate != "preempted"), folder)
     (old := Launch(cluster, scale, "old", racks)).begin_run()
-    old.from_all("committed")
-    commit_seconds = _span(old, "committing", "committed", 0)
+    old.from_all("ready")
+    cluster.cap_links()
     old.train_from(began := time.monotonic() + 0.5)
 
     sleep_until(troubled := began + 0.95 * scale.step_seconds)
@@ -64,6 +63,7 @@ def suffer(row: Row, moment: float, folder: Path) -> Loss:
     hosts = {spares.get(host, host): rack for host, rack in racks.items() if host in spares or host not in victims}
     (new := Launch(cluster, scale, "new", hosts)).resume(row.held, row.by_columns)
     if row.fate == "preempted":
+        commit_seconds = scale.least_commit_seconds if scale.mbit else _span(old, "committing", "committed", 0)
         sleep_until(failed + 1.5 * commit_seconds)
         cluster.lose(victims)
     new.from_all("checked")
@@ -73,7 +73,7 @@ def suffer(row: Row, moment: float, folder: Path) -> Loss:
     trained = max(event["step"] for event in old.events("called"))
     print(f"The job failed at {failed:.2f} after step {trained}, and went without {victims}.", file=sys.stderr)
     seconds = max(event["at"] for event in restored) - failed
-    return Loss(round(seconds, 2), trained - step, round(_span(old, "called", "held", 1), 1), round(commit_seconds, 1))
+    return Loss(round(seconds, 2), trained - step, round(_span(old, "called", "held", FIRST_STEP), 2))
 
 
 def _choose(row: Row, racks: dict[str, str], chance: random.Random) -> list[str]:

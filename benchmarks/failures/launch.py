@@ -17,6 +17,9 @@ from shardline.bench import content
 from shardline.bench.workload import COLUMNS, ROWS, WeightPiece
 
 TENSORS, WIDTH, ITEM_BYTES = 4, 2048, 4
+FIRST_STEP = 2
+"""Step 0 is committed and step 1 is held before the links are capped. So the nodes take as many transfers at once as at
+full size, and not the two that they allow on a link that has always been this slow."""
 
 
 class Launch:
@@ -79,10 +82,12 @@ class Launch:
         self._note("committing", step=0)
         self._ckpt.commit(0, self._state_of(0))
         self._note("committed", step=0)
+        self._ckpt.snapshot(1, self._state_of(1)).wait()
+        self._note("ready")
         wait_for(lambda: self._first_call.value, "Training has not begun.")
         flying = []
-        for step in count(1):
-            end = self._first_call.value + (step - 1) * self._scale.step_seconds
+        for step in count(FIRST_STEP):
+            end = self._first_call.value + (step - FIRST_STEP) * self._scale.step_seconds
             state = self._state_of(step)
             with contextlib.suppress(TimeoutError):
                 while flying:

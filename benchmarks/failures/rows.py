@@ -22,6 +22,10 @@ class Scale:
     step_seconds: float = 10
 
     @property
+    def is_large(self) -> bool:
+        return self.hosts > Scale.hosts or self.host_mib > Scale.host_mib
+
+    @property
     def least_commit_seconds(self) -> float:
         """The nodes' links are the limit, unless a host that sends a lost one's part with its own needs longer."""
         assert self.mbit
@@ -66,6 +70,8 @@ ROWS = {
     "workers-default": Row(held=False),
     "host-default": Row("host", held=False, seconds_max=_BY_DEFAULT),
     "rack-default": Row("rack", held=False, seconds_max=_BY_DEFAULT),
+    # A part then has four sections and not one, so the nodes can share their links out more as they do at full size.
+    "host-default-8x": Row("host", held=False, seconds_max=_BY_DEFAULT, scale=Scale(host_mib=128, mbit=160)),
     "slow-storage": Row(trouble="slow nodes", speed=0.25, seconds_max=3),
     "sick": replace(_SICK, control="host"),
     "sick-default": replace(_SICK, held=False, control="host-default"),
