@@ -53,3 +53,30 @@ def test_the_checker_notices_a_store_that_overlooks_another_job_s_rewind(monkeyp
     monkeypatch.setattr(rules, "_is_stale", lambda *_: False)
     with pytest.raises(AssertionError, match="first save"):
         save_after_a_rewind(is_own=False)
+
+
+def test_a_job_may_not_count_from_below_the_step_that_it_restored() -> None:
+    async def script(cluster: Cluster, history: History) -> str:
+        await finish(cluster, history, Program([Action("save")] * 2, 1))
+        job = await finish(cluster, history, Program([Action("restore"), Action("save")], 1, counts_from_zero=True))
+        return job.outcomes[0]
+
+    assert play(script, Shape(domains=3)).startswith("failed")
+
+
+def test_a_job_that_has_idled_through_three_commits_of_another_may_not_save() -> None:
+    async def script(cluster: Cluster, history: History) -> str:
+        Job(cluster, history, MODEL, Program([Action("save"), Action("save", 5), *[Action("save")] * 2], 1))
+        await asyncio.sleep(2)
+        return (await finish(cluster, history, Program([Action("restore"), Action("save", 10)], 1))).outcomes[0]
+
+    assert play(script, Shape(domains=3)).startswith("failed")
+
+
+def test_a_job_that_names_no_retention_follows_the_run_s() -> None:
+    async def script(cluster: Cluster, history: History) -> list[str]:
+        await finish(cluster, history, Program([Action("save")] * 5, 1, keep_last=5))
+        program = Program([Action("restore"), *[Action("save")] * 5], 1, keep_last=None)
+        return (await finish(cluster, history, program)).outcomes
+
+    assert play(script, Shape(domains=3)) == ["committed"] * 5
