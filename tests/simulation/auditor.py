@@ -19,18 +19,18 @@ from shardline.errors import VersionError
 from shardline.format.manifest import unpack_manifest
 from shardline.format.records import STORE_KEY, Checkpoint, Run, SaveId
 from shardline.format.segments import M_MAX, Segment, check, decode
-from shardline.format.store import Store
+from shardline.format.store import Store, Term
 from shardline.protocol.coordinator_api import NodeHeartbeat
 from shardline.protocol.messages import Failure, Message
 from shardline.protocol.node_api import GetRecords, Inspect, Inspected, NodeReport, PollNode, PutFragment
 from simulation.cluster import ROOT, Cluster
 from simulation.copies import COPY
-from simulation.disk import File, Mount
+from simulation.disk import File, Folder, Mount
 from simulation.doubts import CLONE, LOST, Doubts
 from simulation.durability import Durability, pinned_serials
 from simulation.history import History, Launch
 from simulation.loop import Process
-from simulation.majorities import Majorities, note_in
+from simulation.majorities import Majorities, durable_note, note_in
 from simulation.snapshot_checks import SnapshotChecks
 from simulation.succession import Succession, why_retention_is_wrong, wrongly_abandoned
 
@@ -72,6 +72,7 @@ class Auditor:
         self._cluster, self._history = cluster, history
         self._succession = Succession(cluster, history)
         self._term = 0
+        self._gone_back: dict[Term, str] = {}
         self._written: set[bytes] = set()
         self._released: set[tuple[str, int]] = set()
         self._last_put: dict[SaveId, float] = {}
@@ -118,6 +119,18 @@ class Auditor:
             return True
         intact = {each.index for each in copies if each.segment == hit.segment and not each.file.is_rotten}
         return len(intact) > hit.segment.k and self.can_spare([hit])
+
+    def hides_rot(self, node: str) -> bool:
+        """Whether only its duplicates keep rot that nobody has noticed within the parity. A drain would drop those."""
+        rotten = {(each.segment, each.index) for each in self.copies() if each.file.is_rotten}
+        return not self.can_spare([each for each in self.copies([node]) if (each.segment, each.index) in rotten])
+
+    def may_go_back(self, node: str, disk: Folder) -> bool:
+        """Only one disk may go back to before a term. With more, the catalog would look like a clone's."""
+        stored, file = self.majorities.stored.get(STORE_KEY), durable_note(disk, STORE_KEY)
+        if stored is None or file is None or file.is_rotten or note_in(file.data).term == stored.term:
+            return True
+        return self._gone_back.setdefault(stored.term, node) == node
 
     def note_loss(self, node: str, only: File | None = None) -> None:
         """Call this just before a disk loses its contents, or one file."""

@@ -287,7 +287,7 @@ class Storm:
         snapshot = self._cluster.drives[name].root.after_power_cut()
         await wait_for_event(self._is_over, self._random.uniform(0, 10))
         # An old disk vouches for notes that it has lost, so with a lost catalog too it is beyond the promise.
-        if not self._auditor.may_lose_catalog and not self._is_over.is_set():
+        if not (self._auditor.may_lose_catalog or self._is_over.is_set()) and self._auditor.may_go_back(name, snapshot):
             await self._replace_contents("old disk", [name], snapshot, stops=True)
 
     async def _foreign_disk_mounted(self) -> None:

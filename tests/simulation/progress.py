@@ -454,5 +454,5 @@ AFTERMATHS = {
     "standby with a catalog of its own": Aftermath(Progress.standby_with_a_catalog_of_its_own, 0.5, coordinators=2),
     "standby with the leader's address": Aftermath(Progress.standby_with_the_leaders_address, 0.5, coordinators=2),
     "another store on the same etcd": Aftermath(Progress.another_store_on_the_same_etcd, 0.5),
-    "replaced machine boots again": Aftermath(Progress.replaced_machine_boots_again, 0.5),
+    "replaced machine boots again": Aftermath(Progress.replaced_machine_boots_again, 0.5, domains=3),
 }
