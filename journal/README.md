@@ -58,6 +58,9 @@ Each page records one design decision: the problem, the options that were tried 
 - [Not waiting at all: overlapped copies and warm restores](overlap-and-warm-restores.md)
 - [Copies from devices](copies-from-devices.md)
 - [Any holder supplies a part, and a running upload is not dropped](sick-hosts.md)
+- [Snapshots are held at the slowest host's pace](slow-hosts.md)
+- [Partners follow from the racks](racks.md)
+- [A term outlasts an outage of the catalog, and a rescue uses the nodes that return](training-through-outages.md)
 - [A stranded snapshot is no longer parked](no-parking.md)
 - [Where a rescue ends](limits-of-a-rescue.md)
 - [`keep` waits for a held snapshot of its step](keep-and-snapshots.md)

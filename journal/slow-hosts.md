@@ -11,7 +11,7 @@ All figures are for 16 hosts with 16 MiB each, in network namespaces on links of
 | A mirror runs until it ends, or until `save_deadline` | 38 steps lost | The steps of three mirrors, by arithmetic |
 | A snapshot that has waited behind a sick host is not mirrored if the job has skipped a later one | Three mirrors, since the next one begins with a step that is a mirror old | Two: 9 steps lost at 400 s, and 16 at the worst moment of the run |
 | A part that fails or falls behind goes to its next partner | A host with closed ports ends all holding: 10 steps lost after 100 s | 1 step, and a mirror takes 14 s |
-| A job that skips snapshots behind a mirror does not count as hung | A commit 30 s into each slow mirror, on the same link | None |
+| A job that skips snapshots behind a mirror does not count as hung | A needless commit over the same link, by the rule for jobs that hang | None |
 
 The second rule applies only while a host is named. A healthy job whose steps are shorter than a mirror would otherwise hear `staged` half of the time.
 
@@ -40,7 +40,18 @@ Each snapshot tries the first partner again, so nothing has to find out that a h
 The newest snapshot is then not held, and only the sick link has one of its parts. The leader commits the held one first, and has the slow host's partner upload from the start. The restart then goes on, with a warning.
 Leaving the host out is the operator's word that it is as good as lost. A restart that uses it again must pull its state through that link anyway, and waits.
 
-RESTART_TABLE
+The table has the seconds from the workers' death until all ranks have their state, with the link at 5%. With that host dead it took 35.6 s, and before any of the rules for sick hosts 229 s.
+
+| The link has been slow for | The host counts as slow at its second partner | ... at the first doubt |
+|---|--:|--:|
+| 0 s, with no newer snapshot | 40.5 | |
+| 4 s, just after a snapshot began | | 56.7 |
+| 13 s | 61.8 | 46.7 |
+| 45 s | 42.3 | |
+
+A doubt is the first lateness, or for a host that the restart leaves out, being 2 s behind the first half. A wrong one costs a second commit and loses nothing, since the newer snapshot is held by then.
+The 56.7 s are 1.6 times the dead host's. The rescue begins with the newer snapshot, and nothing tells the hosts apart until half of its mirrors have arrived.
+Always committing the held one first would cure that, and double the time of most ordinary crashes.
 
 ## Notice
 
@@ -53,6 +64,6 @@ Four of the 16 hosts, two of them partners, got SIGTERM with 45 s of grace. No c
 | A periodic commit is 15 s old | 1 | It ends first, and the newer snapshot runs out of time. |
 | Only the agents get it, and the job trains on until they exit | 3 | Those steps are made after the signal, and their snapshots are skipped. |
 
-NOTICE_256
+With 256 hosts of 2 MiB on three cores and no caps, a commit took 7.2 s. Sixty-four hosts got 10.8 s of grace and were gone after 10.3 s, and 192 resumed with no step lost.
 
 Uploading the stopping hosts' parts first would save the step in the third row. It needs every other host to wait on hosts that may already be gone, so it was left out.
