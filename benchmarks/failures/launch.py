@@ -18,7 +18,8 @@ from shardline.bench.workload import COLUMNS, ROWS, WeightPiece
 
 TENSORS, WIDTH, ITEM_BYTES = 4, 2048, 4
 FIRST_STEP = 2
-"""Step 0 is committed and step 1 is held before the links are capped."""
+"""Step 0 is committed and step 1 is held before the links are capped. So the nodes take as many transfers at once as at
+full size, and not the two that they allow on a link that has always been this slow."""
 
 
 class Launch:
