@@ -148,7 +148,7 @@ _AFTERMATHS = dict.fromkeys(_SNAPSHOT_BUGS, DRILLS_AFTER_A_STORM) | planted_vote
 _AFTERMATHS |= dict.fromkeys(serverless.BUGS, NO_SERVERS) | dict.fromkeys(_BUGS_FROM_MEMORY, CRASH_LOOP)
 # In the usual drills, the old hosts find a new leader as soon as the restart does.
 _AFTERMATHS["new-leader-awaits-no-hosts"] = DRILLS_WITH_LATE_HOSTS
-_CASES = planted_voters.CASES | serverless.CASES
+_CASES |= planted_voters.CASES | serverless.CASES
 _CASES["mirror-not-checked-on-arrival"] = "test_damaged_mirrors.py"  # Random seeds take ten minutes.
 _TESTS = Path(__file__).parents[1]
 
