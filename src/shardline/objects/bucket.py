@@ -12,6 +12,7 @@ import weakref
 from collections.abc import Callable, Collection, Iterator, Sequence
 from datetime import timedelta
 from http.client import HTTPException
+from itertools import starmap
 from queue import SimpleQueue
 from typing import Any, ParamSpec, TypeVar
 from xml.etree.ElementTree import ParseError
@@ -42,6 +43,8 @@ _PARTS_AT_ONCE = 2
 """Of each object. A host writes ten objects side by side."""
 _ABORTS_AT_ONCE = 8
 _RANGES_AT_ONCE = 8
+_RANGE_BYTES = PIECE_BYTES_MAX // 4
+"""One stream is slow, so a read is cut into several. That ends once the provider has asked for fewer requests."""
 _CHUNK_BYTES = 256 * KIB
 """An answer is taken in pieces that the allocator reuses. Fresh memory for all of it would triple a read's CPU."""
 _GAP_BYTES_MAX = 256 * KIB
@@ -53,6 +56,7 @@ _BAD_KEY = re.compile("401:? Unauthorized|403:? Forbidden|<Code>(Expired|Invalid
 _NO_KEY = re.compile("/latest/api/token|/computeMetadata/|/metadata/identity/")
 """With no credentials in the environment, obstore asks the cloud's machine for its own."""
 _REFUSED = re.compile("400:? Bad Request|404:? Not Found|405:? Method|501:? Not Implemented|redirect without LOCATION")
+_THROTTLED = re.compile("503 Service Unavailable|429 Too Many")
 _PASSING = re.compile("<Code>(RequestTimeout|IncompleteBody|OperationTimedOut|NoSuchUpload|InvalidPart<)")
 """Their status otherwise means that the request is wrong. An upload is gone if only its last answer was lost."""
 
@@ -63,7 +67,7 @@ class Bucket:
         scheme, _, rest = address.partition("://")
         bucket, _, prefix = rest.partition("/")
         self._prefix = prefix and prefix + "/"
-        self._has_answered = False
+        self._has_answered = self._was_throttled = False
         self._spares: Callable[[], _Spares | None] = lambda: None
         """They last while some object is being put."""
         url = f"{scheme}://{bucket}"
@@ -136,12 +140,14 @@ class Bucket:
                     start += len(chunk)
             return start == stop
 
-        async def fetch_group(group: list[tuple[int, int]]) -> bool:
-            return await _call(fetch, group[0][0], sum(group[-1]))
+        async def request(start: int, stop: int) -> bool:
+            return await _call(fetch, start, stop)
 
+        step = PIECE_BYTES_MAX if self._was_throttled else _RANGE_BYTES
+        bounds = [(group[0][0], sum(group[-1])) for group in neighbours(ranges, _GAP_BYTES_MAX)]
+        parts = [(start, min(start + step, stop)) for begin, stop in bounds for start in range(begin, stop, step)]
         try:
-            groups = neighbours(ranges, _GAP_BYTES_MAX)
-            is_whole = all(await run_all(map(fetch_group, groups), min(len(groups), _RANGES_AT_ONCE)))
+            is_whole = all(await run_all(starmap(request, parts), min(len(parts), _RANGES_AT_ONCE)))
         finally:
             with copying:
                 is_over = True
@@ -216,6 +222,7 @@ class Bucket:
             return AuthenticationError(f"{text} Check the credentials, and what they allow.")
         if _REFUSED.search(words) and not _PASSING.search(words):
             return StorageError(f"{text} Check the endpoint and the region.")
+        self._was_throttled |= bool(_THROTTLED.search(words))
         return UnavailableError(text)
 
 

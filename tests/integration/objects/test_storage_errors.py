@@ -97,6 +97,19 @@ def test_throttling_errors_and_lost_answers_cost_only_time(bucket, proxy):
     asyncio.run(main())
 
 
+def test_reads_make_fewer_requests_once_the_server_has_throttled(bucket, proxy):
+    async def script(objects, keeper):
+        segment, requests = await save(keeper, LARGE), []
+        for expected in 5, 2:
+            proxy.meddle = lambda _, path: requests.append(path)
+            assert await load(keeper, segment) == LARGE and len(requests) == expected
+            proxy.meddle, requests[:] = lambda *_: SLOW_DOWN, []
+            with pytest.raises(UnavailableError, match="SlowDown"):
+                await objects.get("a")
+
+    run(bucket, script)
+
+
 def test_an_upload_whose_completion_goes_unanswered_is_repeated(bucket, proxy):
     fates = iter([LOSE_ANSWER])
     proxy.meddle = lambda method, path: next(fates, None) if method == "POST" and "uploadId" in path else None
