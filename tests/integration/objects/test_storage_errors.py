@@ -29,11 +29,11 @@ SMALL = random.Random(0).randbytes(MIB + 1)
 LARGE = SMALL * 33
 
 
-def run(address, script):
-    """The objects try each call only once, so an error that is taken for a passing one shows."""
+def run(address, script, patience_seconds=5):
+    """Some patience is needed even with no fault, since MinIO resets a connection after refusing a condition."""
 
     async def main():
-        objects, background = open_objects(address, patience_seconds=0), TaskScope()
+        objects, background = open_objects(address, patience_seconds), TaskScope()
         try:
             async with asyncio.timeout(60):
                 return await script(objects, ObjectKeeper(objects, background))
@@ -107,7 +107,7 @@ def test_reads_make_fewer_requests_once_the_server_has_throttled(bucket, proxy):
             with pytest.raises(UnavailableError, match="SlowDown"):
                 await objects.get("a")
 
-    run(bucket, script)
+    run(bucket, script, patience_seconds=0)
 
 
 def test_an_upload_whose_completion_goes_unanswered_is_repeated(bucket, proxy):
@@ -203,7 +203,7 @@ def test_missing_credentials_are_named(bucket, proxy, monkeypatch):
 def test_a_server_that_is_down_may_come_back(bucket, proxy):
     proxy.__exit__()
     with pytest.raises(UnavailableError, match=f"Cannot read {bucket}.*[Cc]onnection refused"):
-        run(bucket, lambda objects, _: find_store(objects))
+        run(bucket, lambda objects, _: find_store(objects), patience_seconds=0)
 
 
 def test_a_missing_folder_is_made_only_by_a_writer_and_not_made_again_in_mid_run(tmp_path):
