@@ -122,6 +122,7 @@ BUGS = {
     "held-without-a-mirror": Bug(
         "rescue", "coordinator/launch/mirroring.py", {"is_sealed(self._has_mirrors(snapshot))": "is_sealed(False)"}
     ),
+    "partner-in-the-same-rack": Bug("rescue", "plan/partners.py", {'rack in ("", crowded)': "True"}),
     "restore-discards-snapshots": Bug(
         "rescue", "coordinator/records/rules.py", {"pin.is_rewind and not pin.is_f": "not pin.is_f"}
     ),

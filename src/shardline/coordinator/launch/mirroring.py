@@ -122,7 +122,7 @@ class Mirroring:
             is_stuck = bool(barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
         elif is_stuck := snapshot.attempt == self.attempt:
             is_stuck = any(
-                not (each.partners or each.is_done)
+                not (each.is_done or (each.partners and not membership.is_replaced(each.sender.agent)))
                 or membership.silence(each.sender.agent, now) > SILENT_MIRROR_SECONDS
                 for each in self._transfers
             )
