@@ -142,10 +142,13 @@ class HostedLeaders:
 
 def _party_of(launch: HostLaunch) -> Party:
     members = [*(each.member for each in launch.workers.values()), *launch.saves.keeper.departed()]
+    view = launch.view
     return Party(
         world_size=max((each.world_size for each in members), default=1),
         lowest_rank=min((each.rank for each in members), default=0),
         read_only=bool(members) and all(each.read_only for each in members),
         is_joining=any(not (each.member.epoch or each.refusal) for each in launch.present()),
-        is_fenced=bool(launch.view and launch.view.fenced),
+        is_fenced=bool(view and view.fenced),
+        takes_snapshots=bool(view and (view.snapshots or view.snapshot_commit)),
+        is_hindered=bool(view and view.hindrance),
     )

@@ -11,6 +11,8 @@ from the newest record, which names its ancestors. journal/numbered-records.md h
 import asyncio
 import contextlib
 import re
+from collections.abc import Awaitable, Callable
+from typing import Protocol, TypeVar
 
 import msgspec
 
@@ -22,6 +24,8 @@ from shardline.objects.interface import Objects
 from shardline.objects.opening import make_store
 from shardline.runtime import clock
 from shardline.runtime.tasks import cancel_all
+
+T = TypeVar("T")
 
 _ORIGIN = "origin"
 _RECORD = re.compile(r"(\d+)-(\d+)", re.ASCII)
@@ -35,10 +39,16 @@ _RECORDS_KEPT = 6
 _LOOKS_MAX = 16
 
 
+class Attempt(Protocol):
+    def __call__(self, step: Callable[[], Awaitable[T]]) -> Awaitable[T]: ...
+
+
 class RunLog:
     def __init__(self, objects: Objects, run: str) -> None:
         self.objects = objects
         self.run = check_run_name(run)
+        self.attempt: Attempt = lambda step: step()
+        """Carries out each step that asks the storage. Any of them may be repeated, however it has failed."""
         self._folder = layout.records(run)
         self._known = Entry(Run(run))
         self._listed: list[int] = []
@@ -46,7 +56,7 @@ class RunLog:
 
     async def newest(self) -> Entry:
         """Return a record that was the newest at some moment of the call. Callers must not change it."""
-        return await self._newest(self._known)
+        return await self.attempt(lambda: self._newest(self._known))
 
     async def append(self, after: Entry, draft: Entry) -> tuple[bool, Entry]:
         """Try to make `draft` the record that follows `after`. Say whether it is, and return the newest.
@@ -57,8 +67,8 @@ class RunLog:
             return False, await self._begin()
         ids = (*after.ids, clock.new_id())[-_ANCESTORS_NAMED:]
         entry = msgspec.structs.replace(draft, number=after.number + 1, ids=ids)
-        is_created = await self._create(entry)
-        newest = await self._newest(entry if is_created else after)
+        is_created = await self.attempt(lambda: self._create(entry))
+        newest = await self.attempt(lambda: self._newest(entry if is_created else after))
         if newest.origin != entry.origin:
             with contextlib.suppress(ShardlineError):
                 await self.objects.delete([self._name(entry.origin, entry.number)])

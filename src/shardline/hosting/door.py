@@ -11,7 +11,9 @@ caller, but does prove that the server has the key which the storage names.
 import asyncio
 import contextlib
 import hashlib
+import hmac
 import socket
+from collections.abc import Callable
 from typing import NoReturn, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -22,7 +24,7 @@ from shardline.hosting.seats import Seat
 from shardline.limits import KIB
 from shardline.objects import layout
 from shardline.objects.interface import Objects
-from shardline.protocol.door_api import Hail, Knock, Opened
+from shardline.protocol.door_api import Hail, Hailed, Knock, Opened, Succeeded
 from shardline.protocol.messages import Done, Message
 from shardline.rpc.auth.names import new_secret
 from shardline.rpc.auth.tokens import guest_token, store_key
@@ -49,13 +51,21 @@ def key_of(token: str) -> str:
     return store_key(token).public.hex()
 
 
-async def keep_door(listener: socket.socket, objects: Objects, run: str, seat: Seat, token: str) -> NoReturn:
-    looking = asyncio.Semaphore(_LOOKS_AT_ONCE)
+async def keep_door(
+    listener: socket.socket, objects: Objects, run: str, seat: Seat, token: str, is_stuck: Callable[[], bool] = bool
+) -> NoReturn:
+    looking, successor = asyncio.Semaphore(_LOOKS_AT_ONCE), ""
 
-    async def answer(request: Hail | Knock, connection: Connection) -> Message:
+    async def answer(request: Hail | Knock | Succeeded, connection: Connection) -> Message:
+        nonlocal successor
         if isinstance(request, Hail):
             if request.seat != seat.id:
                 raise UnavailableError(f"{seat.door}: another coordinator answers there")
+            return Hailed(is_stuck(), successor)
+        if isinstance(request, Succeeded):
+            if not hmac.compare_digest(request.signature, _sign(token, seat, request.successor)):
+                raise AuthenticationError(f"{seat.door} finds no proof that this host has the run's token")
+            successor = request.successor
             return Done()
         async with sending_keepalives(connection, _KEEPALIVE_SECONDS), looking:
             try:
@@ -67,13 +77,17 @@ async def keep_door(listener: socket.socket, objects: Objects, run: str, seat: S
         secret = X25519PrivateKey.from_private_bytes(new_secret())
         return Opened(_share_of(secret), _cipher(secret, request.share).encrypt(_NONCE, token.encode(), None))
 
-    requests, key = Hail | Knock, store_key(token)
-    await serve(listener, guest_token(seat.key), requests, answer, requests, role="door", key=key, job_bytes_max=KIB)
+    requests, key = Hail | Knock | Succeeded, store_key(token)
+    await serve(listener, guest_token(seat.key), requests, answer, requests, role="door", key=key, job_bytes_max=4 * KIB)
 
 
-async def hail(seat: Seat, seconds: float) -> None:
+async def hail(seat: Seat, seconds: float) -> Hailed:
     """Raise `UnavailableError` unless the coordinator is there."""
-    await _ask(seat, Hail(seat.id), Done, seconds)
+    return await _ask(seat, Hail(seat.id), Hailed, seconds)
+
+
+async def name_successor(seat: Seat, token: str, successor: Seat, seconds: float) -> None:
+    await _ask(seat, Succeeded(text := successor.pack(), _sign(token, seat, text)), Done, seconds)
 
 
 async def knock(objects: Objects, run: str, seat: Seat, seconds: float) -> str:
@@ -104,6 +118,10 @@ async def _ask(seat: Seat, request: Message, reply_type: type[R], seconds: float
 
 def _proof_name(run: str, seat: Seat, share: bytes) -> str:
     return f"{layout.proofs(run)}/{hashlib.sha256(bytes.fromhex(seat.key) + share).hexdigest()}"
+
+
+def _sign(token: str, seat: Seat, successor: str) -> bytes:
+    return hmac.digest(token.encode(), f"successor of {seat.id}: {successor}".encode(), "sha256")
 
 
 def _share_of(secret: X25519PrivateKey) -> bytes:

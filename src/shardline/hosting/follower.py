@@ -4,6 +4,8 @@
 - A read-only launch never does. Its hosts meet at a post of their own, or, if they may not write, not at all.
 - A launch that can save no more is served like that too, since it may still restore.
 - One that the run has forgotten is told so by a private coordinator.
+- A leader that the storage fails is as good as gone, except to a launch that takes snapshots. That stays with it while
+  it seeks a better one.
 """
 
 import asyncio
@@ -29,11 +31,12 @@ from shardline.hosting.seats import Post, ReadersPost, Seat, unpack_seat
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.objects.opening import find_store, make_store
 from shardline.protocol.coordinator_api import LaunchId
+from shardline.protocol.door_api import Hailed
 from shardline.protocol.messages import Message
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client, LeaderClient
 from shardline.runtime import clock
-from shardline.runtime.tasks import Notifier, wait_for_event
+from shardline.runtime.tasks import Notifier, first_of, wait_for_event
 
 R = TypeVar("R", bound=Message)
 
@@ -52,6 +55,9 @@ _NEWER_JOB_SECONDS = 60.0
 """A leader that may be serving a newer job gets this long at least, in which that job can restore and fence ours."""
 _TAKEOVER_SECONDS = 10.0
 """How long a reader gives a job's agents to replace their leader. Only a leader can have it wait for a rescue."""
+_LAST_CHANCE_SECONDS = 10.0
+"""How long a stuck leader gets to find that the storage is back, once this host has."""
+_STUCK = "it cannot use the storage"
 _MAY_NOT_WRITE = AuthenticationError, StorageError
 
 
@@ -64,6 +70,9 @@ class Party(NamedTuple):
     is_joining: bool
     """Whether a worker waits to be admitted. Nothing else may bring back a run or a folder that was removed."""
     is_fenced: bool
+    takes_snapshots: bool
+    is_hindered: bool
+    """Whether its coordinator says that something waits."""
 
 
 class Follower(LeaderClient):
@@ -104,12 +113,14 @@ class Follower(LeaderClient):
         """There are no standbys to count this host."""
 
     async def run(self) -> None:
+        chosen: Seat | None = None
         while True:
             try:
-                seat = await self._find()
+                seat = chosen or await self._find()
             except ShardlineError as error:
                 self._note(error)
                 await asyncio.sleep(RETRY_SECONDS + self._spread())
+                chosen = await self._last_if_it_answers()
                 continue
             office, run = self._offices.find(seat), self._launch.run
             self._offices.keep_token(run, token := office.token if office else self._offices.tokens[run][seat.key])
@@ -120,7 +131,8 @@ class Follower(LeaderClient):
             self._seat = self._last_reached = seat
             self._note(None)
             try:
-                await self._until_lost(seat)
+                watches = self._until_lost(seat), self._seek_better(seat), self._hear_of_successor(seat)
+                chosen = await first_of(*watches)
             finally:
                 users.discard(self._launch)
             self._seat = None
@@ -133,17 +145,61 @@ class Follower(LeaderClient):
         self._doubt.clear()
         while True:
             await wait_for_event(self._doubt, _LOOK_SECONDS + self._spread())
-            if self._doubt.is_set():
+            party = self._party()
+            if self._doubt.is_set() or party.is_hindered:
                 if is_private or await self._why_silent(seat):
                     return
                 self._doubt.clear()
                 await asyncio.sleep(RETRY_SECONDS)
-            party = self._party()
             # Some of its hosts may have lost a coordinator that this one still reaches.
             if (party.read_only or party.is_fenced) and party.world_size > 1 and not is_private:
                 with contextlib.suppress(ShardlineError):
                     if (await self._readers.look()).seat not in (None, seat):
                         return
+
+    async def _seek_better(self, seat: Seat) -> Seat | None:
+        """Return once this stuck leader is deposed, by this host if it can write. None means by one out of reach."""
+        while True:
+            await asyncio.sleep(_LOOK_SECONDS + self._spread())
+            with contextlib.suppress(ShardlineError):
+                if not (await self._hail_if_hindered(seat)).is_stuck:
+                    continue
+                entry = await self._run_log.newest()
+                if (known := unpack_seat(entry.seat)) == seat:
+                    await door.require_write_access(self._objects, self._launch.run)
+                    await asyncio.sleep(_LAST_CHANCE_SECONDS)
+                    await self._let_others_go_first()
+                    is_stuck = (await self._hail_if_hindered(seat)).is_stuck
+                    known = await self._offices.take_lead(self._launch, Post(entry.term, seat)) if is_stuck else None
+                elif not (known and await self._reach(known)):
+                    return None
+                if known:
+                    with contextlib.suppress(UnavailableError, KeyError):
+                        token = self._offices.tokens[self._launch.run][seat.key]
+                        await door.name_successor(seat, token, known, self._hail_seconds())
+                    return known
+
+    async def _hear_of_successor(self, seat: Seat) -> Seat:
+        """A host that cannot read the storage either would otherwise be left behind, and no snapshot be whole."""
+        while True:
+            await asyncio.sleep(_LOOK_SECONDS + self._spread())
+            with contextlib.suppress(ShardlineError):
+                if (known := unpack_seat((await self._hail_if_hindered(seat)).successor)) and await self._reach(known):
+                    return known
+
+    async def _last_if_it_answers(self) -> Seat | None:
+        """A break in the network must not end the snapshots for as long as the storage is out."""
+        if (seat := self._last_reached) and self._stays() and seat.key in self._offices.tokens[self._launch.run]:
+            with contextlib.suppress(UnavailableError):
+                return seat if (await door.hail(seat, self._hail_seconds())).is_stuck else None
+        return None
+
+    async def _hail_if_hindered(self, seat: Seat) -> Hailed:
+        return await door.hail(seat, self._hail_seconds()) if self._party().is_hindered and self._stays() else Hailed()
+
+    def _stays(self) -> bool:
+        party = self._party()
+        return party.takes_snapshots and not (party.is_fenced or party.is_joining)
 
     async def _find(self) -> Seat:
         await self._open_store()
@@ -231,11 +287,11 @@ class Follower(LeaderClient):
 
     async def _why_silent(self, seat: Seat) -> str:
         try:
-            if not self._offices.find(seat):
-                await door.hail(seat, self._hail_seconds())
+            office = self._offices.find(seat)
+            is_stuck = (office.coordinator if office else await door.hail(seat, self._hail_seconds())).is_stuck
         except UnavailableError as error:
             return str(error).rstrip(".")
-        return ""
+        return _STUCK if is_stuck and not (seat == self._seat and self._stays()) else ""
 
     def _patience_with(self, seat: Seat, run: Run | None) -> float:
         """Hosts that cannot reach each other take turns, and ever longer ones, so that each side gets its work done."""
@@ -255,6 +311,8 @@ class Follower(LeaderClient):
         return next((each for each in run.launches if each.token == self._launch.token), None)
 
     def _describe_silence(self, seat: Seat, why: str) -> str:
+        if why == _STUCK:
+            return f"The coordinator of run {self._launch.run!r}, on host {seat.host!r}, cannot use the storage."
         return (
             f"The coordinator of run {self._launch.run!r}, on host {seat.host!r}, does not answer ({why}). If that "
             f"host is up, set {ADDRESS_VARIABLE} on all hosts to an interface over which they reach each other, and "

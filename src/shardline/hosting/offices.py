@@ -5,10 +5,10 @@ import contextlib
 import logging
 import socket
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Protocol
+from typing import Protocol
 
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.format.records import Launch, Run
@@ -18,7 +18,7 @@ from shardline.objects.interface import Objects
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.config import address_of
 from shardline.runtime import clock
-from shardline.runtime.tasks import TaskScope, cancel_all, wait_for_event
+from shardline.runtime.tasks import TaskScope, first_of, wait_for_event
 
 log = logging.getLogger(__name__)
 
@@ -33,6 +33,9 @@ class Coordinator(Protocol):
         """Return once it can serve no more."""
 
     def is_idle(self) -> bool: ...
+
+    @property
+    def is_stuck(self) -> bool: ...
 
     @property
     def failure(self) -> ShardlineError | None: ...
@@ -130,14 +133,17 @@ class Offices:
                 log.info("Hosting a coordinator of run %r at %s", run, seat.address)
                 self._offices[seat] = office = Office(run, seat, token, coordinator, is_private)
                 opened.set()
-                await _until_one_ends(coordinator.serve(main, token), self._while_needed(office, tidy))
+                await first_of(coordinator.serve(main, token), self._while_needed(office, tidy))
+
+        def is_stuck() -> bool:
+            return seat in self._offices and self._offices[seat].coordinator.is_stuck
 
         async def keep_open() -> None:
             """The door answers before the storage names it. If that is slow, callers then wait and do not take over."""
             with sockets:
                 try:
-                    door = keep_door(entrance, self.objects, run, seat, token)
-                    await _until_one_ends(coordinate(), door, _unless_set_in_time(opened, self.objects))
+                    door = keep_door(entrance, self.objects, run, seat, token, is_stuck)
+                    await first_of(coordinate(), door, _unless_set_in_time(opened, self.objects))
                 except ShardlineError as error:
                     failures.append(error)
                 finally:
@@ -166,12 +172,3 @@ async def _unless_set_in_time(opened: asyncio.Event, objects: Objects) -> None:
     if not opened.is_set():
         raise UnavailableError(f"The store at {objects.address} has not answered for {_OPENING_SECONDS:g} s.")
     await asyncio.Event().wait()
-
-
-async def _until_one_ends(*jobs: Coroutine[Any, Any, None]) -> None:
-    tasks = [asyncio.create_task(job) for job in jobs]
-    try:
-        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        next(task for task in tasks if task.done()).result()
-    finally:
-        await cancel_all(tasks)

@@ -19,7 +19,8 @@ async def reach_leader(objects: Objects, run: str) -> LeaderClient | None:
     """Return None if no leader answers, or if this process may not write the run. Close the result's `client`."""
     if seat := unpack_seat((await RunLog(objects, run).newest()).seat):
         with contextlib.suppress(UnavailableError, AuthenticationError, StorageError):
-            await door.hail(seat, _HAIL_SECONDS)
+            if (await door.hail(seat, _HAIL_SECONDS)).is_stuck:
+                return None
             token = await door.knock(objects, run, seat, CONTROL_SECONDS)
             return LeaderClient(Client(token), format_store([seat.address]))
     return None

@@ -11,9 +11,24 @@ Share = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 
 
 class Hail(Message):
-    """Answered by `Done` if this is the door of the seat with that id."""
+    """Answered by `Hailed` if this is the door of the seat with that id."""
 
     seat: str
+
+
+class Hailed(Message):
+    is_stuck: bool = False
+    """Whether the storage fails the coordinator. It then only holds snapshots."""
+    successor: str = ""
+    """The seat that has taken its place, if it has been told of one."""
+
+
+class Succeeded(Message):
+    """Tells a stuck coordinator of its successor, for the hosts that cannot read the storage. Answered by `Done`."""
+
+    successor: str
+    signature: bytes
+    """It takes the run's token to make this."""
 
 
 class Knock(Message):

@@ -97,6 +97,16 @@ async def run_all(jobs: Iterable[Coroutine[Any, Any, T]], at_once: int) -> list[
     return [results[number] for number in range(len(results))]
 
 
+async def first_of(*jobs: Coroutine[Any, Any, T]) -> T:
+    """Return or raise as the first to end does, and cancel the others."""
+    tasks = [asyncio.create_task(job) for job in jobs]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task.done()).result()
+    finally:
+        await cancel_all(tasks)
+
+
 async def wait_for_event(event: asyncio.Event, seconds: float | None) -> None:
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(seconds):

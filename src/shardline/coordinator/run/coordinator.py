@@ -1,4 +1,4 @@
-"""One coordinator of a run in a folder or a bucket, from its start until it is deposed or loses the storage."""
+"""One coordinator of a run in a folder or a bucket, from its start until it is deposed or the run is deleted."""
 
 import asyncio
 import contextlib
@@ -12,6 +12,7 @@ import msgspec
 from shardline.catalog.run_log import RunLog
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.handlers import PIN_SECONDS, JobRequest, require_waiting
+from shardline.coordinator.launch.state import IDLE_SECONDS
 from shardline.coordinator.manifests import ManifestStore
 from shardline.coordinator.records import rules
 from shardline.coordinator.run.handlers import Request, RunHandlers
@@ -50,6 +51,7 @@ class RunCoordinator:
         self._keeper = ObjectKeeper(run_log.objects, self._background)
         self._handlers: RunHandlers | None = None
         self._guest_watches: dict[int, asyncio.Task[None]] = {}
+        self._called_at = clock.now()
 
     @classmethod
     async def take_over(cls, objects: Objects, run: str, seen_term: int, seat: str) -> Self | None:
@@ -79,8 +81,14 @@ class RunCoordinator:
         """Why it has stopped, if it has."""
         return self._records.failure if self._records.ended.is_set() else None
 
+    @property
+    def is_stuck(self) -> bool:
+        return self._records.is_stuck
+
     def is_idle(self) -> bool:
-        """Whether it has no launch to serve, and nothing left to record or to delete."""
+        """Whether it has no launch to serve, and nothing left that it can record or delete."""
+        if self.is_stuck:
+            return clock.now() - self._called_at > IDLE_SECONDS
         is_named = self._records.id in self._records.entry.guests.values()
         return not (is_named or (self._handlers and self._handlers.tokens)) and self.is_tidy()
 
@@ -99,16 +107,17 @@ class RunCoordinator:
             await self._keeper.until_swept()
 
     async def serve(self, listener: socket.socket, token: str) -> None:
-        """Return when it is deposed, when the run's folder has been deleted, or when it cannot use the storage."""
+        """Return when it is deposed, when the run's folder has been deleted, or when a guest loses the storage."""
 
         async def handle(request: Request | AwaitEnd, connection: Connection) -> Message:
+            self._called_at = clock.now()
             if isinstance(request, AwaitEnd):
                 return await self._await_end(request)
             require_waiting(request, connection)
             if isinstance(request, Watch):
                 return await self.handle(request)
             # Slow storage can take longer over every try than a host waits in silence.
-            async with server.sending_keepalives(connection, _KEEPALIVE_SECONDS, self._is_stuck):
+            async with server.sending_keepalives(connection, _KEEPALIVE_SECONDS, self._is_overdue):
                 return await self.handle(request)
 
         with contextlib.closing(Client(token)) as client:
@@ -129,8 +138,9 @@ class RunCoordinator:
             self._follow(is_ours=records.is_leader)
             if records.is_leader:
                 self._handlers.resume_launches()
+            else:
+                self._background.spawn(self._end_if_stuck())
             self._background.spawn(self._keep_looking())
-            self._background.spawn(self._end_if_stuck())
             yield
         finally:
             records.end(records.failure)
@@ -142,8 +152,8 @@ class RunCoordinator:
             raise UnavailableError(str(self._records.failure))
         return await self._handlers.serve(request)
 
-    def _is_stuck(self) -> bool:
-        return self._records.seconds_waited > PATIENCE_SECONDS
+    def _is_overdue(self) -> bool:
+        return self.is_stuck or self._records.seconds_waited > PATIENCE_SECONDS
 
     async def _await_end(self, request: AwaitEnd) -> Done:
         handlers, launch = self._handlers, request.launch
@@ -204,9 +214,9 @@ class RunCoordinator:
                 await self._records.change(lambda _: None)
 
     async def _end_if_stuck(self) -> None:
-        """A mount that hangs raises nothing. Another host may have one that works."""
+        """Another host may have a mount that works."""
         records = self._records
-        while records.seconds_waited < 2 * PATIENCE_SECONDS:
+        while not records.is_stuck:
             await wait_for_event(records.ended, _LOOK_SECONDS)
             if self.failure:
                 return

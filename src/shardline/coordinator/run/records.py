@@ -2,31 +2,41 @@
 
 Any coordinator may write the next record. One that loses the number reads the winner's, and applies its rule again.
 So every change is decided on the record just before its own, whoever leads.
+
+A leader outlasts any error of the storage. It repeats the request until the outcome is known, and its launches go on
+holding snapshots, which changes no record. A guest has no snapshots to hold, so it ends and its caller gets the error.
 """
 
 import asyncio
 import contextlib
+import logging
 import math
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from typing import Self, TypeVar
 
 from shardline.catalog.run_log import RunLog
 from shardline.coordinator.election.confirmation import SharedCheck
 from shardline.coordinator.records.interface import CALLER_SECONDS, copy_of
-from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
+from shardline.errors import AuthenticationError, InvalidInputError, ShardlineError, StorageError, UnavailableError
 from shardline.format.records import Run
 from shardline.format.run_log import Entry
+from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
 T = TypeVar("T")
 
+log = logging.getLogger(__name__)
+
+_REPEAT_SECONDS = 1.0
+_HUNG_SECONDS = 2 * PATIENCE_SECONDS
+"""A mount that hangs raises nothing."""
 _TURNS_AWAITED = 4
 """On slow storage the looks alone would keep a change from its turn for longer than `CALLER_SECONDS`, for ever."""
 
 
 class LogRecords:
-    def __init__(self, log: RunLog, entry: Entry, coordinator: int, background: TaskScope) -> None:
+    def __init__(self, run_log: RunLog, entry: Entry, coordinator: int, background: TaskScope) -> None:
         self.entry = entry
         self.id = coordinator
         self.is_leader = entry.leader == coordinator
@@ -36,7 +46,11 @@ class LogRecords:
         self.ended = asyncio.Event()
         self.failure: ShardlineError = UnavailableError("this coordinator has stopped")
         """Why it has `ended`."""
-        self._log = log
+        self._log = run_log
+        if self.is_leader:
+            run_log.attempt = self._insist
+        self._error: ShardlineError | None = None
+        """That of the request which is being repeated."""
         self._turn_seconds = 0.0
         """How long the last turn took."""
         self._lock = asyncio.Lock()
@@ -56,6 +70,11 @@ class LogRecords:
         """For the request that the storage has yet to answer."""
         return clock.now() - self._waiting_since
 
+    @property
+    def is_stuck(self) -> bool:
+        """Whether the storage has failed it for so long, or so plainly, that another host should try."""
+        return self._error is not None or self.seconds_waited > _HUNG_SECONDS
+
     def run(self, name: str) -> Run:
         if name != self._log.run:
             raise InvalidInputError(f"This coordinator serves only run {self._log.run!r}.")
@@ -65,6 +84,8 @@ class LogRecords:
         return self.entry.coordinator_of(token) == self.id
 
     def hindrance(self) -> str:
+        if self._error:
+            return f"Commits and restores wait for the storage. {self._error}"
         is_late = self.seconds_waited > CALLER_SECONDS
         return f"The storage at {self._log.objects.address} is slow, or does not answer." if is_late else ""
 
@@ -74,6 +95,8 @@ class LogRecords:
             self.ended.set()
 
     async def confirm(self) -> None:
+        if self.is_stuck:
+            raise UnavailableError(self.hindrance())
         await self._look_with_others()
         self._require_going_on()
 
@@ -134,6 +157,17 @@ class LogRecords:
             self.entry = newest
             self.on_record(is_ours)
 
+    async def _insist(self, step: Callable[[], Awaitable[T]]) -> T:
+        while True:
+            try:
+                return await step()
+            except (UnavailableError, StorageError, AuthenticationError) as error:
+                if type(error) is not type(self._error):
+                    log.warning("Run %r can commit nothing for now, but holds snapshots. %s", self._log.run, error)
+                self._error = error
+            await asyncio.sleep(_REPEAT_SECONDS)
+            self._require_going_on()
+
     @contextlib.asynccontextmanager
     async def _asking(self) -> AsyncIterator[None]:
         self._waiting_since = clock.now()
@@ -146,7 +180,7 @@ class LogRecords:
             self.end(self.failure)
             raise
         finally:
-            self._waiting_since = math.inf
+            self._waiting_since, self._error = math.inf, None
 
     @contextlib.asynccontextmanager
     async def _turn(self, seconds: float | None) -> AsyncIterator[None]:
@@ -160,7 +194,7 @@ class LogRecords:
             self._require_going_on()
             began = clock.now()
             yield
-            self._turn_seconds = clock.now() - began
+            self._turn_seconds = min(clock.now() - began, PATIENCE_SECONDS)
 
     def _require_going_on(self) -> None:
         if self.ended.is_set():
