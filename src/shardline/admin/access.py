@@ -18,6 +18,7 @@ from shardline.protocol.coordinator_api import CheckpointInfo, Checkpoints, List
 from shardline.protocol.operator_api import GetStatus, Status
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import token_from_environment
+from shardline.runtime.tasks import in_thread
 
 
 class Access(Protocol):
@@ -85,7 +86,7 @@ class Storage:
     @contextlib.asynccontextmanager
     async def connect(self, makes_store: bool = False) -> AsyncIterator[Router]:
         address = self._objects.address
-        if not makes_store and is_folder(address) and not os.path.lexists(address):
+        if not makes_store and is_folder(address) and not await in_thread(os.path.lexists, address):
             raise NotFoundError(f"The folder {address} does not exist. Check its path, and that it is mounted.")
         await (make_store if makes_store else find_store)(self._objects)
         router, has_succeeded = Router(self._objects, self._timeout), False

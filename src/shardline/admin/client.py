@@ -21,7 +21,6 @@ from shardline.admin.arguments import (
     refuse,
 )
 from shardline.admin.transfer import copying
-from shardline.copying.checkpoint import TARGET_TOKEN_VARIABLE
 from shardline.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
 from shardline.format.manifest import read_tensor_pages
 from shardline.format.records import Checkpoint, SaveId, check_run_name
@@ -58,7 +57,7 @@ from shardline.protocol.operator_api import (
     Status,
 )
 from shardline.rpc.client import LeaderClient, R
-from shardline.rpc.config import StoreAddress, check_store
+from shardline.rpc.config import TARGET_TOKEN_VARIABLE, StoreAddress, check_store
 from shardline.rpc.manifests import list_tensors, look_at
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_on_new_loop

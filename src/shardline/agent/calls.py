@@ -170,6 +170,24 @@ def _answer_with(launch: HostLaunch, call: Call, pin: Pin) -> None:
     call.answer(Resolved(pin))
 
 
+async def check_archive(launch: HostLaunch, call: Call) -> None:
+    assert launch.archiver
+    await launch.archiver.check()
+    call.answer(Done())
+
+
+async def await_archive(launch: HostLaunch, call: Call) -> None:
+    archiver = launch.archiver
+    assert archiver
+    archiver.is_awaited = True
+    launch.report_status(urgently=True)
+    call.still_waiting(UnavailableError("The hosts go on copying it for as long as their agents live."))
+    await launch.changed.until(lambda: archiver.is_settled, None)
+    if not archiver.has_latest:
+        raise UnavailableError(launch.view.archive.trouble if launch.view and launch.view.archive else "")
+    call.answer(Done())
+
+
 async def leave(context: AgentContext, launch: HostLaunch, worker: Worker, call: Call) -> None:
     worker.member.has_closed = True
     launch.remove(worker)

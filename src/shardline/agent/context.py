@@ -10,11 +10,12 @@ from shardline.agent.link import HostLink
 from shardline.agent.restore.peer_server import PeerServer
 from shardline.agent.save.room import Folders, Room
 from shardline.agent.save.warm_cache import WarmCache
+from shardline.copying.archive import Archive, OpenArchive
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
 from shardline.hosting.network import ADDRESS_VARIABLE, own_address
 from shardline.objects.address import has_servers
 from shardline.objects.interface import Objects
-from shardline.protocol.agent_api import AgentTraffic
+from shardline.protocol.agent_api import AgentTraffic, ArchiveSettings
 from shardline.protocol.coordinator_api import LaunchId, PutTrace
 from shardline.protocol.messages import Done, Message
 from shardline.rpc.client import Client, LeaderClient
@@ -48,6 +49,7 @@ class HostContext:
         self.traffic = AgentTraffic()
         self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
         """Whether another launch has snapshots on this host, whose memory may soon be free."""
+        self.open_archive: OpenArchive | None = None
 
 
 class AgentContext:
@@ -76,6 +78,10 @@ class AgentContext:
 
     def others_hold_memory(self, launch: LaunchId) -> bool:
         return self._shared.others_hold_memory(launch)
+
+    def open_archive(self, settings: ArchiveSettings) -> Archive:
+        assert self._shared.open_archive
+        return self._shared.open_archive(settings)
 
     def send_trace(self, put_trace: PutTrace) -> None:
         """Send this host's trace to the leader. If the message is lost, the timeline merely lacks this host."""

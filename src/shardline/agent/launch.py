@@ -4,6 +4,7 @@ import asyncio
 import logging
 from dataclasses import dataclass, field
 
+from shardline.agent.archiver import Archiver
 from shardline.agent.context import AgentContext
 from shardline.agent.reach import NodeReach
 from shardline.agent.save.keeping import FoundPart
@@ -21,7 +22,7 @@ from shardline.errors import (
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
-from shardline.protocol.agent_api import Contents, Decided, Fenced, LaunchNews, Resolve, RollCall
+from shardline.protocol.agent_api import ArchiveSettings, Contents, Decided, Fenced, LaunchNews, Resolve, RollCall
 from shardline.protocol.coordinator_api import (
     HostStatus,
     HostStatusReply,
@@ -83,6 +84,7 @@ class HostLaunch:
         self.contents: dict[int, Contents] = {}
         """What the checkpoint that was last listed holds, under its serial. `listing` is held while that is fetched."""
         self.listing = asyncio.Lock()
+        self.archiver: Archiver | None = None
         self._context = context
         self._agent_id = clock.new_id()
         self.saves = HostSaves(launch, context, self._admitted, self.report_status)
@@ -128,8 +130,13 @@ class HostLaunch:
         self._has_finished = True
 
     async def close(self) -> None:
+        if self.archiver:
+            self.archiver.close()
         await self._background.close()
         await self.saves.close(keeps_files=not self._has_finished)
+
+    def begin_archiving(self, settings: ArchiveSettings) -> None:
+        self.archiver = self.archiver or Archiver(self.id, self._agent_id, settings, self._context)
 
     def add_found(self, found: FoundPart) -> None:
         self.saves.keeper.found.append(found)
@@ -256,6 +263,8 @@ class HostLaunch:
             seconds_since_commit=clock.now() - self._last_commit_at,
             released=self.saves.released,
             number=self._statuses_sent,
+            has_archive=self.archiver is not None,
+            awaits_archive=self.archiver is not None and self.archiver.is_awaited,
         )
 
     def _admitted(self) -> list[LaunchMember]:
@@ -357,7 +366,9 @@ class HostLaunch:
         self.saves.conclude_saves(view)
         successor = view.successor if self._context.warm_address else None
         news = LaunchNews(view.snapshot_commit, view.commit_failure, successor, str(self.trouble or view.hindrance))
-        news.held_back = view.held_back
+        news.held_back, news.archive_trouble = view.held_back, view.archive.trouble if view.archive else ""
+        if self.archiver:
+            self.archiver.follow(view.archive, bool(view.fenced))
         for worker in self.present():
             if worker.news != news:
                 worker.news = news
@@ -388,6 +399,8 @@ class HostLaunch:
         parts, left = self.saves.parts(), self._last_worker_left
         # A snapshot's commit begins only when the workers have gone, and an outage does not count.
         if self._has_snapshots() and self._seconds_counted < self._seconds_to_keep():
+            return False
+        if self.workers and self.archiver and self.archiver.keeps_the_launch(left):
             return False
         last_hope = max([left, *(part.deadline for part in parts if not part.attempt.is_snapshot)])
         is_settled = not parts and not self._has_news.is_set() and not self._is_reporting

@@ -20,6 +20,7 @@ from shardline.agent.save.keeping import find_parts
 from shardline.agent.save.room import Folders
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import Call, Messages, WorkerChannel
+from shardline.copying.archive import OpenArchive
 from shardline.errors import AuthenticationError, NotFoundError, StagingError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.hosting.offices import Offices
@@ -76,6 +77,7 @@ class Agent:
         host: str,
         folders: Folders | None = None,
         offices: Offices | None = None,
+        open_archive: OpenArchive | None = None,
     ) -> None:
         """`offices` is for a folder or a bucket."""
         self.rack = ""
@@ -86,6 +88,7 @@ class Agent:
         self._key = AgentKey()
         objects = offices.objects if offices else None
         self._context = context = HostContext(token, self._address_of(peer_listener), is_warm, host, folders, objects)
+        context.open_archive = open_archive
         self._leaders: Leaders = HostedLeaders(offices, context) if offices else StoresLeader(store, token, context)
         self._batches: dict[LaunchId, calls.Batches] = {}
         self._launches: dict[LaunchId, HostLaunch] = {}
@@ -271,6 +274,8 @@ class Agent:
         channel.send(api.Greeting(self._is_service))
         launch = self._launch(hello.launch)
         hello.member.rack = hello.member.rack or self.rack
+        if hello.archive:
+            launch.begin_archiving(hello.archive)
         worker = launch.add(hello.member, channel)
         worker.clock_offset = hello.clock_offset
         conversation = Conversation(self._leaders.context_of(launch.id), self._batches[hello.launch], launch, worker)
@@ -389,6 +394,10 @@ class Conversation:
                     await calls.unless_pinned_anew(launch, self._worker, call, ask, reading)
                 case api.Leave():
                     await calls.leave(self._context, launch, self._worker, call)
+                case api.CheckArchive():
+                    await calls.check_archive(launch, call)
+                case api.AwaitArchive():
+                    await calls.await_archive(launch, call)
                 case api.MakeRoom():
                     call.still_waiting(StagingError(self._context.room.describe_spilling()))
                     obstacle = await self._context.room.make()

@@ -18,6 +18,8 @@ from shardline.agent.save.room import Folders
 from shardline.agent.server import Agent, claim_host
 from shardline.cli.options import Store
 from shardline.cli.serving import LogFormat, Logs, Metrics, begin_logging, run_server
+from shardline.copying.archive import Archive
+from shardline.protocol.agent_api import ArchiveSettings
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.hosting.network import LOOPBACK
 from shardline.hosting.offices import Offices
@@ -88,7 +90,7 @@ def agent(
         except UnavailableError as error:  # saves and restores work without peers
             logging.warning("This host cannot mirror snapshots or share blocks yet, and will keep trying. %s", error)
     freeing.start()
-    role = Agent(store, token, peer_listener, warm, host, folders, _offices(store, host, peer_ports))
+    role = Agent(store, token, peer_listener, warm, host, folders, _offices(store, host, peer_ports), _open_archive)
     role.rack = rack
 
     async def run() -> None:
@@ -110,6 +112,12 @@ def _offices(store: str, host: str, peer_ports: str) -> Offices | None:
         return listen(f"{LOOPBACK}:0") if is_private or peer_ports == "off" else listen_for_peers(store, peer_ports)
 
     return Offices(open_objects(store), host, listen_for, RunCoordinator)
+
+
+def _open_archive(settings: ArchiveSettings) -> Archive:
+    from shardline.admin.archive import StoreAsArchive  # most agents start sooner without it
+
+    return StoreAsArchive(settings)
 
 
 def _folders(name: str, memory_dir: Path | None, spill_dir: Path | None) -> Folders:

@@ -38,7 +38,7 @@ from shardline.format.records import (
 from shardline.format.timeline import pack_timeline
 from shardline.limits import RETRY_SECONDS
 from shardline.protocol import coordinator_api as api
-from shardline.protocol import copy_api, operator_api
+from shardline.protocol import archive_api, copy_api, operator_api
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
 from shardline.rpc.connection import Connection
 from shardline.runtime import clock
@@ -61,7 +61,7 @@ _OfOperator = (
 
 _OfCopy = copy_api.GetHistory | copy_api.LocateManifest | copy_api.ToTarget
 
-JobRequest = _OfLaunch | _OfManifest | _Listing | _OfCopy
+JobRequest = _OfLaunch | _OfManifest | _Listing | _OfCopy | archive_api.Request
 Request = JobRequest | _OfOperator
 
 PIN_SECONDS = 600.0
@@ -121,6 +121,8 @@ class Handlers(abc.ABC):
     async def serve(self, request: Request) -> Message:
         if isinstance(request, _OfLaunch):
             return await self._serve_launch(request)
+        if isinstance(request, archive_api.Request):
+            return await self._launch_state(request.launch).archiving.serve(request)
         if isinstance(request, _OfManifest):
             try:
                 return await self._read_manifest(request)

@@ -31,8 +31,6 @@ from shardline.runtime.tasks import cancel_all
 from shardline.tiers.interface import Tier
 from shardline.tiers.manifests import read_manifest, write_manifest
 
-TARGET_TOKEN_VARIABLE = "SHARDLINE_TARGET_TOKEN"
-"""The token of the store that is copied or archived to, if that has servers. By default it is `SHARDLINE_TOKEN`."""
 _LAST_NOTE_SECONDS = 3.0
 
 

@@ -1,5 +1,7 @@
 """Opens a folder or a bucket, and makes sure that it is a store before anything is written to it."""
 
+from collections.abc import Mapping
+
 import msgspec
 
 from shardline.errors import InvalidInputError, NotFoundError, StorageError, VersionError
@@ -20,13 +22,13 @@ class _Marker(msgspec.Struct):
     id: str
 
 
-def open_objects(address: str, patience_seconds: float = PATIENCE_SECONDS) -> Objects:
-    """`address` is canonical. This touches nothing yet."""
+def open_objects(address: str, patience_seconds: float = PATIENCE_SECONDS, variables: Mapping[str, str] | None = None) -> Objects:
+    """`address` is canonical, and `variables` go before this process's own. This touches nothing yet."""
     if is_folder(address):
         return Patient(Folder(address), patience_seconds)
     from shardline.objects.bucket import Bucket  # obstore takes time to load
 
-    return Patient(Bucket(address), patience_seconds)
+    return Patient(Bucket(address, variables or {}), patience_seconds)
 
 
 async def find_store(objects: Objects) -> str:

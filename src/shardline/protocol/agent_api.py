@@ -22,11 +22,21 @@ class Proof(Message):
     digest: bytes
 
 
+class ArchiveSettings(msgspec.Struct, frozen=True):
+    store: str
+    every: float
+    overwrite: bool = False
+    token: str = ""
+    variables: dict[str, str] = {}
+    """The worker's variables that give access to a bucket."""
+
+
 class Hello(Message):
     launch: LaunchId
     member: LaunchMember
     clock_offset: float = 0
     """The worker's `monotonic_offset`."""
+    archive: ArchiveSettings | None = None
 
 
 class Greeting(Message):
@@ -166,6 +176,14 @@ class Leave(Ask):
     """After `Closed`, for a folder or a bucket. Answered by `Done` once the storage knows all that it will of that."""
 
 
+class CheckArchive(Ask):
+    pass
+
+
+class AwaitArchive(Ask):
+    """Answered by `Done` once the archive has the latest commit."""
+
+
 class MakeRoom(Ask):
     """The worker is short of memory, so the agent should free that of dead jobs. A `Failure` says what is left."""
 
@@ -217,6 +235,7 @@ class LaunchNews(Message):
     """Why the store does not serve this host, if so."""
     held_back: str = ""
     """As in `LaunchView`."""
+    archive_trouble: str = ""
 
 
 class Fenced(Message):
@@ -305,7 +324,7 @@ class AgentTraffic(Message):
     """By run. Read from a save kept in memory, for peers or for this host."""
 
 
-Question = Join | Resolve | Settle | Read | AskSteps | AskContents | Leave | MakeRoom
+Question = Join | Resolve | Settle | Read | AskSteps | AskContents | Leave | MakeRoom | CheckArchive | AwaitArchive
 FromWorker = (
     GetTraffic
     | Hello

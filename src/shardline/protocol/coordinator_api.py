@@ -206,6 +206,9 @@ class HostStatus(Message):
     """A count of restores and a step. Up to there the host may have refused attempts that it no longer remembers."""
     number: Natural = 0
     """It rises with each status of the agent. One whose call has timed out may still arrive, after later ones."""
+    has_archive: bool = False
+    awaits_archive: bool = False
+    """A worker is closing, so the latest commit should be archived now."""
 
     def __post_init__(self) -> None:
         outcomes = [*self.refusals, *(save.failure.outcome for save in self.saves if save.failure)]
@@ -306,6 +309,22 @@ class Successor(msgspec.Struct, frozen=True):
     """Those that it is reading now."""
 
 
+class ArchiveView(msgspec.Struct, frozen=True):
+    archivist: int
+    """The agent that speaks to the archive's catalog."""
+    latest: int
+    """The serial of the run's latest checkpoint, or 0 unless this launch is the one that writes the run."""
+    archived: int
+    """The serial that was last archived, as far as this leader has heard."""
+    settled: int
+    """That, or one whose try has failed while it was awaited."""
+    is_awaited: bool
+    """A worker is closing or gone, so each commit may be the last."""
+    round: int
+    """The one in which hosts may take segments, or 0."""
+    trouble: str
+
+
 class LaunchView(msgspec.Struct):
     session: int
     """A random id of the leader's `LaunchState`. When it changes, the host must send its status again."""
@@ -347,6 +366,7 @@ class LaunchView(msgspec.Struct):
     """As in the launch's record. The fence spares the snapshots up to this sequence."""
     held_back: str = ""
     """A sentence that names the hosts which hold the launch's snapshots back, if any do."""
+    archive: ArchiveView | None = None
 
 
 class Watched(Message):

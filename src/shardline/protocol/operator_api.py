@@ -37,6 +37,8 @@ ProblemCode = Literal[
     "drain_waits",
     "slow_host",
     "uneven_racks",
+    "archive_failing",
+    "unfinished_copy",
 ]
 """Causes come before their effects. Scripts rely on these names, and docs/operations.md explains each."""
 

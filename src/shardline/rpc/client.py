@@ -20,7 +20,7 @@ from shardline.errors import (
     VersionError,
 )
 from shardline.limits import CONTROL_SECONDS, HEARTBEAT_VALID_SECONDS_MAX, RELAY_SECONDS_MAX, RETRY_SECONDS
-from shardline.protocol import coordinator_api, copy_api, door_api, node_api, operator_api, peer_api
+from shardline.protocol import archive_api, coordinator_api, copy_api, door_api, node_api, operator_api, peer_api
 from shardline.protocol.coordinator_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
 from shardline.protocol.messages import Continue, Failure, Message, Payload, Proceed, Queued, Received
 from shardline.rpc.auth.handshake import greet_server
@@ -47,6 +47,7 @@ _COMPARE_SECONDS = 0.5
 _ROLES = {
     coordinator_api.__name__: "coordinator",
     operator_api.__name__: "coordinator",
+    archive_api.__name__: "coordinator",
     copy_api.__name__: "coordinator",
     door_api.__name__: "door",
     node_api.__name__: "node",

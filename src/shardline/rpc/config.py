@@ -12,6 +12,9 @@ StoreAddress = str | os.PathLike[str]
 Tokens = str | Callable[[], Collection[str]]
 """What a server accepts. An agent of a folder or a bucket has a changing set of job tokens, since each run has one."""
 
+TARGET_TOKEN_VARIABLE = "SHARDLINE_TARGET_TOKEN"
+"""The token of the store that is copied or archived to, if that has servers. By default it is `SHARDLINE_TOKEN`."""
+
 _SCHEME = "shardline://"
 _ADDRESS = re.compile(r"\[?((?:[\w:%-]{1,63}\.){0,16}[\w:%-]{1,63}\.?)\]?:(\d{1,5})", re.ASCII)
 

@@ -49,6 +49,10 @@ def lasting_identity(store: str, token: str) -> object:
     return job_token(token) if has_servers(store) else _variables(store, _PLACE)
 
 
+def access_variables(store: str) -> dict[str, str]:
+    return dict(_variables(store, _ACCESS + _PLACE))
+
+
 def _folder_access(folder: str) -> object:
     """One path can name different folders in two containers, or be read-only in one."""
     with contextlib.suppress(OSError):  # the agent meets the same error, and explains it

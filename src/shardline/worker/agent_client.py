@@ -66,10 +66,11 @@ class _Received(NamedTuple):
 
 class AgentClient:
     def __init__(
-        self, store: str, host: str, token: str, launch: LaunchId, member: LaunchMember, arenas: Stager
+        self, store: str, host: str, token: str, launch: LaunchId, member: LaunchMember, arenas: Stager, archive: api.ArchiveSettings | None = None
     ) -> None:
         self._launch, self._memory = launch, memory_of(store, launch.run)
-        self.protocol = WorkerProtocol(launch, member, self.send, arenas, self._memory)
+        self.protocol = WorkerProtocol(launch, member, self.send, arenas, self._memory, archive)
+        self.run = launch.run
         self.trouble_log = TroubleLog()
         self.lock = threading.RLock()
         """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
@@ -296,6 +297,8 @@ class AgentClient:
                 self.trouble_log.write(outcome, "background commit")
             if trouble := self.protocol.unheard_trouble(message):
                 log.warning("%s A lost host would cost the steps since the last one that is held.", trouble)
+            if trouble := self.protocol.unheard_of_archive(message):
+                log.warning("%s", trouble)
         with self.lock:
             if isinstance(message, api.Greeting):
                 self.protocol.no_agent = ""

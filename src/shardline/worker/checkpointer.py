@@ -39,6 +39,7 @@ from shardline.rpc.host_token import host_token
 from shardline.rpc.racks import named_rack, slurm_switch
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.alone import LoneClient
+from shardline.worker.archiving import await_archive, check_archive, settings_of
 from shardline.worker.choosing import Asked, Chooser, until_it_stands
 from shardline.worker.continuity import InvalidSaveError
 from shardline.worker.copy_thread import CopyThread
@@ -136,6 +137,8 @@ class Checkpointer:
         `keep_every` are off at 0. The run remembers all four, so one that is left out keeps its last value.
     commit_every: how often the store commits a snapshot while nothing fails.
     mirror: whether each host's part of a snapshot is copied to a second host. That takes twice the memory.
+    archive: a second store, to which the hosts copy a commit in the background, and the job's last one.
+    archive_every: the least time between two such copies.
     may_differ: glob patterns for the tensors of which one rank's copy will do. Other copies that differ fail the save.
     stall_limit: a save fails if converting the state and copying it to shared memory take longer than this.
     save_deadline: the store aborts a save that is not complete this long after the call.
@@ -168,6 +171,10 @@ class Checkpointer:
         keep_daily: int | None = None,
         commit_every: float = 1200,
         mirror: bool = True,
+        # With this, the run outlives the loss of its store. It is off because it needs a second one. Turn it on if the
+        # first is scratch space, or in one building. See journal/copies-and-archives.md.
+        archive: StoreAddress | None = None,
+        archive_every: float = 3600,
         # This saves one rank's copy of tensors whose copies differ. It is off because such copies usually mean a wrong
         # sharding, which would lose data. Name only tensors for which any copy will do. Its gain was not measured. See
         # journal/comparing-copies.md.
@@ -196,6 +203,8 @@ class Checkpointer:
         member.commit_every, member.mirror = _seconds("commit_every", commit_every), bool(mirror)
         member.save_deadline, member.rack, member.switch = self._save_deadline, named_rack(rack), slurm_switch()
         self._may_differ = patterns = Patterns("may_differ", may_differ)
+        every = 0.0 if archive_every == 0 else _seconds("archive_every", archive_every)
+        self._archive = None if archive is None or read_only else settings_of(archive, store, every, member.overwrite)
         token = host_token(store)
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
         self._copy_thread = CopyThread()
@@ -217,7 +226,7 @@ class Checkpointer:
         self._hosts_its_store = not has_servers(store)
         self._pid = os.getpid()
         place = store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager
-        self._link = AgentClient(*place)
+        self._link = AgentClient(*place, self._archive)
         try:
             try:
                 self._join()
@@ -227,6 +236,8 @@ class Checkpointer:
                 self._link.close()
                 self._link = LoneClient(*place, self.choice_of_rank_0)
                 self._join()
+            if self._archive:
+                check_archive(self._link, self._archive, timeout)
         except BaseException:
             self.close()
             raise
@@ -377,6 +388,8 @@ class Checkpointer:
         snapshot is not committed and the program has not read its `status`. If some ranks stopped before the last
         snapshot, this only logs a warning, since the snapshot before it is committed instead. Python ignores an error
         under `atexit`, so there the process is made to exit with 1.
+
+        With an `archive`, it then waits up to `save_deadline` for that to have the last commit, and otherwise warns.
 
         If the program is leaving with an exception other than `sys.exit(0)`, this waits only for a local copy, so that
         the job can restart, and the agent finishes the upload. But a save made after the exception is waited for.
@@ -661,6 +674,8 @@ class Checkpointer:
         self._wait_within_deadline(snapshots=True)
         if closing := self._link.locked(lambda: None if self._ending else self._protocol.begin_closing()):
             closing._until_over(self._save_deadline + _OUTCOME_SECONDS)
+        if self._archive and self.last_commit and not self._ending:
+            await_archive(self._link, self._archive, self._save_deadline)
 
     def _finish(self, leaving: BaseException | None) -> None:
         if is_crash(leaving, self._called_at):

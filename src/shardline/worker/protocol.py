@@ -35,9 +35,10 @@ _COMMITS_REMEMBERED = 10_000
 
 class WorkerProtocol:
     def __init__(
-        self, launch: LaunchId, member: LaunchMember, send: Send, arenas: Arenas, memory: ProcessMemory | None = None
+        self, launch: LaunchId, member: LaunchMember, send: Send, arenas: Arenas, memory: ProcessMemory | None = None, archive: api.ArchiveSettings | None = None
     ) -> None:
         self.member = member
+        self.archive = archive
         self.fenced = ""
         """Why the launch can commit nothing more, once the agent has said so."""
         self.no_agent = ""
@@ -156,6 +157,9 @@ class WorkerProtocol:
         """Return what `news` says of hosts that hold snapshots back, unless this rank has heard that last."""
         return news.held_back if news.held_back != self._news.held_back else ""
 
+    def unheard_of_archive(self, news: api.LaunchNews) -> str:
+        return news.archive_trouble if news.archive_trouble != self._news.archive_trouble else ""
+
     def hear(self, news: api.News, wall_time: float) -> None:
         match news:
             case api.NoRoom(reason):
@@ -216,7 +220,7 @@ class WorkerProtocol:
 
     def repeat(self) -> None:
         """Tell a new agent all that its predecessor was told."""
-        self._send(api.Hello(self._launch, self.member, clock.monotonic_offset()), None)
+        self._send(api.Hello(self._launch, self.member, clock.monotonic_offset(), self.archive), None)
         for flight in self.flights.all():
             if flight.staged:
                 flight.is_sent, (staged, arena) = True, flight.staged

@@ -7,6 +7,7 @@ from collections.abc import Mapping
 import msgspec
 
 from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.archiving import Archiving
 from shardline.coordinator.launch.choice import is_passed_by
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.mirroring import describe_laggards
@@ -66,6 +67,7 @@ class LaunchState:
         self._membership = Membership()
         self.saves = Saves(launch, self._membership, context, self._has_news.set)
         self.saves.ledger.meanwhile = self._keep_holding_snapshots
+        self.archiving = Archiving(self.saves.ledger, self._membership, context.records, self._has_news.set)
         self._owner_assignments: dict[tuple[int, int], OwnerAssignment] = {}
         self._background = TaskScope()
         self._restores = Restores(self.saves, launches, lambda: context.records.fence.hindrance())
@@ -134,6 +136,7 @@ class LaunchState:
             if is_first and any(member.epoch for member in members):
                 self.saves.intake.note_newly_heard(host_status, now)
             status_reply.unknown_layouts = self.saves.intake.hear(host_status)
+        self.archiving.hear(host_status)
         if host_status.restores:
             self._restores.hear(host_status)
             self._workers_heard = clock.now()
@@ -292,7 +295,9 @@ class LaunchState:
     def _is_idle(self) -> bool:
         launch = self._launch
         is_saving = any(not each.is_snapshot or each.committing for each in self.saves.ledger.live.values())
-        if is_saving or (launch and (launch.pins or launch.open)):
+        archive = self._view.archive
+        is_archiving = archive and archive.archivist and archive.latest not in (0, archive.settled)
+        if is_saving or is_archiving or (launch and (launch.pins or launch.open)):
             return False
         is_given_up = self.has_vanished and not self.saves.missing.may_yet_hear_of_a_save(
             self._agents_heard, clock.now()
@@ -334,4 +339,5 @@ class LaunchState:
             roster=launch.roster,
             hindrance=self._records.fence.hindrance() or self._restores.hindrance,
             adopted=launch.adopted,
+            archive=self.archiving.look(clock.now()),
         )

@@ -62,7 +62,7 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
         run.abandoned += [each.serial for each in run.checkpoints if each.step > checkpoint.step]
         intent = rules.Intent(retention=RetentionChange(**msgspec.structs.asdict(offer.history.retention)))
     rules.add_checkpoint(run, checkpoint, intent)
-    run.history = offer.history.id
+    run.history, run.is_archive = offer.history.id, offer.purpose != "copy"
 
 
 def abort(run: Run, serial: int) -> None:

@@ -33,6 +33,7 @@ from shardline.format.records import (
     Turn,
     Unsaved,
     Want,
+    abridge,
     describer_of,
 )
 from shardline.format.resuming import STALE_COMMITS, why_not_continuing
@@ -251,7 +252,8 @@ def add_checkpoint(run: Run, checkpoint: Checkpoint, intent: Intent) -> tuple[st
         checkpoint = msgspec.structs.replace(checkpoint, is_redone=True)
     _note_turn(run, Turn(checkpoint.serial))
     run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
-    run.history = history
+    # A job that goes on in an archive parts from the run that was archived there, which must not replace its steps.
+    run.history, run.is_archive = checkpoint.identity if run.is_archive else history, False
     if not intent.is_import:
         warnings += retention.adopt(run, intent.retention)
         warnings += _keep_if_periodic(run, step)
@@ -361,6 +363,11 @@ def abort_save(run: Run, token: str, outcome: SaveOutcome) -> None:
 def set_ended(run: Run, token: str, has_ended: bool, unsaved: Unsaved | None = None) -> None:
     if launch := find_launch(run, token):
         launch.has_ended, launch.unsaved = has_ended, unsaved
+
+
+def note_archive(run: Run, token: str, trouble: str) -> None:
+    for launch in run.launches:
+        launch.archive_trouble = abridge(trouble) if launch.token == token else ""
 
 
 def has_left_unsaved(run: Run, launch: Launch) -> bool:

@@ -12,7 +12,7 @@ from shardline.coordinator.records import retention, rules
 from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.run import roll_call
 from shardline.coordinator.run.records import LogRecords
-from shardline.coordinator.status import hosts
+from shardline.coordinator.status import copies, hosts
 from shardline.coordinator.status.activity import Activity, describe_checkpoint
 from shardline.errors import DataLossError, NotFoundError, RefusedError, UnavailableError
 from shardline.format.records import Checkpoint, Launch, Run, SaveId
@@ -52,6 +52,7 @@ class RunHandlers(handlers.Handlers):
                 saves, pins, runs = self._activity.saves(), self._activity.pins(), self._activity.runs()
                 no_repair = operator_api.RepairInfo(0, 0, 0, None)
                 writes, warnings = self._records.writes, list(hosts.warnings(self._launch_states))
+                warnings += copies.warnings(self._records.runs)
                 return operator_api.Status("", [], writes, saves, pins, no_repair, [], [], [], warnings, runs)
             case operator_api.Flush(run) if not self._records.is_leader:
                 await self._confirm()

@@ -7,7 +7,7 @@ from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.nodes.context import NodeContext
 from shardline.coordinator.nodes.health import NodeHealth, NodeState, count_domains
 from shardline.coordinator.records.store import Records
-from shardline.coordinator.status import hosts, problems
+from shardline.coordinator.status import copies, hosts, problems
 from shardline.coordinator.status.activity import Activity
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.limits import MIB, RESERVED_BYTES
@@ -64,6 +64,7 @@ class Overview(Activity):
             sick.append(self._describe_unissued(holders))
         sick += self._large_records()
         sick += hosts.warnings(self._launch_states)
+        sick += copies.warnings(self._records.runs)
         sick += map(problems.drain_waits, self._repair.drain_blocked_by())
         sick += voters.why_drains_wait(self._records.store)
         reports = (node.node_report for node, _ in health if node.node_report)

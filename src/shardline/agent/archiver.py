@@ -1,0 +1,241 @@
+"""A host's part in its launch's archive. It reads only committed checkpoints, so it needs no arena.
+
+The agent that the leader names as the archivist decides when to copy, pins the checkpoint, and speaks to the archive's
+catalog. Every agent takes segments from the leader, and copies them itself.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Callable, Coroutine
+from functools import partial
+from typing import Any
+
+from shardline.agent.context import AgentContext
+from shardline.copying.archive import Insisting
+from shardline.copying.checkpoint import CheckpointCopy, End
+from shardline.copying.segments import SegmentCopier
+from shardline.errors import InvalidInputError, ShardlineError
+from shardline.format.records import Checkpoint
+from shardline.protocol import archive_api as api
+from shardline.protocol.agent_api import ArchiveSettings
+from shardline.protocol.coordinator_api import ArchiveView, LaunchId, NodeSet
+from shardline.protocol.copy_api import Copied, GetHistory, History, Purpose
+from shardline.protocol.messages import Done, as_shardline_error
+from shardline.rpc.agentless import while_pinned
+from shardline.runtime import clock
+from shardline.runtime.tasks import Notifier, TaskScope, run_all, wait_for_event
+
+log = logging.getLogger(__name__)
+
+_LANES = 2
+"""How many segments a host copies at once. More would take more of its link and of the first store from the job."""
+_LEADER_SECONDS = 30.0
+_LOOK_SECONDS = 1.0
+_NOTE_SECONDS = 5.0
+_SILENCE_SECONDS = 45.0
+"""A try ends if the archive has not answered for this long. A mount that hangs raises nothing."""
+_PAUSE_SECONDS = 30.0
+_SLOW_SECONDS_MIN = 600.0
+_STAY_SECONDS = 120.0
+"""How long a host whose workers have gone waits for the copy of their last commit to begin, or to go on."""
+
+
+class Archiver:
+    def __init__(self, launch: LaunchId, agent: int, settings: ArchiveSettings, context: AgentContext) -> None:
+        self.settings = settings
+        self.is_awaited = False
+        """Whether a worker of this host waits in `close`."""
+        self._launch, self._agent, self._tier = launch, agent, context.tier
+        self._leader = Insisting(context.leader, _LEADER_SECONDS)
+        self._open = partial(context.open_archive, settings)
+        self._view: ArchiveView | None = None
+        self._is_fenced = False
+        self._archived = self._settled = self._helped_round = 0
+        self._due_at = self._busy_at = -math.inf
+        self._job: CheckpointCopy | None = None
+        self._trying: asyncio.Task[int] | None = None
+        self._helping: asyncio.Task[Any] | None = None
+        self._checking: asyncio.Task[None] | None = None
+        self._changed, self._background = Notifier(), TaskScope()
+        self._leading = self._background.keep_running(self._lead)
+
+    @property
+    def has_latest(self) -> bool:
+        """Whether the archive lacks nothing of this launch. After a fence, it follows the newer job."""
+        return self._is_fenced or (self._view is not None and self._view.latest in (0, self._archived))
+
+    @property
+    def is_settled(self) -> bool:
+        return self.has_latest or (self._view is not None and self._view.latest == self._settled)
+
+    def keeps_the_launch(self, workers_left_at: float) -> bool:
+        return not self.is_settled and clock.now() - max(workers_left_at, self._busy_at) < _STAY_SECONDS
+
+    async def check(self) -> None:
+        """Raise unless the archive can be used. A host's workers share one check."""
+        self._checking = self._checking or asyncio.create_task(self._check())
+        await asyncio.shield(self._checking)
+
+    def follow(self, view: ArchiveView | None, is_fenced: bool) -> None:
+        if view and (view.round or not self._view or view.latest != self._view.latest):
+            self._busy_at = clock.now()
+        self._view, self._is_fenced = view, is_fenced
+        if view:
+            self._take_outcome(view.archived, view.settled)
+            is_free = not self._helping or self._helping.done()
+            if view.round not in (0, self._helped_round) and view.archivist != self._agent and is_free:
+                self._helped_round, self._helping = view.round, self._background.spawn(self._help(view.round))
+        self._changed.fire()
+
+    def close(self) -> None:
+        """This waits for nothing, since a thread may hang in the archive's file system."""
+        for task in filter(None, (self._leading, self._trying, self._helping, self._checking)):
+            task.cancel()
+
+    async def _check(self) -> None:
+        request = GetHistory(run := self._launch.run)
+        with contextlib.closing(self._open()) as archive:
+            await archive.prepare()
+            async with archive.connect() as leader:
+                theirs = await leader.call(request, History)
+        if theirs.id and not self.settings.overwrite and theirs.id != (await self._leader.call(request, History)).id:
+            raise InvalidInputError(
+                f"It has run {run!r} at step {theirs.latest}, which this store's run does not continue. To resume from "
+                "there, bring that step here with `shardline copy`. Or choose another archive, or pass "
+                "`overwrite=True`, with which this job's checkpoints replace the archive's."
+            )
+
+    def _take_outcome(self, archived: int, settled: int) -> None:
+        if archived not in (0, self._archived):
+            self._archived, self._due_at = archived, clock.now() + self.settings.every
+        self._settled = settled or self._settled
+
+    def _is_archivist(self) -> bool:
+        """A new leader names nobody until the hosts have called."""
+        return not self._is_fenced and (self._view is None or self._view.archivist in (0, self._agent))
+
+    def _is_due(self) -> bool:
+        if not ((view := self._view) and view.latest and view.archivist == self._agent and not self._is_fenced):
+            return False
+        return not self.has_latest and (clock.now() >= self._due_at or (view.is_awaited and not self.is_settled))
+
+    async def _lead(self) -> None:
+        while True:
+            if await self._changed.until(self._is_due, _LOOK_SECONDS):
+                assert self._view
+                serial, cause = await self._try(self._view.latest)
+                if cause:
+                    self._due_at = clock.now() + _PAUSE_SECONDS
+                if self._is_archivist():
+                    before = self._view
+                    await self._report(serial, cause and f"fails, and is tried again. {cause}")
+                    await self._changed.until(partial(self._has_moved_on, before), _LOOK_SECONDS)
+
+    def _has_moved_on(self, before: ArchiveView | None) -> bool:
+        return self._view != before and not (self._view and self._view.round)
+
+    async def _try(self, latest: int) -> tuple[int, str]:
+        """Return the serial that was tried, and the cause if that has failed."""
+        silent, began, is_slow = f"It has not answered for {_SILENCE_SECONDS:g} s.", clock.now(), False
+        if self._trying and not (await asyncio.wait([self._trying], timeout=_LOOK_SECONDS))[0]:
+            return latest, silent
+        self._job = None
+        self._trying = trying = asyncio.create_task(while_pinned(self._leader, self._launch.run, None, self._copy))
+        while not (await asyncio.wait([trying], timeout=_LOOK_SECONDS))[0]:
+            self._busy_at, job = clock.now(), self._job
+            if not self._is_archivist() or clock.now() - (job.answered_at if job else began) > _SILENCE_SECONDS:
+                trying.cancel()
+                return latest, silent
+            if not is_slow and clock.now() - began > (seconds := max(self.settings.every, _SLOW_SECONDS_MIN)):
+                is_slow = True
+                await self._report(0, f"is too slow. One checkpoint has been taking over {seconds:g} s.")
+        try:
+            return trying.result(), ""
+        except Exception as error:
+            return latest, str(as_shardline_error(error, "agent"))
+
+    async def _report(self, serial: int, news: str) -> None:
+        trouble = news and f"The archive at {self.settings.store} {news}"
+        if trouble:
+            log.warning("Run %r: %s", self._launch.run, trouble)
+        with contextlib.suppress(ShardlineError):  # the next try reports again
+            await self._leader.call(api.ReportArchive(self._launch, self._agent, serial, trouble), Done)
+
+    async def _copy(self, checkpoint: Checkpoint) -> int:
+        with contextlib.closing(self._open()) as archive:
+            async with archive.connect() as target:
+                ends = End(self._leader, self._tier), End(target, archive.tier)
+                self._job = job = CheckpointCopy(*ends, self._launch.run, checkpoint)
+                purpose: Purpose = "overwrite" if self.settings.overwrite else "archive"
+                await job.run(purpose, partial(self._share_out, job), _NOTE_SECONDS)
+        log.info("Run %r has step %d in its archive", self._launch.run, checkpoint.step)
+        return checkpoint.serial
+
+    async def _share_out(self, job: CheckpointCopy) -> None:
+        """Even a copy that lacks nothing has a round, since that shows that the launch is not fenced."""
+        while True:
+            lacking = {number: first for number, first in job.lacking.items() if number not in job.copied}
+            begun = api.Round(clock.new_id() or 1, self.settings.store, job.source_save, job.target_save)
+            await self._leader.call(api.BeginRound(self._launch, self._agent, begun, lacking, job.state.nodes), Done)
+            if await self._follow_round(job, begun.id, len(lacking)):
+                return
+
+    async def _follow_round(self, job: CheckpointCopy, round_id: int, count: int) -> bool:
+        """Return False if the leader has forgotten it. Meanwhile this host takes what the others leave or give back."""
+
+        async def follow() -> None:
+            nonlocal heard, is_known
+            while is_known and heard < count:
+                request = api.FollowRound(self._launch, round_id, job.state.nodes, heard, _LOOK_SECONDS)
+                copied = (await self._leader.call(request, api.RoundNews, _LOOK_SECONDS)).copied
+                is_known, heard = copied is not None, heard + len(copied or ())
+                job.copied |= {number: parts for number, parts in (copied or {}).items() if number not in job.copied}
+            is_over.set()
+
+        async def copy(share: api.Share) -> Copied:
+            parts = await job.copier().copy(share.number, share.first_section)
+            return {share.number: job.copied.setdefault(share.number, parts)}
+
+        async def work(lane: int) -> None:
+            while not is_over.is_set():
+                await self._take_shares(round_id, lane, copy)
+                await wait_for_event(is_over, _LOOK_SECONDS)
+
+        heard, is_known, is_over = 0, True, asyncio.Event()
+        await run_all([follow(), *map(work, range(_LANES))], 1 + _LANES)
+        return is_known
+
+    async def _help(self, round_id: int) -> None:
+        """The archivist copies what fails here. If the archive is at fault, that fails too, and is reported."""
+
+        async def copy(share: api.Share) -> Copied:
+            assert share.round
+            if share.round.archive != self.settings.store:
+                raise InvalidInputError(f"Other ranks name {share.round.archive} as their archive.")
+            nodes, saves = share.nodes or NodeSet({}, 0), (share.round.source, archive.tier, share.round.target)
+            copier = SegmentCopier(self._leader, self._tier.reader, *saves, lambda: nodes)
+            return {share.number: await copier.copy(share.number, share.first_section)}
+
+        async def work(lane: int) -> None:
+            try:
+                await self._take_shares(round_id, lane, copy)
+            except ShardlineError as error:
+                log.warning("This host leaves its share of the archive to the others. %s", error)
+                with contextlib.suppress(ShardlineError):
+                    request = api.TakeShare(self._launch, self._agent, lane, round_id, {}, wants_more=False)
+                    await self._leader.call(request, api.Share)
+
+        with contextlib.closing(self._open()) as archive:
+            await run_all(map(work, range(_LANES)), _LANES)
+
+    async def _take_shares(
+        self, round_id: int, lane: int, copy: Callable[[api.Share], Coroutine[Any, Any, Copied]]
+    ) -> None:
+        copied: Copied = {}
+        while True:
+            request = api.TakeShare(self._launch, self._agent, lane, round_id, copied, wants_more=True)
+            if not (share := await self._leader.call(request, api.Share)).round:
+                return
+            copied = await copy(share)

@@ -1,0 +1,152 @@
+"""The leader's part in a launch's archive. It never calls that store, and no save or snapshot waits for anything here.
+
+It names one agent as the archivist, and deals the segments of that one's copy to the hosts that ask. A new leader needs
+none of this: the archivist begins another round with the segments that it still lacks.
+"""
+
+import logging
+from collections import deque
+from collections.abc import Callable
+from itertools import islice
+from typing import NamedTuple
+
+from shardline.coordinator.launch.ledger import Ledger
+from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.records import rules
+from shardline.coordinator.records.interface import RunRecords
+from shardline.errors import LaunchError
+from shardline.format.records import abridge
+from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS
+from shardline.protocol import archive_api as api
+from shardline.protocol.coordinator_api import ArchiveView, HostStatus, NodeSet
+from shardline.protocol.copy_api import Copied
+from shardline.protocol.messages import Done, Message
+from shardline.runtime import clock
+from shardline.runtime.tasks import Notifier
+
+log = logging.getLogger(__name__)
+
+_SHARE_SECONDS_MIN, _TIMES_SLOWEST = 60.0, 4
+"""A host that answers keeps a segment for this long, or for that many times the longest that any has taken."""
+
+
+class _Lease(NamedTuple):
+    number: int
+    since: float
+
+
+class _Dealing:
+    def __init__(self, request: api.BeginRound) -> None:
+        self.round, self.lacking = request.round, request.lacking
+        self.nodes: NodeSet = request.nodes
+        self.waiting = deque(request.lacking)
+        self.leases: dict[tuple[int, int], _Lease] = {}
+        """By agent and lane."""
+        self.copied: Copied = {}
+        self.slowest_seconds = self.checked_at = 0.0
+
+    def deal(self, request: api.TakeShare, now: float) -> api.Share:
+        for number in request.copied.keys() & self.lacking.keys():
+            self.copied.setdefault(number, request.copied[number])
+        if lease := self.leases.pop(lane := (request.agent, request.lane), None):
+            if lease.number in request.copied:
+                self.slowest_seconds = max(self.slowest_seconds, now - lease.since)
+            else:
+                self.waiting.append(lease.number)
+        while request.wants_more and self.waiting:
+            if (number := self.waiting.popleft()) not in self.copied:
+                self.leases[lane] = _Lease(number, now)
+                return api.Share(self.round, number, self.lacking[number], self.nodes)
+        return api.Share()
+
+
+class Archiving:
+    def __init__(self, ledger: Ledger, membership: Membership, records: RunRecords, wake: Callable[[], None]) -> None:
+        self._wake = wake
+        self._ledger, self._membership, self._records = ledger, membership, records
+        self._agents: dict[int, None] = {}
+        """Those that have an archive, in the order in which they called."""
+        self._archivist = self._archived = self._settled = 0
+        self._is_closing = False
+        self._dealing: _Dealing | None = None
+        self._changed = Notifier()
+
+    def hear(self, host_status: HostStatus) -> None:
+        if host_status.has_archive:
+            self._agents[host_status.agent] = None
+            self._is_closing |= host_status.awaits_archive
+
+    def look(self, now: float) -> ArchiveView | None:
+        if not self._agents:
+            return None
+        if self._is_lost(self._archivist, now):
+            heard = (each for each in self._agents if self._membership.silence(each, now) < CONTROL_SECONDS)
+            self._archivist, self._dealing = next(heard, 0), None
+        run, record = self._ledger.run, self._ledger.record
+        latest = run.checkpoints[-1].serial if run.checkpoints and run.writer_epoch == record.epoch else 0
+        return ArchiveView(
+            self._archivist,
+            latest,
+            self._archived,
+            self._settled,
+            is_awaited=self._is_closing or bool(self._membership.departed),
+            round=self._dealing.round.id if self._dealing else 0,
+            trouble=record.archive_trouble,
+        )
+
+    async def serve(self, request: api.Request) -> Message:
+        dealing = self._dealing
+        match request:
+            case api.BeginRound():
+                # A newer job fences before it opens its own copy, which ends ours. So ours cannot commit after that.
+                await self._records.fence.confirm()
+                self._require_archivist(request.agent)
+                if not (self._dealing and self._dealing.round == request.round):
+                    self._dealing = _Dealing(request)
+            case api.FollowRound(heard=heard):
+                if not (dealing and dealing.round.id == request.round):
+                    return api.RoundNews(None)
+                dealing.nodes = request.nodes
+                self._take_back(dealing, clock.now())
+                await self._changed.until(lambda: len(dealing.copied) == len(dealing.lacking), request.hold_seconds)
+                return api.RoundNews(dict(islice(dealing.copied.items(), heard, None)))
+            case api.TakeShare():
+                if not (dealing and dealing.round.id == request.round):
+                    return api.Share()
+                share = dealing.deal(request, clock.now())
+                self._changed.fire()
+                return share
+            case api.ReportArchive():
+                await self._take_report(request)
+        self._wake()
+        return Done()
+
+    async def _take_report(self, report: api.ReportArchive) -> None:
+        self._require_archivist(report.agent)
+        launch = self._ledger.launch
+        if abridge(report.trouble) != self._ledger.record.archive_trouble:
+            log.warning("Run %r: %s", launch.run, report.trouble or "The archive works again.")
+            await self._records.update(
+                launch.run, lambda run: rules.note_archive(run, launch.token, report.trouble), caller_repeats=True
+            )
+        if report.serial:
+            self._dealing, self._archived = None, self._archived if report.trouble else report.serial
+            if not report.trouble or self._is_closing or self._membership.departed:
+                self._settled = report.serial
+
+    def _take_back(self, dealing: _Dealing, now: float) -> None:
+        if now - dealing.checked_at < CONTROL_SECONDS:
+            return
+        dealing.checked_at, seconds = now, max(_SHARE_SECONDS_MIN, _TIMES_SLOWEST * dealing.slowest_seconds)
+        for (agent, lane), lease in list(dealing.leases.items()):
+            if agent != self._archivist and (now - lease.since > seconds or self._is_lost(agent, now)):
+                dealing.waiting.append(dealing.leases.pop((agent, lane)).number)
+
+    def _is_lost(self, agent: int, now: float) -> bool:
+        return self._membership.silence(agent, now) > LOST_HOST_SECONDS
+
+    def _require_archivist(self, agent: int) -> None:
+        if reason := rules.why_fenced(self._ledger.run, self._ledger.record):
+            raise LaunchError(reason)
+        if agent != self._archivist:
+            raise LaunchError("Another host has taken the archive over.")

@@ -1,0 +1,20 @@
+"""What operators are told of archives that fail, and of copies that nobody has finished."""
+
+from collections.abc import Iterator, Mapping
+
+from shardline.format.records import Run
+from shardline.protocol.operator_api import Problem
+
+
+def warnings(runs: Mapping[str, Run]) -> Iterator[Problem]:
+    for name, run in sorted(runs.items()):
+        for launch in run.launches:
+            if launch.archive_trouble and launch.epoch == run.writer_epoch:
+                remedy = "Mend the archive. If the job has ended, `shardline copy` archives its last commit."
+                yield Problem("archive_failing", f"Run {name!r}: {launch.archive_trouble}", remedy)
+        if steps := ", ".join(str(each.step) for each in run.arrivals):
+            yield Problem(
+                "unfinished_copy",
+                f"Run {name!r} has an unfinished copy of step {steps}, which takes space.",
+                "Unless it is still running, run that `shardline copy` again.",
+            )

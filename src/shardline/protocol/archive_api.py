@@ -1,0 +1,76 @@
+"""How the hosts of a launch share the copy of a checkpoint to their archive. The leader only passes the work on."""
+
+import msgspec
+
+from shardline.format.records import Natural, SaveId
+from shardline.protocol.coordinator_api import LaunchId, NodeSet, Seconds
+from shardline.protocol.copy_api import Copied
+from shardline.protocol.messages import Message
+
+
+class Round(msgspec.Struct, frozen=True):
+    """One try at a copy under one leader."""
+
+    id: int
+    archive: str
+    source: SaveId
+    target: SaveId
+
+
+class BeginRound(Message):
+    """From the archivist, once the copy is open in the archive. Answered by `Done`, unless the launch is fenced."""
+
+    launch: LaunchId
+    agent: int
+    round: Round
+    lacking: dict[Natural, Natural]
+    """By number, the first section of each segment to copy."""
+    nodes: NodeSet
+
+
+class FollowRound(Message):
+    """From the archivist. Answered by `RoundNews`, once there is any or after `hold_seconds`."""
+
+    launch: LaunchId
+    round: int
+    nodes: NodeSet
+    heard: Natural
+    """How many copied segments it has been told of."""
+    hold_seconds: Seconds
+
+
+class RoundNews(Message):
+    copied: Copied | None
+    """None if the leader does not know the round."""
+
+
+class TakeShare(Message):
+    """Answered by `Share`. A lane that asks gives its last segment back, unless that is in `copied`."""
+
+    launch: LaunchId
+    agent: int
+    lane: int
+    round: int
+    copied: Copied
+    wants_more: bool
+
+
+class Share(Message):
+    round: Round | None = None
+    """None if no segment is left to take."""
+    number: int = 0
+    first_section: int = 0
+    nodes: NodeSet | None = None
+
+
+class ReportArchive(Message):
+    """From the archivist. Answered by `Done`."""
+
+    launch: LaunchId
+    agent: int
+    serial: int
+    """The checkpoint whose try has ended, or 0 if the try goes on."""
+    trouble: str
+
+
+Request = BeginRound | FollowRound | TakeShare | ReportArchive

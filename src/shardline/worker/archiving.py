@@ -1,0 +1,42 @@
+"""A worker's part in its archive: it tells the agent where that is, and waits for it as it starts and as it closes."""
+
+import os
+from functools import partial
+
+from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
+from shardline.objects.address import has_servers
+from shardline.protocol import agent_api as api
+from shardline.protocol.messages import Done
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.config import TARGET_TOKEN_VARIABLE, StoreAddress, check_store, token_from_environment
+from shardline.rpc.host_token import access_variables
+from shardline.worker.agent_client import AgentClient
+from shardline.worker.logs import log
+
+
+def settings_of(archive: StoreAddress, store: str, every: float, overwrite: bool) -> api.ArchiveSettings:
+    """The agent may be older than this job, or a service, so it is given the worker's credentials."""
+    if (address := check_store(archive)) == store:
+        raise InvalidInputError(f"{store} is both the store and the archive. Name another archive, or none.")
+    token = job_token(os.environ.get(TARGET_TOKEN_VARIABLE) or token_from_environment()) if has_servers(address) else ""
+    return api.ArchiveSettings(address, every, overwrite, token, access_variables(address))
+
+
+def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> None:
+    try:
+        link.ask_for(api.CheckArchive, Done, timeout)
+    except ShardlineError as error:
+        raise type(error)(f"The archive at {settings.store} cannot be used. {error}") from None
+
+
+def await_archive(link: AgentClient, settings: api.ArchiveSettings, seconds: float) -> None:
+    """The commit is safe in the first store, so this only warns."""
+    try:
+        link.ask_for(api.AwaitArchive, Done, seconds)
+    except ShardlineError as error:
+        log.warning(
+            "The job ends before its last commit is in the archive. %s `shardline copy %s --to %s` finishes that.",
+            error,
+            link.run,
+            settings.store,
+        )
