@@ -11,6 +11,7 @@ from history import planted
 from history.planted import Bug
 
 from simulation import planted_voters
+from simulation.crash_loops import CRASH_LOOP
 from simulation.drills import DRILLS_AFTER_A_STORM, DRILLS_WITH_LATE_HOSTS
 from simulation.serverless import planted as serverless
 from simulation.serverless.scenario import NO_SERVERS
@@ -121,12 +122,33 @@ _SNAPSHOT_BUGS = {
     ),
 }
 """These are hunted only among seeds that have snapshots and end with drills."""
-BUGS |= _SNAPSHOT_BUGS | planted_voters.BUGS | serverless.BUGS
+_BUGS_FROM_MEMORY = {
+    "two-steps-from-memory": planted.BUGS["two-steps-from-memory"]._replace(breaks="one step"),
+    "early-return": Bug(
+        "assert",
+        "coordinator/records/rules.py",
+        {"is_tentative=held is not None": 'is_tentative=held is not None and pin.want == "held"'},
+    ),
+    "nothing-adopted": Bug(
+        "assert", "coordinator/records/rules.py", {"parent.adopted, parent.failures = sequence, []": "pass"}
+    ),
+    "adopted-outlasts-a-newer-commit": Bug(
+        "stale restore|memory given back|fifth promise",
+        "coordinator/records/rules.py",
+        {"if seniority(each) < seniority(launch) or (each is launch": "if (each is launch"},
+    ),
+}
+_CASES = {
+    "early-return": "test_from_memory.py::test_by_default_no_rank_returns_a_step_whose_commit_fails_for_good",
+    "nothing-adopted": "test_from_memory.py::test_a_second_crash_finds_the_adopted_snapshot_again",
+}
+"""Crash loops find these too, but only after 50 to 100 seeds."""
+BUGS |= _BUGS_FROM_MEMORY | _SNAPSHOT_BUGS | planted_voters.BUGS | serverless.BUGS
 _AFTERMATHS = dict.fromkeys(_SNAPSHOT_BUGS, DRILLS_AFTER_A_STORM) | planted_voters.AFTERMATHS
-_AFTERMATHS |= dict.fromkeys(serverless.BUGS, NO_SERVERS)
+_AFTERMATHS |= dict.fromkeys(serverless.BUGS, NO_SERVERS) | dict.fromkeys(_BUGS_FROM_MEMORY, CRASH_LOOP)
 # In the usual drills, the old hosts find a new leader as soon as the restart does.
 _AFTERMATHS["new-leader-awaits-no-hosts"] = DRILLS_WITH_LATE_HOSTS
-_CASES = planted_voters.CASES | serverless.CASES
+_CASES |= planted_voters.CASES | serverless.CASES
 _CASES["mirror-not-checked-on-arrival"] = "test_damaged_mirrors.py"  # Random seeds take ten minutes.
 _TESTS = Path(__file__).parents[1]
 
