@@ -184,6 +184,7 @@ class Archiver:
 
     async def _follow_round(self, job: CheckpointCopy, round_id: int, count: int) -> bool:
         """Return False if the leader has forgotten it. Meanwhile this host takes what the others leave or give back."""
+        heard, is_known, is_over = 0, True, asyncio.Event()
 
         async def follow() -> None:
             nonlocal heard, is_known
@@ -203,7 +204,6 @@ class Archiver:
                 await self._take_shares(round_id, lane, copy)
                 await wait_for_event(is_over, _LOOK_SECONDS)
 
-        heard, is_known, is_over = 0, True, asyncio.Event()
         await run_all([follow(), *map(work, range(_LANES))], 1 + _LANES)
         return is_known
 

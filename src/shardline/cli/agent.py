@@ -19,12 +19,12 @@ from shardline.agent.server import Agent, claim_host
 from shardline.cli.options import Store
 from shardline.cli.serving import LogFormat, Logs, Metrics, begin_logging, run_server
 from shardline.copying.archive import Archive
-from shardline.protocol.agent_api import ArchiveSettings
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.hosting.network import LOOPBACK
 from shardline.hosting.offices import Offices
 from shardline.objects.address import has_servers
 from shardline.objects.opening import open_objects
+from shardline.protocol.agent_api import ArchiveSettings
 from shardline.rpc.config import check_store
 from shardline.rpc.host_address import folder_name
 from shardline.rpc.host_token import host_token

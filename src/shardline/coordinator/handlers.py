@@ -37,8 +37,8 @@ from shardline.format.records import (
 )
 from shardline.format.timeline import pack_timeline
 from shardline.limits import RETRY_SECONDS
-from shardline.protocol import coordinator_api as api
 from shardline.protocol import archive_api, copy_api, operator_api
+from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
 from shardline.rpc.connection import Connection
 from shardline.runtime import clock

@@ -9,7 +9,7 @@ import os
 import re
 import threading
 import weakref
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from datetime import timedelta
 from http.client import HTTPException
 from itertools import starmap
@@ -62,7 +62,7 @@ _PASSING = re.compile("<Code>(RequestTimeout|IncompleteBody|OperationTimedOut|No
 
 
 class Bucket:
-    def __init__(self, address: str) -> None:
+    def __init__(self, address: str, variables: Mapping[str, str] | None = None) -> None:
         self.address = address
         scheme, _, rest = address.partition("://")
         bucket, _, prefix = rest.partition("/")
@@ -75,10 +75,11 @@ class Bucket:
         config: Any = {"unsigned_payload": True} if scheme == "s3" and "AWS_UNSIGNED_PAYLOAD" not in os.environ else {}
         client: Any = {"allow_http": True, "timeout": _REQUEST_TIME}
         try:
+            given = _as_config(url, variables or {})
             # `Patient` tries again, but it could only begin a whole upload anew. So obstore repeats the parts of those.
-            self._uploads = from_url(url, config=config, client_options=client, retry_config=_PART_RETRIES)
+            self._uploads = from_url(url, config=config | given, client_options=client, retry_config=_PART_RETRIES)
             client |= {"read_timeout": _SILENCE}
-            self._store = from_url(url, client_options=client, retry_config={"max_retries": 0})
+            self._store = from_url(url, config=given, client_options=client, retry_config={"max_retries": 0})
         except (exceptions.BaseError, ValueError) as error:
             raise InvalidInputError(f"The settings for {address} are incomplete or wrong: {_gist(error)}") from error
 
@@ -267,3 +268,17 @@ def _gist(error: Exception) -> str:
 
 def _last_part(path: str) -> str:
     return path.rstrip("/").rpartition("/")[2]
+
+
+def _as_config(url: str, variables: Mapping[str, str]) -> Any:
+    """obstore passes over a variable that it does not know, or that repeats another, but refuses it as an argument."""
+    config: Any = {}
+    for name, value in variables.items():
+        if os.environ.get(name) != value:
+            try:
+                from_url(url, config=config | {name.lower(): value})
+            except exceptions.BaseError as error:
+                if isinstance(error, exceptions.UnknownConfigurationKeyError) or "Duplicate key" in str(error):
+                    continue
+            config[name.lower()] = value
+    return config

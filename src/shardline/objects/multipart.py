@@ -6,7 +6,7 @@ obstore has no call for this. But it signs any URL that is given as its endpoint
 import urllib.error
 import urllib.request
 from datetime import timedelta
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 from urllib.parse import quote, urlencode
 from xml.etree import ElementTree
 
@@ -41,7 +41,8 @@ def _ask(store: S3Store, method: Literal["GET", "DELETE"], key: str, query: dict
     root = obstore.sign(store, "GET", "x", _VALID).partition("?")[0].removesuffix("x")
     # obstore appends an object's name. That becomes the value of a parameter beginning with "x-", which S3 ignores.
     url = f"{root}{quote(key)}?{urlencode(query, quote_via=quote)}&x-name="
-    aimed = S3Store(store.config["bucket"], aws_endpoint_url_s3=url, virtual_hosted_style_request=True)
+    given: Any = {name: value for name, value in store.config.items() if "endpoint" not in name}
+    aimed = S3Store(config=given, aws_endpoint_url_s3=url, virtual_hosted_style_request=True)
     request = urllib.request.Request(obstore.sign(aimed, method, "x", _VALID), method=method)
     with urllib.request.urlopen(request, timeout=_SILENCE_SECONDS) as answer:
         return bytes(answer.read())

@@ -22,13 +22,15 @@ class _Marker(msgspec.Struct):
     id: str
 
 
-def open_objects(address: str, patience_seconds: float = PATIENCE_SECONDS, variables: Mapping[str, str] | None = None) -> Objects:
+def open_objects(
+    address: str, patience_seconds: float = PATIENCE_SECONDS, variables: Mapping[str, str] | None = None
+) -> Objects:
     """`address` is canonical, and `variables` go before this process's own. This touches nothing yet."""
     if is_folder(address):
         return Patient(Folder(address), patience_seconds)
     from shardline.objects.bucket import Bucket  # obstore takes time to load
 
-    return Patient(Bucket(address, variables or {}), patience_seconds)
+    return Patient(Bucket(address, variables), patience_seconds)
 
 
 async def find_store(objects: Objects) -> str:

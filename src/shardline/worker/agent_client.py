@@ -66,7 +66,14 @@ class _Received(NamedTuple):
 
 class AgentClient:
     def __init__(
-        self, store: str, host: str, token: str, launch: LaunchId, member: LaunchMember, arenas: Stager, archive: api.ArchiveSettings | None = None
+        self,
+        store: str,
+        host: str,
+        token: str,
+        launch: LaunchId,
+        member: LaunchMember,
+        arenas: Stager,
+        archive: api.ArchiveSettings | None = None,
     ) -> None:
         self._launch, self._memory = launch, memory_of(store, launch.run)
         self.protocol = WorkerProtocol(launch, member, self.send, arenas, self._memory, archive)

@@ -1,9 +1,8 @@
 """A worker's part in its archive: it tells the agent where that is, and waits for it as it starts and as it closes."""
 
 import os
-from functools import partial
 
-from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
+from shardline.errors import InvalidInputError, ShardlineError
 from shardline.objects.address import has_servers
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done

@@ -35,7 +35,13 @@ _COMMITS_REMEMBERED = 10_000
 
 class WorkerProtocol:
     def __init__(
-        self, launch: LaunchId, member: LaunchMember, send: Send, arenas: Arenas, memory: ProcessMemory | None = None, archive: api.ArchiveSettings | None = None
+        self,
+        launch: LaunchId,
+        member: LaunchMember,
+        send: Send,
+        arenas: Arenas,
+        memory: ProcessMemory | None = None,
+        archive: api.ArchiveSettings | None = None,
     ) -> None:
         self.member = member
         self.archive = archive

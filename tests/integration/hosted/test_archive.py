@@ -1,0 +1,60 @@
+"""`archive=` on real processes. tests/simulation/cases/test_archives.py has the faults that take time."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from harness import eventually, tensor_of
+
+from integration.save.test_snapshots import snapshot
+from shardline import Admin
+from shardline.errors import AuthenticationError, InvalidInputError
+
+
+def steps_in(store, run="run"):
+    return [each.step for each in Admin(store).checkpoints(run)]
+
+
+def test_a_job_goes_on_from_its_archive_once_its_store_is_lost(folder, healthy, monkeypatch):
+    monkeypatch.setenv("SHARDLINE_TARGET_TOKEN", healthy.token)
+    with folder.launch(run := "archived", 2, archive=healthy.store) as job:
+        job.commit(1)
+        eventually(lambda: steps_in(healthy.store, run) == [1])
+        job.commit(2)
+        assert snapshot(job, 3) == {"held"}
+    assert steps_in(healthy.store, run) == [1, 3]
+    folder.stop_agents()
+    shutil.rmtree(folder.store)
+    with pytest.raises(InvalidInputError, match="at step 3, which this store's run does not continue"):
+        folder.launch(run, 1, hosts=1, archive=healthy.store)
+    healthy.assert_restores(run, 3)
+
+    Admin(healthy.store).copy(run, to=folder.store)
+    with folder.launch(run, 1, hosts=1, archive=healthy.store) as job:
+        assert job.restore_tensor(tensor_of(3))[0] == 3
+        job.commit(4)
+    assert steps_in(healthy.store, run) == [1, 3, 4]
+
+
+def test_an_older_agent_uses_the_worker_s_key(healthy, bucket, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("AWS_SECRET_ACCESS_KEY", "wrong-secret")
+        with pytest.raises(AuthenticationError, match=r"The archive at s3://.* cannot be used"):
+            healthy.launch(run := "keys", 1, hosts=1, site="keys", archive=bucket)
+    with healthy.launch(run, 1, hosts=1, site="keys", archive=bucket, archive_every=0, keep_last=2) as job:
+        for step in 1, 2, 3:
+            job.commit(step)
+            eventually(lambda step=step: step in steps_in(bucket, run))
+    assert steps_in(bucket, run) == [2, 3] and not Admin(bucket).verify(run).damaged
+
+
+def test_an_archive_that_has_gone_is_said_and_holds_nothing_up(folder, tmp_path, caplog):
+    with pytest.raises(InvalidInputError, match="both the store and the archive"):
+        folder.launch("run", 1, archive=Path(folder.store))
+    with folder.launch("run", 2, archive=(archive := tmp_path / "archive")) as job:
+        archive.rename(tmp_path / "away")
+        job.commit(1)
+        eventually(lambda: f"The archive at {archive} fails" in caplog.text)
+        job.commit(2)
+    assert "before its last commit is in the archive" in caplog.text and not archive.exists()
+    assert [each.code for each in Admin(folder.store).status().warnings] == ["archive_failing"]

@@ -1,0 +1,176 @@
+"""Scripted faults around a job's archive, on a bucket and on servers. The archive is a second bucket."""
+
+import asyncio
+from collections import Counter
+from functools import partial
+
+import pytest
+
+from shardline.admin.access import Storage
+from shardline.admin.archive import StoreAsArchive
+from shardline.admin.verification import reading_from, verify
+from shardline.agent.server import Agent
+from shardline.catalog.run_log import RunLog
+from shardline.coordinator.records import rules
+from shardline.coordinator.status import copies
+from shardline.objects.opening import make_store
+from shardline.objects.patient import Patient
+from shardline.protocol.agent_api import ArchiveSettings
+from shardline.runtime import clock
+from shardline.worker.protocol import WorkerProtocol
+from simulation import stories
+from simulation.cluster import Shape
+from simulation.objects import STORM, FakeBucket, FakeObjects, Weather
+from simulation.programs import Action
+from simulation.serverless import story as on_a_bucket
+
+RUN = "main"
+DEAD = Weather(refused=1)
+
+
+class _Connection(FakeObjects):
+    def __init__(self, archive):
+        super().__init__(archive.bucket)
+        self._archive = archive
+
+    async def put(self, name, *content):
+        self._archive.puts[host := clock.CURRENT.get().machine] += 1
+        await self._archive.before_put(host)
+        await super().put(name, *content)
+
+
+class Archive:
+    """Every job of the story has it."""
+
+    def __init__(self, story, monkeypatch):
+        self.cluster, self.puts = story.cluster, Counter()
+        self.bucket = FakeBucket(self.cluster.random, "s3://simulated/archive")
+        self.before_put = lambda host: asyncio.sleep(0.5)
+        self._patch = monkeypatch.setattr
+        for module in "simulation.cluster", "simulation.serverless.cluster":
+            self._patch(f"{module}.Agent", partial(Agent, open_archive=self._open))
+
+    async def make(self, every):
+        settings = ArchiveSettings(self.bucket.address, every)
+        self._patch("simulation.worker.WorkerProtocol", partial(WorkerProtocol, archive=settings))
+        await make_store(self.bucket.client())
+        return self
+
+    async def run(self):
+        return (await RunLog(Patient(self.bucket.client()), RUN).newest()).run
+
+    async def until_has(self, step, seconds):
+        """Return its steps, once that one is the latest. Every byte of it must be intact."""
+        async with asyncio.timeout(seconds):
+            while (steps := [each.step for each in (await self.run()).checkpoints])[-1:] != [step]:
+                await asyncio.sleep(1)
+
+        async def check():
+            async with Storage(objects := Patient(self.bucket.client()), 30).connect() as router:
+                return await verify(router, RUN, step, lambda *_: None, reading_from(objects))
+
+        found = await (process := self.cluster.new_process(f"verify{clock.now()}", "desk")).spawn(check())
+        process.kill()
+        assert found.bytes_read and not found.damaged
+        return steps
+
+    def _open(self, settings):
+        return StoreAsArchive(settings, Patient(_Connection(self), 10))
+
+
+def saves(count, seconds):
+    return [Action("restore"), *(Action("save", seconds) for _ in range(count))]
+
+
+def troubles(story):
+    return [each.cause for each in copies.warnings({RUN: story.entry.run})]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_all_hosts_write_it_at_most_so_often_and_it_gets_the_last_commit(monkeypatch, seed):
+    async def script(story):
+        archive = await Archive(story, monkeypatch).make(every=100)
+        archive.bucket.weather = STORM if seed else Weather()
+        await story.finish(story.job(*saves(12, 20), ranks=6, keep_last=9), 300)
+        steps = await archive.until_has(12, 100)
+        assert steps[0] == 1 and 3 <= len(steps) <= 4 and len(archive.puts) == 3
+        await story.until(lambda: story.entry.run.launches[0].has_ended, 30, "the launch's end")
+        assert not any(each.pins for each in story.entry.run.launches)
+
+    on_a_bucket.tell(script, hosts=3, seed=seed)
+
+
+@pytest.mark.parametrize("ailment", ["dead", "hung", "slow"])
+def test_a_sick_one_is_said_holds_nothing_up_and_catches_up(monkeypatch, ailment):
+    async def script(story):
+        archive = await Archive(story, monkeypatch).make(every=30)
+        if ailment == "slow":
+            archive.before_put = lambda host: asyncio.sleep(400)
+        else:
+            archive.bucket.weather = DEAD if ailment == "dead" else Weather(seconds=(500, 500))
+        actions = [Action("snapshot" if number % 2 else "save", 20) for number in range(1, 41)]
+        job, most_saves, longest, last = story.job(Action("restore"), *actions, ranks=2), 0, 0, clock.now()
+        while len(job.outcomes) < 2 * 35:
+            count = len(job.outcomes)
+            await story.until(lambda count=count: len(job.outcomes) > count, 25, "a call")
+            most_saves = max(most_saves, len(rules.readable(story.entry.run)))
+            longest, last = max(longest, clock.now() - last), clock.now()
+        assert set(job.outcomes) == {"committed", "held"} and longest < 23 and most_saves <= 3
+        (trouble,) = troubles(story)
+        assert ("too slow" if ailment == "slow" else "fails") in trouble
+        archive.bucket.weather, archive.before_put = Weather(), lambda host: asyncio.sleep(0)
+        await story.finish(job, 200)
+        await archive.until_has(40, 400)
+        await story.until(lambda: not troubles(story), 10, "the end of the warning")
+
+    on_a_bucket.tell(script)
+
+
+@pytest.mark.parametrize("victim", range(3))
+def test_the_rescue_is_archived_whichever_host_is_lost_in_a_copy(monkeypatch, victim):
+    """One of them has the leader, and one is the archivist."""
+
+    async def script(story):
+        archive = await Archive(story, monkeypatch).make(every=3600)
+        archive.before_put = lambda host: asyncio.sleep(8)
+        job = story.job(*saves(1, 0), Action("snapshot", 1), Action("snapshot", 500), ranks=3)
+        await story.until(lambda: archive.puts and "held" in job.outcomes, 10, "the copy's start")
+        story.cluster.power_off(story.cluster.hosts[victim])
+        job.kill()
+        await archive.until_has(2, 150)
+        assert story.steps() == [1, 2] and not troubles(story)
+
+    on_a_bucket.tell(script, hosts=3)
+
+
+def test_a_new_leader_costs_a_copy_no_finished_segment(monkeypatch):
+    async def script(story):
+        archive = await Archive(story, monkeypatch).make(every=3600)
+        archive.before_put = lambda host: asyncio.sleep(40 if host == story.cluster.hosts[0] else 1)
+        story.start(*story.servers)
+        story.job(*saves(1, 0), Action("save", 500), ranks=3)
+        await asyncio.sleep(15)
+        assert archive.puts and not (await archive.run()).checkpoints
+        story.kill(story.cluster.leader())
+        await archive.until_has(1, 150)
+        assert "archive_failing" not in await story.problems() and archive.puts.total() <= 3 + 1 + 2
+
+    stories.tell(script, Shape(domains=3, coordinators=2, hosts=3))
+
+
+def test_it_follows_a_rewind_and_a_job_that_was_replaced_cannot_undo_that(monkeypatch):
+    async def script(story):
+        archive = await Archive(story, monkeypatch).make(every=1)
+        old, new = story.cluster.hosts
+        story.job(*saves(3, 10), Action("save", 900), hosts=[old], keep_last=9)
+        await archive.until_has(2, 30)
+        archive.before_put = lambda host: asyncio.sleep(30 if host == old else 0)
+        await story.until(lambda: story.steps() == [1, 2, 3], 20, "the third commit")
+        await asyncio.sleep(3)
+        await story.finish(story.job(Action("rewind", step=1), hosts=[new], keep_last=9))
+        await archive.until_has(1, 20)
+        await asyncio.sleep(200)
+        run = await archive.run()
+        assert [each.step for each in run.checkpoints] == [2, 1] and not run.arrivals
+
+    on_a_bucket.tell(script)
