@@ -12,7 +12,7 @@ from history.planted import Bug
 
 from simulation import planted_voters
 from simulation.crash_loops import CRASH_LOOP
-from simulation.drills import DRILLS_AFTER_A_STORM, DRILLS_WITH_LATE_HOSTS
+from simulation.drills import DRILLS_AFTER_A_STORM, DRILLS_ALONE, DRILLS_WITH_LATE_HOSTS
 from simulation.serverless import planted as serverless
 from simulation.serverless.scenario import NO_SERVERS
 
@@ -149,7 +149,11 @@ _AFTERMATHS |= dict.fromkeys(serverless.BUGS, NO_SERVERS) | dict.fromkeys(_BUGS_
 # In the usual drills, the old hosts find a new leader as soon as the restart does.
 _AFTERMATHS["new-leader-awaits-no-hosts"] = DRILLS_WITH_LATE_HOSTS
 _CASES |= planted_voters.CASES | serverless.CASES
-_CASES["mirror-not-checked-on-arrival"] = "test_damaged_mirrors.py"  # Random seeds take ten minutes.
+_CASES |= {  # Random seeds take minutes to find these.
+    "mirror-not-checked-on-arrival": "test_damaged_mirrors.py",
+    **dict.fromkeys(["any-restore-will-do", "stale-job-takes-over", "retention-of-each-launch"], "test_first_save.py"),
+}
+_AFTERMATHS |= dict.fromkeys(["only-whole-snapshot-overwritten", "parts-not-found", "spilled-bytes-lost"], DRILLS_ALONE)
 _TESTS = Path(__file__).parents[1]
 
 

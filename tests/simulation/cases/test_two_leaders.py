@@ -9,7 +9,7 @@ from shardline.catalog import ABSENT
 from shardline.coordinator.election.leadership import campaign
 from shardline.errors import UnavailableError
 from shardline.format.records import SaveId
-from shardline.protocol.coordinator_api import Describe, Described
+from shardline.protocol.coordinator_api import Describe, Described, HostStatus
 from shardline.rpc.client import Client
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
 from simulation.cluster import TOKEN, Cluster, Shape
@@ -131,3 +131,18 @@ def test_the_same_if_the_job_takes_no_further_snapshot() -> None:
         assert launch.view and not launch.view.upload and not launch.view.snapshots
 
     play(script, Shape(domains=3, hosts=1))
+
+
+def test_a_leader_that_is_deposed_as_it_accepts_a_first_snapshot_leaves_it_to_the_next() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        def depose(_: object, __: str, message: object) -> None:
+            if isinstance(message, HostStatus) and message.saves and not deposed:
+                value, revision = cluster.etcd.keys[LEADER_KEY]
+                deposed.append(revision)
+                cluster.etcd.keys[LEADER_KEY] = value, revision + 1
+
+        deposed = list[int]()
+        cluster.taps.append(depose)
+        assert await outcomes(start(cluster, history, [Action("snapshot"), FOR_GOOD]), 1) == ["held"] and deposed
+
+    play(script, Shape(domains=3, hosts=2))

@@ -19,6 +19,7 @@ from shardline.coordinator.launch.save import LeaderSave, StateOnLeader, failure
 from shardline.coordinator.launch.timekeeper import Timekeeper
 from shardline.coordinator.launch.uploads import Uploads
 from shardline.coordinator.records import rules
+from shardline.errors import UnavailableError
 from shardline.format.records import SaveOutcome
 from shardline.protocol.coordinator_api import (
     CommitFailure,
@@ -173,7 +174,10 @@ class Saves:
         # This fences older launches, and tells later leaders to wait for the hosts. It is needed only once.
         if save.is_snapshot and not self.ledger.record.takes_snapshots:
             token, intent = self.ledger.launch.token, self.membership.intent(barrier.resumed)
-            if not await self.ledger.update(lambda run: rules.accept(run, token, save.attempt, intent)):
+            try:
+                if not await self.ledger.update(lambda run: rules.accept(run, token, save.attempt, intent)):
+                    return None
+            except UnavailableError:  # this coordinator no longer leads, and the hosts will tell the next
                 return None
         self.ledger.is_accepted |= save.is_snapshot
         if save.state is StateOnLeader.COLLECTING:  # a host's status may have moved it to STAGED during an await
