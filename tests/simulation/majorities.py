@@ -74,7 +74,9 @@ class Majorities:
         suffice = meets_every_majority_twice if is_catalog_lost else is_majority
         for note in (each[STORE_KEY] for each in (self.catalog, self.stored) if STORE_KEY in each):
             able = [name for name in self._cluster.nodes if self._has_vote(name, note.store_id)]
-            if not all(suffice(voters, able) for voters in (_store_in(note).voters, *self._yet_to_store(note))):
+            # The leader may not have heard from those that had the last change before they lost their records.
+            lists = [_store_in(note).voters, *(voters for _, voters in self._lists[note.term][-2:])]
+            if not all(suffice(voters, able) for voters in lists):
                 return True
         return False
 

@@ -153,12 +153,19 @@ class Job:
     def waits_for_its_deadline(self) -> bool:
         """Whether it is in the one wait that only its own limit ends, and that limit is ten minutes.
 
-        That is the wait for a save that some rank has left out.
+        That is the wait for a save that some rank has left out, or whose failure only a finished rank's agent knew.
         """
+        losses = self._cluster.memory_losses + self._cluster.agent_deaths
         for version in (each for each in self._history.versions.values() if each.launch is self.launch):
             tries = Counter(call.rank for call in version.calls)
             fewest = min(tries[rank.number] for rank in self._ranks)
-            if any(call.status is None and tries[call.rank] > fewest for call in version.calls):
+            failed = ((self._ranks[call.rank], call.heard) for call in version.calls if call.status == "failed")
+            is_untold = any(
+                rank.is_done and at > heard and host == rank.process.machine
+                for rank, heard in failed
+                for at, host in losses
+            )
+            if any(call.status is None and (is_untold or tries[call.rank] > fewest) for call in version.calls):
                 return self._program.save_deadline >= _DEFAULT_SECONDS
         return False
 
