@@ -225,6 +225,10 @@ class Uploading(Message):
     attempt: Attempt
 
 
+STORAGE_FAILS = "Commits and restores wait for the storage."
+"""How `LaunchNews.outage` begins once a folder or a bucket has failed for long, or refuses writes."""
+
+
 class LaunchNews(Message):
     """What the leader does in the background. The agent sends it again whenever any of it changes."""
 

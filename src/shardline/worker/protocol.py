@@ -166,6 +166,11 @@ class WorkerProtocol:
     def unheard_of_archive(self, news: api.LaunchNews) -> str:
         return news.archive_trouble if news.archive_trouble != self._news.archive_trouble else ""
 
+    def unheard_outage(self, news: api.LaunchNews) -> str:
+        """Snapshots are held all the same, so nothing else would tell the job that none is committed."""
+        was_failing, is_failing = (each.outage.startswith(api.STORAGE_FAILS) for each in (self._news, news))
+        return news.outage if is_failing and not was_failing else ""
+
     def hear(self, news: api.News, wall_time: float) -> None:
         match news:
             case api.NoRoom(reason):

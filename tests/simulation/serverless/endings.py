@@ -2,7 +2,7 @@
 
 import asyncio
 
-from shardline.errors import RefusedError
+from shardline.errors import RefusedError, StorageError
 from simulation.programs import Action
 from simulation.serverless.cluster import FAR_DESK, FAR_HOSTS
 from simulation.serverless.faults import next_request
@@ -91,4 +91,33 @@ async def removal_after_dead_jobs(story):
     assert not (left := story.cluster.bucket.under(f"{RUN}/saves")), f"`rm --all` leaves {left}"
 
 
-ENDINGS = {reader_out_of_reach: 3, dead_reader: 0.5, removal_beside_a_paused_job: 3, removal_after_dead_jobs: 1}
+async def training_through_an_outage(story):
+    """Some or all hosts lose the storage, or it is full, and then the workers die. That costs one step at most."""
+    cluster, random, hosts = story.cluster, story.cluster.random, story.cluster.training_hosts
+    snapshots = (Action("snapshot", 10, waits=False) for _ in range(30))
+    every = random.choice([0.01, 25, 1200])
+    job = story.job(Action("restore"), *snapshots, ranks=len(hosts), commit_every=every, overwrite=True)
+    await story.until(lambda: "held" in job.outcomes, 60, "a snapshot")
+    await asyncio.sleep(random.uniform(0, 20))
+    await next_request(cluster, *random.choice([("create", "/records/"), ("put", "/saves/")]), random.choice([0, 30]))
+    if random.random() < 0.25:
+        cluster.bucket.write_error = StorageError("The bucket's quota is full.")
+    else:
+        cluster.cut_from_storage += random.choice([hosts, random.sample(hosts, random.randint(1, len(hosts)))])
+    await asyncio.sleep(random.uniform(20, 150))
+    job.kill()
+    await asyncio.sleep(random.choice([0, 100]) * random.random())
+    cluster.cut_from_storage.clear()
+    cluster.bucket.write_error = None
+    last = max(each.step for each in story.history.versions.values() if each.launch is job.launch)
+    (step,) = story.restored(await story.commit(seconds=120, overwrite=True))
+    assert step >= last - 1, f"an outage costs steps {step + 1} to {last}"
+
+
+ENDINGS = {
+    reader_out_of_reach: 3,
+    dead_reader: 0.5,
+    removal_beside_a_paused_job: 3,
+    removal_after_dead_jobs: 1,
+    training_through_an_outage: 3,
+}

@@ -33,6 +33,8 @@ class BucketStorm:
         self._hosts = [*cluster.training_hosts, *FAR_HOSTS]
         self._is_over = asyncio.Event()
         self._longest = self._random.choice([2, 5, 20, 40])
+        self.has_long_outages = self._random.random() < 0.15
+        """They outlast the patience of each request, so that leaders get stuck, and are deposed without knowing it."""
         self._calm, self._weathers = cluster.bucket.weather, []
 
     async def rage(self, seconds, mean_gap):
@@ -127,7 +129,7 @@ class BucketStorm:
 
     async def _cut_off(self, hosts):
         self._cluster.cut_from_storage += hosts
-        await self._last()
+        await (wait_for_event(self._is_over, self._random.uniform(30, 80)) if self.has_long_outages else self._last())
         for host in hosts:
             self._cluster.cut_from_storage.remove(host)
 

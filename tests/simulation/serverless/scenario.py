@@ -34,7 +34,8 @@ async def storm_and_check(cluster, has_snapshots):
     users = [asyncio.create_task(job) for job in (story.operator.meddle(), scheduler.run(), _let_readers_in(story))]
     for task in users:
         task.add_done_callback(lambda task: task.cancelled() or task.result())
-    await storm.rage(_STORM_SECONDS, mean_gap=random.choice([0.5, 1, 3]))
+    stretch = 3 if storm.has_long_outages else 1
+    await storm.rage(_STORM_SECONDS * stretch, mean_gap=random.choice([0.5, 1, 3]) * stretch)
     await cancel_all(users)
     cluster.note("the storm is over")
     for job in (*scheduler.jobs, *story.jobs):

@@ -21,6 +21,7 @@ from shardline.errors import AuthenticationError, InvalidInputError, ShardlineEr
 from shardline.format.records import Run
 from shardline.format.run_log import Entry
 from shardline.objects.patient import PATIENCE_SECONDS
+from shardline.protocol.agent_api import STORAGE_FAILS
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
@@ -84,10 +85,8 @@ class LogRecords:
         return self.entry.coordinator_of(token) == self.id
 
     def hindrance(self) -> str:
-        if self._error:
-            return f"Commits and restores wait for the storage. {self._error}"
-        is_late = self.seconds_waited > CALLER_SECONDS
-        return f"The storage at {self._log.objects.address} is slow, or does not answer." if is_late else ""
+        why = str(self._error or f"The storage at {self._log.objects.address} is slow, or does not answer.")
+        return f"{STORAGE_FAILS} {why}" if self.is_stuck else why if self.seconds_waited > CALLER_SECONDS else ""
 
     def end(self, failure: ShardlineError) -> None:
         if not self.ended.is_set():
