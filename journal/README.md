@@ -71,6 +71,7 @@ Each page records one design decision: the problem, the options that were tried 
 
 ## Restores
 
+- [Restoring from memory](restoring-from-memory.md)
 - [A restore only reads](a-restore-only-reads.md)
 - [A restore that raises](restores-that-raise.md)
 - [Who reads a block from storage](homes.md)

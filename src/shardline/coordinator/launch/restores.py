@@ -151,17 +151,18 @@ class Restores:
 
     def _verdict_of_ranks(self, pin: Pin) -> str | None:
         """Return "" once all ranks have their bytes, or why all must raise. Return None while some still read."""
-        members = self._membership.members
-        lacking = [each for each in members.values() if each.has_read != (pin.number, pin.round)]
-        gone = [
-            each.rank for each in lacking if each.restores_done > pin.number or (each.left and not each.has_hung_up)
-        ]
+        membership, read, gone = self._membership, (pin.number, pin.round), list[int]()
+        members = membership.members.values()
+        if membership.departed or membership.restores_done > pin.number:
+            ended = (each for each in members if each.restores_done > pin.number or (each.left and not each.has_hung_up))
+            gone = [each.rank for each in ended if each.has_read != read]
         if gone and pin.held:
             return (
                 f"The restore of the snapshot of step {pin.held.step} has ended on {name_ranks(gone)} without its "
                 "bytes, so no rank returns it."
             )
-        return None if lacking or len(members) < self._ledger.record.world_size else ""
+        is_whole = len(members) == self._ledger.record.world_size
+        return "" if is_whole and all(each.has_read == read for each in members) else None
 
     def _is_still_held(self, pin: Pin) -> bool:
         assert pin.held

@@ -29,11 +29,11 @@ class Activity:
 
     def pins(self) -> list[PinInfo]:
         return [
-            PinInfo(name, pin.checkpoint.step, launch.token, launch.world_size)
+            PinInfo(name, pin.source.step, launch.token, launch.world_size)
             for name, run in sorted(self._records.runs.items())
             for launch in run.launches
             for pin in launch.pins
-            if pin.checkpoint
+            if pin.source
         ]
 
     def _figures(self, run: str) -> RunMeasurements:
