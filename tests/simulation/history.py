@@ -37,6 +37,7 @@ class Launch:
     save_deadline: float = math.inf
     elder: "Launch | None" = None
     """An earlier launch of the same processes, whose step and age this one takes over."""
+    read_only: bool = False
     hosts: set[str] = field(default_factory=set)
     leaving: float = math.inf
     """When a rank first began to close, or hung up on its agent, which looks like its death."""

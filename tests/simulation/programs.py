@@ -17,7 +17,7 @@ from shardline.worker.outcome import Save
 from simulation.cluster import Cluster
 from simulation.history import History, Launch, Restore, SaveCall, Version, box_of
 from simulation.loop import Process
-from simulation.snapshot_checks import check_close, check_skip
+from simulation.snapshot_checks import check_close, check_skip, has_heir
 from simulation.worker import Worker
 
 _DEFAULT_SECONDS = 600.0
@@ -118,6 +118,7 @@ class Job:
         self.launch = Launch(model.run, name, size, program.overwrite, program.keep_last, cluster.loop.now)
         self.launch.keep_every, self.launch.save_deadline = program.keep_every, program.save_deadline
         self.launch.elder = program.elder.launch if program.elder else None
+        self.launch.read_only = program.read_only
         self.memories: list[ProcessMemory] = (
             program.elder.memories if program.elder else [ProcessMemory() for _ in range(size)]
         )
@@ -272,7 +273,7 @@ class Job:
         finally:
             self._hear_outcomes(rank)
         if (call.status, call.heard) == ("skipped", call.began):
-            check_skip(self._cluster, rank.calls, in_flight, self._program.mirror)
+            check_skip(self._cluster, rank.calls, in_flight, self._program.mirror, has_heir(self._history, self.launch))
         if is_one_in_flight and (call.status, call.heard) != ("skipped", call.began):
             self._cluster.violate("safety", "never queued", f"{version} was not skipped, though a save was in flight")
         return await worker.wait(None if action.waits else 0)

@@ -22,6 +22,7 @@ from simulation.cluster import Cluster
 from simulation.history import Commit, History, Launch, Restore, SaveCall, Version
 from simulation.loop import Process
 
+_KEPT_FOR_AN_HEIR = "an arena is kept for a second writer"
 _ARENAS = 3
 _SAMPLE_SECONDS = 0.25
 _SILENCE_SECONDS, _PROMISED_SILENCE_SECONDS = 5.0, 10.0
@@ -54,20 +55,30 @@ def bytes_held_on(cluster: Cluster, host: str, run: str) -> int:
     return sum(arena.capacity for arena in {*own, *cached}) + sum(each.mirrors.size for each in saves)
 
 
-def check_skip(cluster: Cluster, calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_mirrored: bool) -> None:
+def check_skip(
+    cluster: Cluster, calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_mirrored: bool, has_heir: bool
+) -> None:
     """The rank has skipped the last of its `calls` at once, while the others `in_flight` had no outcome."""
     if not calls[-1].is_snapshot:
         # One arena has the newest held snapshot, so it takes two more that have no outcome, or whose mirrors failed.
         whole = [each.status for each in calls if each.status in _WHOLE]
         is_crowded = len(in_flight) >= _ARENAS - 1 or (is_mirrored and whole[-1:] == ["staged"])
         is_crowded &= _count_needed(calls[:-1], in_flight, is_mirrored) >= _ARENAS
-        if all(each.is_snapshot for each in in_flight) and not is_crowded:
+        is_needless = all(each.is_snapshot for each in in_flight) and not is_crowded
+        if is_needless and not cluster.excuses(_KEPT_FOR_AN_HEIR, has_heir):
             cluster.violate("safety", "save skipped for a snapshot", f"rank {calls[-1].rank} had an arena for it")
     elif not in_flight:
         # One arena has the newest held snapshot, and one is being uploaded. Only a failed mirror needs the third.
         last = next(each for each in reversed(calls) if each.status in _WHOLE)
-        if not cluster.excuses("skip after a mirror that failed", is_mirrored and last.status == "staged"):
+        has_failed = cluster.excuses("skip after a mirror that failed", is_mirrored and last.status == "staged")
+        if not (has_failed or cluster.excuses(_KEPT_FOR_AN_HEIR, has_heir)):
             cluster.violate("progress", "needless skip", f"rank {last.rank} had heard every outcome, and {last}")
+
+
+def has_heir(history: History, launch: Launch) -> bool:
+    """Whether a newer launch that may save has asked for this one's held snapshot, which then takes one of its arenas."""
+    asking = (each.launch for each in history.restores if each.is_held and each.launch.run == launch.run)
+    return any(each.started > launch.started and not each.read_only for each in asking)
 
 
 def _count_needed(calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_mirrored: bool) -> int:

@@ -1,7 +1,8 @@
 """Lends one launch's snapshots to restores, which read them from the hosts' memory.
 
-The run's record says which are lent, so a new leader keeps them too. The job comes first: it lends one snapshot besides
-those that it needs itself, and takes even that back if it would have no arena left for its next.
+The run's record says which are lent, so a new leader keeps them too. The job comes before its readers: it lends them one
+snapshot besides those that it needs itself, and takes even that back if it would have no arena left for its next. It
+never takes one back from a launch that may adopt it.
 """
 
 import asyncio
@@ -92,7 +93,7 @@ class Lending:
         )
 
     def being_read(self) -> list[LeaderSave]:
-        pinned = {each.sequence for each in rules.pinned_snapshots(self._ledger.run, self._ledger.record)}
+        pinned = {each.sequence for each in rules.pinned_snapshots(self._ledger.run.launches, self._ledger.record)}
         return [each for each in self._ledger.snapshots() if each.sequence in pinned and each.is_sound]
 
     @contextlib.contextmanager
@@ -115,7 +116,9 @@ class Lending:
             self._loan = None
         if not needless:
             return needless
-        wanted = {*self._offered, *(each.sequence for each in rules.wanted_snapshots(run, record))}
+        adoptable = {each.sequence for each in rules.adoptable_snapshots(run, record)}
+        needless = [each for each in needless if each.sequence not in adoptable or not each.is_sound]
+        wanted = {*self._offered, *(each.sequence for each in rules.pinned_snapshots(run.launches, record))}
         lent = [each for each in needless if each.sequence in wanted and each.is_sound and not each.stopping_agents]
         lasting = (each for each in ledger.live.values() if each.outcome or not each.is_snapshot)
         needed = [each for each in lasting if each not in needless]

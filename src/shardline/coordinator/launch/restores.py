@@ -154,7 +154,9 @@ class Restores:
         membership, read, gone = self._membership, (pin.number, pin.round), list[int]()
         members = membership.members.values()
         if membership.departed or membership.restores_done > pin.number:
-            ended = (each for each in members if each.restores_done > pin.number or (each.left and not each.has_hung_up))
+            ended = (
+                each for each in members if each.restores_done > pin.number or (each.left and not each.has_hung_up)
+            )
             gone = [each.rank for each in ended if each.has_read != read]
         if gone and pin.held:
             return (

@@ -456,17 +456,17 @@ def find_held(run: Run, serial: int) -> Pin | None:
     return next((pin for each in run.launches for pin in each.pins if pin.held and pin.held.serial == serial), None)
 
 
-def pinned_snapshots(run: Run, lender: Launch) -> list[Held]:
-    """Those of the launch's snapshots that restores read, and can find nowhere but in the hosts' memory."""
-    pins = (pin for launch in run.launches for pin in launch.pins if not (pin.checkpoint or pin.refusal))
+def pinned_snapshots(readers: list[Launch], lender: Launch) -> list[Held]:
+    """Those of the lender's snapshots that restores read, and can find nowhere but in the hosts' memory."""
+    pins = (pin for launch in readers for pin in launch.pins if not (pin.checkpoint or pin.refusal))
     return [pin.held for pin in pins if pin.held and pin.held.epoch == lender.epoch]
 
 
-def wanted_snapshots(run: Run, lender: Launch) -> list[Held]:
-    """Those that are pinned, and those that a newer launch is about to adopt."""
-    restored = (each.restored for each in run.launches if each.restored and may_have_staged_work(run, each))
-    awaited = (each for each in restored if each.epoch == lender.epoch and each.sequence > lender.committed_sequence)
-    return [*pinned_snapshots(run, lender), *awaited]
+def adoptable_snapshots(run: Run, lender: Launch) -> list[Held]:
+    """Those that a launch which may save is restoring or has restored. Its fence would void all the lender's others."""
+    heirs = [each for each in run.launches if may_have_staged_work(run, each)]
+    restored = (each.restored for each in heirs if each.restored and each.restored.epoch == lender.epoch)
+    return [*pinned_snapshots(heirs, lender), *(each for each in restored if each.sequence > lender.committed_sequence)]
 
 
 def described_snapshot(run: Run, launch: Launch) -> Held | None:

@@ -1,0 +1,50 @@
+# Restoring from memory
+
+**Problem.** After a crash the newest state was in the hosts' memory, and yet the restart waited until it had been uploaded, and only then began to read.
+With 16 hosts on links where a mirror takes 7 s and a commit 30 s, the slowest rank had its state 33 s after the workers died, 57 s after a lost host, and 139 s with storage at a quarter of its speed.
+
+**Choice.** A sealed part already has the addresses and checksums of its upload. So the leader makes the snapshot's manifest from its plan, with holders in place of nodes, and an ordinary restore reads that.
+The warm cache now finds bytes by their seal too, so there is one lookup. [The architecture](../docs/architecture.md#a-restore-from-memory) has the rest.
+
+## Never a mix
+
+Memory can be lost after one rank has its bytes and before another has. So the pin is tentative, and one change to the run's record settles it, refuses it, or starts a new round. A new leader needs nothing but that record.
+
+| Option | Why not |
+|---|---|
+| The ranks agree in the leader's memory | A new leader cannot know that some rank has returned |
+| A barrier in the default restore too | It deadlocks a program that restores its ranks in turn from one thread. The commit is agreement enough there |
+| Turning to storage under a new pin | Every rank would read again. The commit has the same bytes, so it joins the same pin |
+
+The price is that a restore which raises may already have written to the state. The default restore therefore reads early only if there is a commit to fall back to.
+
+## Adoption and lending
+
+Fencing used to void all of the old launch's work. It now spares the one snapshot that the new launch has restored. A crash loop keeps the oldest such snapshot, since dropping it would start the commit again each time and none would ever end.
+
+A worker has three arenas: for the held snapshot, for one that is being committed or lent, and for the next. Two versions of lending were wrong, and the simulator found both.
+The first did not count a snapshot that was still being uploaded, so a reader could cost the job a snapshot.
+The second let the job take its snapshot back from anybody. A second writer that had restored it beside the live job then fenced that job, adopted nothing, and lost all steps since the last commit when it failed at once.
+Now only readers give a snapshot back.
+
+## Measured
+
+The time is from the failure until the slowest of 16 ranks has its state, with 16 MiB a host on links of 20 Mbit/s. The crash came 3 s into a mirror.
+Each figure is one run on four cores of a busy machine, so they only show what each change gains. [performance.md](../docs/performance.md) has the benchmark's figures.
+
+| Failure | Before | With `"held"` | By default |
+|---|---|---|---|
+| The workers die | 33 s | 3.6 to 4.1 s | 33 s |
+| The same, with storage at a quarter | 139 s | 4.2 s | not run |
+| One host is lost | 57 s | 9.6 s | 37 s |
+| Four hosts of one rack are lost | 57 s | 10.3 s | not run |
+| One host's link falls to 5%, and the restart leaves it out | not run | 13.5 s | not run |
+
+- **When the workers die,** starting and joining 16 workers took 1.3 to 2.0 s, reading 1.6 s and settling 0.4 s. Hosts read their own parts locally, but the small values that all ranks share go from a holder through an owner,
+  and each new connection waits in link queues that the rescue has filled. Reading those straight from a holder might save 0.5 s, and was not tried.
+- **A spare** must get one part over one link, which takes 7 s. While that link also carried the rescue, a lost host took 22 s, though on two cores. With the rescue giving way it took 9.6 s.
+- **By default** a lost host took 46 s at first, where the links allow about 28 s. The partner has two parts to send, and waited its turn at the nodes for each. With that host skipping the queues, and the rescue giving way, it took 37 s.
+  About 4 s of the rest go to the newest snapshot, whose commit starts at once and is dropped when the lost host has been silent for 2 s.
+
+**What failed.** Pausing an upload in the middle of a payload keeps a node's permit, and makes the node look slow, so the rescue gives way between sections.
+Waiting for a sign of life from every host before the rescue begins saves those 4 s, but a host that is only late then costs a second commit.

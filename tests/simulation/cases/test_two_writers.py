@@ -1,0 +1,43 @@
+"""A launch that may save restores the held snapshot of a job that still runs."""
+
+import asyncio
+
+import pytest
+
+from simulation.cases.test_from_memory import (  # noqa: F401
+    HELD,
+    OLD,
+    SHAPE,
+    SPARES,
+    cut_from_peers,
+    restored,
+    start,
+    upload_seconds,
+)
+from simulation.cases.test_outages import change_leader, flush
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes
+from simulation.programs import Action
+from simulation.scenario import play
+from simulation.snapshot_checks import launches_on
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_a_live_job_keeps_the_snapshot_that_a_second_writer_will_adopt(upload_seconds, changes_leader):  # noqa: F811
+    async def script(cluster, history):
+        snapshots = [Action("snapshot", 3), *[Action("snapshot", 2)] * 3]
+        old = start(cluster, history, OLD, [Action("save"), Action("snapshot"), *snapshots, FOR_GOOD])
+        await outcomes(old, 2)
+        new = start(cluster, history, SPARES, [HELD, Action("snapshot", 12, waits=False), FOR_GOOD])
+        assert await restored(new, history, 1) == [2, 2]
+        await outcomes(old, 3)
+        flush(cluster)
+        assert [each.split()[0] for each in await outcomes(old, 6)][2:] == ["held", "held", "skipped", "skipped"]
+        cut_from_peers(cluster, "host5")
+        await asyncio.sleep(5)
+        assert not new.outcomes and all(each.view.fenced for each in launches_on(cluster, "host0"))
+        cluster.power_off("host5"), new.kill(), old.kill()
+        if changes_leader:
+            change_leader(cluster)
+        assert await restored(start(cluster, history, OLD, [HELD]), history, 30) == [2] * 4
+
+    play(script, SHAPE)
