@@ -1,5 +1,6 @@
 """Machines with real processes on them. Those are forked, so no figure includes the time of Python's imports."""
 
+import contextlib
 import importlib
 import multiprocessing
 import os
@@ -37,7 +38,7 @@ class Cluster:
         self.network = Network(dict.fromkeys([*self.servers, *self.hosts, *self.spares]), 1500, "htb default 1")
         coordinators = (f"{self.network.addresses[name]}:7000" for name in COORDINATORS)
         self.store = f"shardline://{','.join(coordinators)}" if self.nodes else str(folder / "store")
-        self.services: dict[str, BaseProcess] = {}
+        self._services: dict[str, BaseProcess] = {}
         self._processes = defaultdict[str, list[BaseProcess]](list)
         os.environ.update(SHARDLINE_STORE=self.store, SHARDLINE_REQUIRE_SERVICE="1")
         for verb in ("agent", "coordinator", "node"):
@@ -53,20 +54,27 @@ class Cluster:
             for name in (*self.hosts, *self.spares, *self.nodes):
                 self.network.cap(name, self._scale.mbit)
                 self.network.tc(name, *_QUEUES)
-            multiprocessing.get_context("fork").Process(target=self._log_traffic).start()
+            _fork(self._log_traffic)
 
     def slow_down(self, machines: Iterable[str], speed: float) -> None:
         for name in machines:
             assert self._scale.mbit
             self.network.change_cap(name, self._scale.mbit * speed)
 
-    def lose(self, machines: Iterable[str]) -> None:
-        """As in a power cut, nobody hears their connections close."""
+    def lose(self, machines: list[str]) -> None:
+        """As in a power cut, they all stop at once, and nobody hears their connections close."""
+        self._signal(machines, signal.SIGSTOP)
         for name in machines:
             self.network.unplug(name)
-            for process in self._processes.pop(name):
-                if process.is_alive():
-                    os.killpg(process.pid, signal.SIGKILL)
+        self._signal(machines, signal.SIGKILL)
+
+    def preempt(self, hosts: list[str], grace_seconds: float) -> None:
+        def act() -> None:
+            self._signal(hosts, signal.SIGTERM)
+            time.sleep(grace_seconds)
+            self.lose(hosts)
+
+        _fork(act)
 
     def bring_back(self, machines: list[str]) -> None:
         for name in machines:
@@ -84,16 +92,20 @@ class Cluster:
                 os.dup2(output, stream.fileno())
             work(*arguments)
 
-        (process := multiprocessing.get_context("fork").Process(target=begin)).start()
-        self._processes[machine].append(process)
+        self._processes[machine].append(process := _fork(begin))
         return process
+
+    def _signal(self, machines: list[str], number: int) -> None:
+        for process in (each for name in machines for each in self._processes[name]):
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, number)
 
     def _switch_on(self, machines: Iterable[str]) -> None:
         for name in machines:
-            self.services[name] = self.run(name, name, _serve, self._command(name))
+            self._services[name] = self.run(name, name, _serve, self._command(name))
 
     def _have_agents(self) -> bool:
-        sockets = (Path(f"/proc/{self.services[host].pid}/net/unix") for host in (*self.hosts, *self.spares))
+        sockets = (Path(f"/proc/{self._services[host].pid}/net/unix") for host in (*self.hosts, *self.spares))
         return all("@shardline" in each.read_text() for each in sockets)
 
     def _log_traffic(self) -> None:
@@ -126,6 +138,11 @@ def wait_for(condition: Callable[[], object], otherwise: str) -> None:
         if time.monotonic() > deadline:
             raise TimeoutError(otherwise)
         time.sleep(0.05)
+
+
+def _fork(work: Callable[[], None]) -> BaseProcess:
+    (process := multiprocessing.get_context("fork").Process(target=work)).start()
+    return process
 
 
 def _serve(command: list[str]) -> None:

@@ -56,16 +56,13 @@ def suffer(row: Row, moment: float, folder: Path) -> Loss:
         cluster.lose(victims)
     old.kill()
     if row.fate == "preempted":
-        for host in victims:
-            cluster.services[host].terminate()
+        commit_seconds = scale.least_commit_seconds if scale.mbit else _span(old, "committing", "committed", 0)
+        print(f"The grace is {1.5 * commit_seconds:.1f} s.", file=sys.stderr, flush=True)
+        cluster.preempt(victims, 1.5 * commit_seconds)
     cluster.bring_back(down)
     spares = dict(zip(victims, cluster.spares, strict=False))
     hosts = {spares.get(host, host): rack for host, rack in racks.items() if host in spares or host not in victims}
     (new := Launch(cluster, scale, "new", hosts)).resume(row.held, row.by_columns)
-    if row.fate == "preempted":
-        commit_seconds = scale.least_commit_seconds if scale.mbit else _span(old, "committing", "committed", 0)
-        sleep_until(failed + 1.5 * commit_seconds)
-        cluster.lose(victims)
     new.from_all("checked")
 
     restored = new.events("restored")
