@@ -1,4 +1,7 @@
-"""Who goes first on a host's link. A job waits for its restore, so a rescue gives way to that."""
+"""Who goes first on a host's link. A job waits for its restore, so a rescue gives way to that.
+
+It does not if the job waits for the rescue too. The pause would only leave this host to end its upload alone.
+"""
 
 import asyncio
 import contextlib
