@@ -76,7 +76,7 @@ def check_skip(
 
 
 def has_heir(history: History, launch: Launch) -> bool:
-    """Whether a newer launch that may save has asked for this one's held snapshot, which then takes one of its arenas."""
+    """Whether a newer launch that may save has asked for this one's held snapshot, which takes one of its arenas."""
     asking = (each.launch for each in history.restores if each.is_held and each.launch.run == launch.run)
     return any(each.started > launch.started and not each.read_only for each in asking)
 

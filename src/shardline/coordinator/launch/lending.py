@@ -1,8 +1,8 @@
 """Lends one launch's snapshots to restores, which read them from the hosts' memory.
 
-The run's record says which are lent, so a new leader keeps them too. The job comes before its readers: it lends them one
-snapshot besides those that it needs itself, and takes even that back if it would have no arena left for its next. It
-never takes one back from a launch that may adopt it.
+The run's record says which are lent, so a new leader keeps them too. The job comes before its readers: it lends them
+one snapshot besides those that it needs itself, and takes even that back if it would have no arena left for its next.
+It never takes one back from a launch that may adopt it.
 """
 
 import asyncio
