@@ -32,13 +32,44 @@ No way made the optimizer fault afterwards, since the marks are taken off before
 
 **Real loops are kinder than the second layout.** A transformer's 192 large tensors under AdamW made two ranges, one of weights and one of moments, since each kind is allocated in one go. Their marks took 0.6 ms.
 
+## In a real loop
+
+`python -m benchmarks.lost_time calls` ran on a quiet machine with 32 cores. Four ranks on two hosts each train a transformer of 2.44 GB with AdamW, in 768 tensors, and a step takes 2 s. Each cell is the slowest rank's mean in ms, with one figure for each run.
+
+| | In the call | Kept off its core afterwards | Page faults | The steps grew by, in all |
+|---|--:|--:|--:|--:|
+| Mirrored snapshot, 2346c71 | 36, 38, 35 | 70, 80, 76 | none | 859, 811, 939 |
+| **Mirrored snapshot, 26fc530e** | **19, 17, 19** | **7, 3, 7** | none | **677, 773, 750** |
+| A bare `fork`, whose child copies | 79 | 0 | 810,000 | 1,301 |
+| A bare blocking copy on 8 threads a rank | 264 | 7 | none | 213 |
+| DCP's blocking stager, with no writing | 514, 543 | 218, 188 | none | 643, 686 |
+| DCP's background stager, with no writing | 512, 441 | 434, 523 | none | 753, 737 |
+
+No way waited before the optimizer's step. The last column has a standard error of 30 to 140 ms. The two bare ways walk no state and have no mirror, so they are lower bounds. `fork` lost, since the optimizer and the backward pass then fault on every page.
+The parallel copy is bound by the machine's memory, at 37 GB/s. A fourth run of 2346c71, in an earlier attempt whose other runs timed out, gave 36, 75 and 1,071.
+
+**The trainer is now stopped for 24 ms in place of 111, which misses the 10 ms.** The profile is flat, and the watch is no longer its largest part. These are CPU times in ms on a busy machine, just after the optimizer has emptied the caches:
+
+| The walk, with both `state_dict()` | Reading 768 tensors | The stored tree | Planning | `/proc/self/maps` | Marking | The rest of the watch | Small tensors and ends |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2.8 | 3.1 | 0.9 | 0.5 | 1.5 | 0.8 | 0.7 | 1.2 |
+
+They add up to 11.5. We did not trace the other 7 ms. The call changes threads three times, and the figure is the slowest of four ranks. The next things to try are to read the tensors in native code, and to hand over to another thread only once.
+
+**The wrong guess.** We expected the steps to grow by little more than the time for which the trainer is stopped. They grew by 730 ms, with the trainer on its core and with no faults. The earlier benchmark could not see that, since its loop touched no memory.
+The likely cause is the memory's bandwidth, which this trainer is bound by: the local copy alone takes all of it for over 200 ms, and the mirror moves each byte several times more, with both hosts on one machine. No watch can cure that.
+A trainer that computes on an accelerator does not use that bandwidth, so the model of a day counts the 24 ms. That is an assumption, and one that computes on the CPU should take snapshots less often.
+
+**Many names.** With torchtitan's 14,400 names and tensors of 64 KiB, `benchmarks/many_names_call.py` gave 38, 38 and 44 ms, against 66, 72 and 63 on 2346c71. The limit is 30. In a profile of 50 ms on a busy machine,
+the walk and the reading of tensors took 12 each, the stored tree 4.4, the watch 3.6, and the copies at the call 11, most of which are of the weights in a detached `state_dict()`.
+
 ## What stays in the call
 
 | Work | Why it cannot move |
 |---|---|
 | Marking | A write between the call and a later mark would go unseen. To mark before the call would need a promise that the optimizer has finished. |
-| Reading `/proc/self/maps`, about 1 ms | An older answer may be of a mapping that has been replaced by a shared one, whose writes leave no sign. `PROCMAP_QUERY` would be quicker, but needs Linux 6.11. |
+| Reading `/proc/self/maps`, 1.5 ms | An older answer may be of a mapping that has been replaced by a shared one, whose writes leave no sign. `PROCMAP_QUERY` would be quicker, but needs Linux 6.11. |
 | Registering | It could last from call to call, but for two ranges it takes microseconds, and a lasting one would lock other Checkpointers out. |
-| The walk of the state | The program may change its dicts as soon as the call returns. It is now the largest part. |
+| The walk of the state | The program may change its dicts as soon as the call returns. With the reading of the tensors, it is now the largest part. |
 
 **Where overlap would cost more than the copy.** A box under 64 KiB is copied, as before. Above that the watch wins even on small pages, at about 12 ms a GB against 60 to 100 for the copy, so no other threshold was added.

@@ -33,5 +33,5 @@ def draw(results: Results, path: Path) -> None:
         axes.tick_params(axis="y", length=0)
         axes.spines[["top", "right"]].set_visible(False)
     panels[0].legend(frameon=False, loc="lower right")
-    panels[-1].set(xlabel="seconds that each accelerator loses in a day (a model on measured calls and restarts)")
+    panels[-1].set(xlabel="seconds that each accelerator loses in a day (a model)")
     figure.savefig(path, metadata={"Date": None})

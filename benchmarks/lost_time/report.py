@@ -28,9 +28,11 @@ class Results:
                     self.losses[key] += [Loss(*each) for each in losses]
 
     def call_ms(self, way: str) -> float:
-        """Noise can make the whole seem less than the time for which the trainer was seen to be blocked."""
-        costs = self.costs[way]
-        return max(mean(each.whole for each in costs), mean(each.in_call + each.waiting for each in costs))
+        """The time for which the trainer cannot run. An accelerator does not share the bandwidth of the host's memory.
+
+        Each part is the slowest rank's, so their sum can be more than the whole.
+        """
+        return mean(min(each.whole, each.in_call + each.waiting + each.off_core) for each in self.costs[way])
 
     def days(self, name: str) -> dict[str, Day]:
         """DCP gets the cheaper of its ways to stage."""
@@ -56,7 +58,9 @@ def report(results: Results) -> tuple[str, bool]:
         _markdown(("One call", *Cost._fields), costs),
         _markdown(("Seconds: mean (worst)", "Failures", "Back to a commit", "Redone", "Restore"), failures),
     ]
-    limits = [(f"A call costs {CALL_MS_MAX} ms", call := results.call_ms("snapshot"), call <= CALL_MS_MAX)]
+    limits = [
+        (f"A call stops the trainer for {CALL_MS_MAX} ms", call := results.call_ms("snapshot"), call <= CALL_MS_MAX)
+    ]
     for name, target in TARGETS.items():
         if not any(key.startswith(name) for key in results.losses):
             continue

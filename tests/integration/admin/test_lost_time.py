@@ -35,7 +35,7 @@ def test_a_job_loses_a_host_and_resumes_from_a_snapshot(tmp_path):
 
 
 def test_a_day_adds_up(tmp_path):
-    costs = {"snapshot": [5, 0, 4, 4, *[0] * 6], "dcp_blocking": [500, 0, 400, 400, *[0] * 6]}
+    costs = {"snapshot": [90, 0, 3, 4, 1, 1, *[0] * 4], "dcp_blocking": [500, 0, 400, 400, 0, 200, *[0] * 4]}
     losses = {
         "first held workers": [[10, 10.8]],
         "first held host": [[20, 13.8]],
