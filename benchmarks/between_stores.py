@@ -4,7 +4,6 @@ python benchmarks/between_stores.py --gb 2
 """
 
 import os
-import resource
 import shutil
 import signal
 import subprocess
@@ -20,6 +19,7 @@ from pathlib import Path
 from statistics import median
 
 import numpy as np
+import psutil
 import typer
 from peer_storage import PlainFiles, PlainHttp
 
@@ -31,6 +31,8 @@ from s3_server import S3Server
 _STREAMS = 5
 _OBJECTS = 10
 _COMMITS = 12
+
+_resident: list[int] = []
 
 Plain = PlainFiles | PlainHttp
 
@@ -86,7 +88,7 @@ def _time_copies(root: Path, server: S3Server, state: dict[str, np.ndarray], rep
         shutil.rmtree(back)
     for label, found in rates.items():
         print(f"{label}: {' '.join(f'{each:.2f}' for each in found)} GB/s")
-    print(f"Most memory of a command: {resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss / 1e6:.2f} GB")
+    print(f"Most memory of a command: {max(_resident) / 1e9:.2f} GB")
 
 
 def _time_commits(root: Path, server: S3Server, state: dict[str, np.ndarray]) -> None:
@@ -107,7 +109,12 @@ def _time_commits(root: Path, server: S3Server, state: dict[str, np.ndarray]) ->
 
 
 def _shardline(*words: object) -> None:
-    subprocess.run([sys.executable, "-m", "shardline", *map(str, words)], check=True, capture_output=True)
+    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    command = psutil.Popen([sys.executable, "-m", "shardline", *map(str, words)], **quiet)
+    while command.poll() is None:
+        _resident.append(command.memory_info().rss)
+        time.sleep(0.02)
+    assert command.returncode == 0, words
 
 
 if __name__ == "__main__":

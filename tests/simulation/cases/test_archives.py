@@ -12,7 +12,10 @@ from shardline.admin.verification import reading_from, verify
 from shardline.agent.server import Agent
 from shardline.catalog.run_log import RunLog
 from shardline.coordinator.records import rules
+from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.status import copies
+from shardline.format.records import Checkpoint
+from shardline.format.segments import Segment
 from shardline.objects.opening import make_store
 from shardline.objects.patient import Patient
 from shardline.protocol.agent_api import ArchiveSettings
@@ -172,5 +175,23 @@ def test_it_follows_a_rewind_and_a_job_that_was_replaced_cannot_undo_that(monkey
         await asyncio.sleep(200)
         run = await archive.run()
         assert [each.step for each in run.checkpoints] == [2, 1] and not run.arrivals
+
+    on_a_bucket.tell(script)
+
+
+def test_it_takes_nothing_more_from_the_first_store_once_a_job_has_gone_on_in_it(monkeypatch):
+    async def script(story):
+        archive = await Archive(story, monkeypatch).make(every=1)
+        story.job(*saves(2, 30), Action("save", 900))
+        await archive.until_has(1, 60)
+        log = RunLog(archive.bucket.client(), RUN)
+        await asyncio.sleep(5)
+        draft = copy_of(entry := await log.newest())
+        own = Checkpoint(draft.run.next_serial, 7, 0, 1, 1, (Segment(7, 1, 1, 0),))
+        rules.add_checkpoint(draft.run, own, rules.Intent())
+        assert (await log.append(entry, draft))[0]
+        await story.until(lambda: troubles(story), 60, "the refusal")
+        assert "another run" in troubles(story)[0]
+        assert [each.step for each in (await archive.run()).checkpoints] == [1, 7]
 
     on_a_bucket.tell(script)

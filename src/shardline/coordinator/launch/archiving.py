@@ -82,16 +82,14 @@ class Archiving:
         if self._is_lost(self._archivist, now):
             heard = (each for each in self._agents if self._membership.silence(each, now) < CONTROL_SECONDS)
             self._archivist, self._dealing = next(heard, 0), None
-        run, record = self._ledger.run, self._ledger.record
-        latest = run.checkpoints[-1].serial if run.checkpoints and run.writer_epoch == record.epoch else 0
         return ArchiveView(
             self._archivist,
-            latest,
+            self._latest,
             self._archived,
             self._settled,
-            is_awaited=self._is_closing or bool(self._membership.departed),
+            is_awaited=self._is_awaited,
             round=self._dealing.round.id if self._dealing else 0,
-            trouble=record.archive_trouble,
+            trouble=self._ledger.record.archive_trouble,
         )
 
     async def serve(self, request: api.Request) -> Message:
@@ -121,6 +119,15 @@ class Archiving:
         self._wake()
         return Done()
 
+    @property
+    def _latest(self) -> int:
+        run = self._ledger.run
+        return run.checkpoints[-1].serial if run.checkpoints and run.writer_epoch == self._ledger.record.epoch else 0
+
+    @property
+    def _is_awaited(self) -> bool:
+        return self._is_closing or bool(self._membership.departed)
+
     async def _take_report(self, report: api.ReportArchive) -> None:
         self._require_archivist(report.agent)
         launch = self._ledger.launch
@@ -130,9 +137,11 @@ class Archiving:
                 launch.run, lambda run: rules.note_archive(run, launch.token, report.trouble), caller_repeats=True
             )
         if report.serial:
-            self._dealing, self._archived = None, self._archived if report.trouble else report.serial
-            if not report.trouble or self._is_closing or self._membership.departed:
-                self._settled = report.serial
+            self._dealing = None
+            if not report.trouble:
+                self._archived = self._settled = report.serial
+            elif self._is_awaited:  # even if the try was of an older one, or `close` would wait for two failures
+                self._settled = self._latest
 
     def _take_back(self, dealing: _Dealing, now: float) -> None:
         if now - dealing.checked_at < CONTROL_SECONDS:
