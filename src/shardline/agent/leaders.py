@@ -127,6 +127,7 @@ class HostedLeaders:
                 self._following.pop(name).context.client.close()
         for run in self._offices.tokens.keys() - last.keys() - self._offices.runs():
             del self._offices.tokens[run]
+            self._offices.leaders.pop(run, None)
 
     def hosts_a_coordinator(self) -> bool:
         return bool(self._offices.runs())

@@ -12,7 +12,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, NoReturn, TypeVar
 
 from shardline.catalog.run_log import RunLog
 from shardline.errors import (
@@ -100,14 +100,21 @@ class Follower(LeaderClient):
             raise type(error)(*error.args)
         silence = CONTROL_SECONDS + self._spread() + held_seconds
         try:
-            return await self.client.call(seat.address, request, reply_type, silence_seconds=silence)
+            calling = self.client.call(seat.address, request, reply_type, silence_seconds=silence)
+            return await first_of(calling, self._fail_once_left(seat))
         except ShardlineError as error:
+            if seat != self._seat:
+                raise UnavailableError(f"The coordinator on host {seat.host!r} has gone.") from error
             if isinstance(error, UnavailableError):
                 self._doubt.set()
             elif isinstance(error, AuthenticationError) and await self._why_silent(seat):
                 self._doubt.set()
                 raise UnavailableError(f"The coordinator on host {seat.host!r} has gone.") from error
             raise
+
+    async def _fail_once_left(self, seat: Seat) -> NoReturn:
+        await self._changed.until(lambda: self._seat != seat, None)
+        raise UnavailableError(seat.address)
 
     async def send_heartbeats(self, pause_seconds: Callable[[], float]) -> None:
         """There are no standbys to count this host."""
@@ -132,10 +139,11 @@ class Follower(LeaderClient):
             self._note(None)
             try:
                 watches = self._until_lost(seat), self._seek_better(seat), self._hear_of_successor(seat)
-                chosen = await first_of(*watches)
+                chosen = await first_of(*watches, self._until_another_leads(seat))
             finally:
                 users.discard(self._launch)
             self._seat = None
+            self._changed.fire()
             if office and isinstance(failure := office.coordinator.failure, _MAY_NOT_WRITE):
                 self._denial = None if office.is_private else failure
                 self._note(failure)
@@ -156,6 +164,12 @@ class Follower(LeaderClient):
                 with contextlib.suppress(ShardlineError):
                     if (await self._readers.look()).seat not in (None, seat):
                         return
+
+    async def _until_another_leads(self, seat: Seat) -> None:
+        """A restart finds that a leader has gone sooner than the old launch does, whose calls are long ones."""
+        leaders, run = self._offices.leaders, self._launch.run
+        was_leader = leaders.get(run) == seat
+        await self._offices.on_leader.until(lambda: was_leader and leaders.get(run) != seat, None)
 
     async def _seek_better(self, seat: Seat) -> Seat | None:
         """Return once this stuck leader is deposed, by this host if it can write. None means by one out of reach."""
@@ -204,6 +218,7 @@ class Follower(LeaderClient):
     async def _find(self) -> Seat:
         await self._open_store()
         if not self._party().read_only and (seat := await self._find_leader()):
+            self._offices.note_leader(self._launch.run, seat)
             return seat
         try:
             return await self._find_for_readers()

@@ -18,7 +18,7 @@ from shardline.objects.interface import Objects
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.config import address_of
 from shardline.runtime import clock
-from shardline.runtime.tasks import TaskScope, first_of, wait_for_event
+from shardline.runtime.tasks import Notifier, TaskScope, first_of, wait_for_event
 
 log = logging.getLogger(__name__)
 
@@ -71,6 +71,9 @@ class Offices:
         self.objects, self.coordinators = objects, coordinators
         self.tokens: defaultdict[str, dict[str, str]] = defaultdict(dict)
         """By run and key. The newest comes last."""
+        self.leaders: dict[str, Seat] = {}
+        """By run, the leader that a launch of this agent has last found."""
+        self.on_leader = Notifier()
         self._host, self._listen = host, listen
         self._offices: dict[Seat, Office] = {}
         self._background = TaskScope()
@@ -80,6 +83,11 @@ class Offices:
 
     def find(self, seat: Seat) -> Office | None:
         return self._offices.get(seat)
+
+    def note_leader(self, run: str, seat: Seat) -> None:
+        if not ((office := self.find(seat)) and office.is_private):
+            self.leaders[run] = seat
+            self.on_leader.fire()
 
     def keep_token(self, run: str, token: str) -> None:
         tokens, key = self.tokens[run], key_of(token)

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from shardline.hosting.seats import unpack_seat
+from simulation.faults import slow_down
 from simulation.objects import Weather
 from simulation.programs import Action
 from simulation.serverless.cluster import FAR_HOSTS
@@ -97,3 +98,31 @@ def test_a_snapshot_is_rescued_while_one_host_reaches_only_the_storage(seed, cut
         assert story.entry.term < 20
 
     tell(script, 4, seed)
+
+
+async def hold_two_steps(story, mirror_seconds=0):
+    """On all hosts but one, which is a spare. Return just after the third snapshot is staged."""
+    hosts, snapshots = story.cluster.training_hosts[:-1], [Action("snapshot", 10, waits=False) for _ in range(3)]
+    job = story.job(Action("restore"), *snapshots, Action("save", 999), ranks=len(hosts), hosts=hosts)
+    await story.until(lambda: job.outcomes.count("held") == 2 * len(hosts), 30, "two snapshots")
+    for host in hosts if mirror_seconds else ():
+        slow_down(story.cluster, host, "sending", mirror_seconds)
+    await asyncio.sleep(11)
+    return job
+
+
+@pytest.mark.parametrize(("is_silent", "seconds"), [(False, 2), (True, 5)])
+@pytest.mark.parametrize(("is_held", "mirror_seconds", "step"), [(False, 0, 3), (True, 0, 3), (True, 7, 2)])
+def test_a_restart_does_not_wait_for_the_lost_host_of_the_coordinator(
+    is_silent, seconds, is_held, mirror_seconds, step
+):
+    async def script(story):
+        cluster, job, lost = story.cluster, await hold_two_steps(story, mirror_seconds), leading_host(story)
+        cluster.power_off(lost) if is_silent else cluster.kill(f"agent@{lost}")
+        job.kill()
+        cluster.network.slow_senders.clear()
+        hosts = [each for each in cluster.training_hosts if each != lost]
+        new = story.job(Action("restore", is_held=is_held), ranks=4, hosts=hosts)
+        await story.until(lambda: story.restored(new) == [step] * 4, seconds, "the restore")
+
+    tell(script, hosts=5)

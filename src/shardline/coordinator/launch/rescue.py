@@ -150,13 +150,32 @@ class _Wait:
     def _awaits_hosts(self, now: float) -> bool:
         """Whether to wait on for hosts that have yet to tell this leader what they hold."""
         saves = self.saves
-        if not (saves.missing.may_hide_work(now) or saves.missing.may_hide_a_save(self._began)):
+        may_hide_work = saves.missing.may_hide_work(now) and not self._have_others_told_all()
+        if not (may_hide_work or saves.missing.may_hide_a_save(self._began)):
             return False
         if self._streak.is_long(now) and not self.is_read_only:
             saves.missing.give_up_hidden_work()
         if self._streak.is_long(now) and saves.missing.are_holders_unheard and not saves.ledger.uncommitted_snapshots():
             self._given_up = saves.missing.give_up_hosts("Its hosts do not answer.", for_good=not self.is_read_only)
         return not self._streak.is_long(now)
+
+    def _have_others_told_all(self) -> bool:
+        """Whether the hosts that have called have a whole snapshot, and show that the silent ones have no better one.
+
+        Each of them would have a part of a later one. If they do, it was never held if it lacks the part of the only
+        silent host, since that part's mirror would be among them.
+        """
+        ledger = self.saves.ledger
+        if len(snapshots := ledger.snapshots()) < len(ledger.live):
+            return False
+        has_newer = False
+        for snapshot in reversed(snapshots):
+            if snapshot.outcome and snapshot.is_sound and self.saves.lending.is_at_hand(snapshot, self._began):
+                return not has_newer or sum(not part.owners for part in snapshot.barrier.parts.values()) == 1
+            if snapshot.outcome == "held" or snapshot.barrier.is_complete:
+                return False
+            has_newer = True
+        return False
 
     def _awaits_save(self, save: LeaderSave, deadline: float, now: float) -> bool:
         saves = self.saves
