@@ -4,12 +4,13 @@ import asyncio
 
 import pytest
 
+from shardline.coordinator.run.coordinator import RunCoordinator
 from shardline.hosting.seats import unpack_seat
 from simulation.faults import slow_down
-from simulation.objects import Weather
+from simulation.objects import FakeObjects, Weather
 from simulation.programs import Action
-from simulation.serverless.cluster import FAR_HOSTS
-from simulation.serverless.story import tell
+from simulation.serverless.cluster import FAR_HOSTS, NEAR_DESK
+from simulation.serverless.story import RUN, tell
 
 
 def leading_host(story):
@@ -114,8 +115,15 @@ async def hold_two_steps(story, mirror_seconds=0):
 @pytest.mark.parametrize(("is_silent", "seconds"), [(False, 2), (True, 5)])
 @pytest.mark.parametrize(("is_held", "mirror_seconds", "step"), [(False, 0, 3), (True, 0, 3), (True, 7, 2)])
 def test_a_restart_does_not_wait_for_the_lost_host_of_the_coordinator(
-    is_silent, seconds, is_held, mirror_seconds, step
+    is_silent, seconds, is_held, mirror_seconds, step, monkeypatch
 ):
+    async def put_slowly(*arguments):
+        await asyncio.sleep(30 * is_held)
+        await put(*arguments)
+
+    put = FakeObjects.put
+    monkeypatch.setattr(FakeObjects, "put", put_slowly)
+
     async def script(story):
         cluster, job, lost = story.cluster, await hold_two_steps(story, mirror_seconds), leading_host(story)
         cluster.power_off(lost) if is_silent else cluster.kill(f"agent@{lost}")
@@ -124,5 +132,22 @@ def test_a_restart_does_not_wait_for_the_lost_host_of_the_coordinator(
         hosts = [each for each in cluster.training_hosts if each != lost]
         new = story.job(Action("restore", is_held=is_held), ranks=4, hosts=hosts)
         await story.until(lambda: story.restored(new) == [step] * 4, seconds, "the restore")
+
+    tell(script, hosts=5)
+
+
+def test_a_restart_still_waits_for_a_late_host_that_has_the_rest_of_a_newer_snapshot():
+    async def script(story):
+        cluster, job, leader = story.cluster, await hold_two_steps(story, 7), leading_host(story)
+        job.kill()
+        late = cluster.processes[f"agent@{next(each for each in cluster.training_hosts if each != leader)}"]
+        late.pause()
+        await story.operator.run(lambda router: RunCoordinator.take_over(router.objects, RUN, 1, ""), NEAR_DESK)
+        cluster.network.slow_senders.clear()
+        new = story.job(Action("restore"), hosts=cluster.training_hosts[-1:])
+        await asyncio.sleep(8)
+        late.resume()
+        await story.finish(new)
+        assert story.restored(new) == [3] and story.entry.term > 2
 
     tell(script, hosts=5)

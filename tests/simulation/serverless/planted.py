@@ -34,7 +34,7 @@ BUGS = {
     "answer-from-an-old-record": Bug("an old record", _RECORDS, {"await self._look_with_others()": "pass"}),
     "refusal-from-an-old-record": Bug("has no step", _RECORDS, {"if await self._is_newest(before):": "if True:"}),
     "leader-goes-on-in-doubt": Bug(
-        "final outcome|replacing the leader", _RECORDS, {"            self.end(error)": "            raise"}
+        "final outcome|replacing the leader", _RECORDS, {"self._error = error\n": "raise\n", "self.end(error)": "raise"}
     ),
     "deposed-leader-goes-on": Bug("deposed", _RECORDS, {"self.is_leader and newest.leader != self.id": "False"}),
     # Readers beside the leader.
