@@ -195,3 +195,20 @@ def test_it_takes_nothing_more_from_the_first_store_once_a_job_has_gone_on_in_it
         assert [each.step for each in (await archive.run()).checkpoints] == [1, 7]
 
     on_a_bucket.tell(script)
+
+
+@pytest.mark.parametrize("last", ["save", "snapshot"])
+def test_a_restart_does_not_wait_for_the_dead_job_s_copy(monkeypatch, last):
+    async def script(story):
+        archive = await Archive(story, monkeypatch).make(every=3600)
+        archive.before_put = lambda host: asyncio.sleep(20)
+        job = story.job(*saves(1, 0), Action(last, 1), Action(last, 500), ranks=2)
+        await story.until(lambda: len(job.outcomes) == 4, 10, "the second call")
+        job.kill()
+        restart = story.job(*saves(1, 0), ranks=2)
+        assert set(await story.finish(restart, seconds=4)) == {"committed"} and story.restored(restart) == [2, 2]
+        await archive.until_has(3, 150)
+        await asyncio.sleep(10)
+        assert not (await archive.run()).arrivals and not any(each.pins for each in story.entry.run.launches)
+
+    on_a_bucket.tell(script)
