@@ -142,7 +142,8 @@ def test_a_restart_still_waits_for_a_late_host_that_has_the_rest_of_a_newer_snap
         job.kill()
         late = cluster.processes[f"agent@{next(each for each in cluster.training_hosts if each != leader)}"]
         late.pause()
-        await story.operator.run(lambda router: RunCoordinator.take_over(router.objects, RUN, 1, ""), NEAR_DESK)
+        seat = story.entry.seat
+        await story.operator.run(lambda router: RunCoordinator.take_over(router.objects, RUN, 1, seat), NEAR_DESK)
         cluster.network.slow_senders.clear()
         new = story.job(Action("restore"), hosts=cluster.training_hosts[-1:])
         await asyncio.sleep(8)
