@@ -294,6 +294,10 @@ class Progress:
         await self._until_redundant()
 
     async def full_disks(self) -> None:
+        """A snapshot that the storm has left in some host's files is rescued first, or restores would wait for it."""
+        for host in self._cluster.hosts:
+            self._cluster.agent(host)
+        await self._probe(saves=0)
         self._break_disks("is_full", self._domains())
         await self._probe(saves=0)
         self._restart_leader()
