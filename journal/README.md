@@ -61,6 +61,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Snapshots are held at the slowest host's pace](slow-hosts.md)
 - [Partners follow from the racks](racks.md)
 - [A term outlasts an outage of the catalog, and a rescue uses the nodes that return](training-through-outages.md)
+- [A run's leader outlasts its folder or bucket](outlasting-the-storage.md)
 - [A stranded snapshot is no longer parked](no-parking.md)
 - [Where a rescue ends](limits-of-a-rescue.md)
 - [`keep` waits for a held snapshot of its step](keep-and-snapshots.md)

@@ -26,7 +26,7 @@ Nearly all of that is two interpreters that import NumPy, one after the other. T
 
 ## When to take over
 
-A host hails the coordinator's door whenever a call has failed, and takes over after two hails in a row have. The door does no I/O for a hail, so storage that is slow deposes nobody.
+A host hails the coordinator's door whenever a call has failed, and takes over after two hails in a row have. The door does no I/O for a hail, so storage that is slow deposes nobody. [Storage that fails](outlasting-the-storage.md) does, if another host can write.
 
 - **A storm.** At first each host waited a random time of up to a second for each 4,096 ranks. A takeover takes about 0.3 s, so nearly all of 256 hosts raced, and each probed the storage. Now the hosts of the first 64 ranks go one by one, and the rest after 0.6 s.
   On the simulator, with 256 hosts and 10 to 50 ms for a request, that alone took the creations at a first start from 1,628 to 339, and at a takeover from 766 to 55. All requests fell from 7,509 to 3,074, and from 6,653 to 4,271. Joining rose from 1.04 to 1.34 s.
