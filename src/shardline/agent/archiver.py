@@ -1,7 +1,7 @@
 """A host's part in its launch's archive. It reads only committed checkpoints, so it needs no arena.
 
 The agent that the leader names as the archivist decides when to copy, pins the checkpoint, and speaks to the archive's
-catalog. Every agent takes segments from the leader, and copies them itself.
+catalog. Every agent takes pieces from the leader, and copies them itself.
 """
 
 import asyncio
@@ -30,7 +30,7 @@ from shardline.runtime.tasks import Notifier, TaskScope, run_all, wait_for_event
 log = logging.getLogger(__name__)
 
 _LANES = 2
-"""How many segments a host copies at once. More would take more of its link and of the first store from the job."""
+"""How many pieces a host copies at once. More would take more of its link and of the first store from the job."""
 _LEADER_SECONDS = 30.0
 _LOOK_SECONDS = 1.0
 _NOTE_SECONDS = 5.0
@@ -176,7 +176,7 @@ class Archiver:
     async def _share_out(self, job: CheckpointCopy) -> None:
         """Even a copy that lacks nothing has a round, since that shows that the launch is not fenced."""
         while True:
-            lacking = {number: first for number, first in job.lacking.items() if number not in job.copied}
+            lacking = {number: piece for number, piece in job.lacking.items() if number not in job.copied}
             begun = api.Round(clock.new_id() or 1, self.settings.store, job.source_save, job.target_save)
             await self._leader.call(api.BeginRound(self._launch, self._agent, begun, lacking, job.state.nodes), Done)
             if await self._follow_round(job, begun.id, len(lacking)):
@@ -196,7 +196,7 @@ class Archiver:
             is_over.set()
 
         async def copy(share: api.Share) -> Copied:
-            parts = await job.copier().copy(share.number, share.first_section)
+            parts = await job.copier().copy(share.number, share.piece)
             return {share.number: job.copied.setdefault(share.number, parts)}
 
         async def work(lane: int) -> None:
@@ -216,7 +216,7 @@ class Archiver:
                 raise InvalidInputError(f"Other ranks name {share.round.archive} as their archive.")
             nodes, saves = share.nodes or NodeSet({}, 0), (share.round.source, archive.tier, share.round.target)
             copier = SegmentCopier(self._leader, self._tier.reader, *saves, lambda: nodes)
-            return {share.number: await copier.copy(share.number, share.first_section)}
+            return {share.number: await copier.copy(share.number, share.piece)}
 
         async def work(lane: int) -> None:
             try:

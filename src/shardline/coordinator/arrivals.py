@@ -61,9 +61,11 @@ class Arrivals:
             return
         nodes = set(context.node_addresses())
         try:
-            await context.keeper.confirm(save, [*request.segments, *request.manifest])
+            await context.keeper.confirm(save, segments := [*request.segments, *request.manifest])
         except DataLossError as error:
             await self._records.update(save.run, lambda run: arrivals.abort(run, save.serial))
+            if save.serial in rules.readable(self._records.run(save.run)):  # a twin has committed it, and tidied up
+                return
             raise DataLossError(f"{error} The copy was given up, and another try begins anew.") from None
         checkpoint = msgspec.structs.replace(
             original,
@@ -81,3 +83,5 @@ class Arrivals:
             arrivals.commit(run, request.offer, checkpoint, self._write_off(run))
 
         await self._records.update(save.run, commit, caller_repeats=True)
+        if any(each.manifest == request.manifest for each in self._records.run(save.run).checkpoints):
+            await context.keeper.drop_orphans(save, segments)

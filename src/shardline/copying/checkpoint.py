@@ -1,4 +1,4 @@
-"""One copy from start to end: it opens a save in the target, has its segments filled, and commits the same pages."""
+"""One copy from start to end: it opens a save in the target, has its pieces copied, and commits the same pages."""
 
 import asyncio
 import contextlib
@@ -7,11 +7,12 @@ from typing import NamedTuple
 
 import msgspec
 
-from shardline.copying.segments import SegmentCopier
+from shardline.copying.segments import SegmentCopier, pieces_of
 from shardline.errors import NotSavedError, ShardlineError
 from shardline.format.manifest import Manifest, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
-from shardline.limits import TRANSFER_SECONDS
+from shardline.format.segments import Segment
+from shardline.limits import SECTION_BYTES, TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import NodeSet, Placements
 from shardline.protocol.copy_api import (
     CommitCopy,
@@ -23,6 +24,7 @@ from shardline.protocol.copy_api import (
     NoteCopy,
     Offer,
     OpenCopy,
+    Piece,
     Purpose,
 )
 from shardline.rpc.client import LeaderClient
@@ -45,8 +47,8 @@ class CheckpointCopy:
         self.source_save = self.target_save = SaveId(run, checkpoint.serial)
         """The second is known once `run` has opened the copy."""
         self.copied: Copied = {}
-        self.lacking: dict[int, int] = {}
-        """By number, the first section of each segment that no earlier try has copied."""
+        self.lacking: dict[int, Piece] = {}
+        """By number, the pieces that no earlier try has copied."""
         self.resumed_bytes = 0
         self.was_there = False
         self.state = CopyState(0, False, False, NodeSet({}, 0))
@@ -69,21 +71,21 @@ class CheckpointCopy:
             return None
         self.copied, self._noted = dict(self.state.copied), set(self.state.copied)
         manifest = await self._read_manifest()
-        firsts = enumerate(manifest.first_sections[:-1].tolist())
-        self.lacking = {number: first for number, first in firsts if number not in self.copied}
+        pieces = pieces_of(manifest)
+        self.lacking = {number: piece for number, piece in enumerate(pieces) if number not in self.copied}
         self.resumed_bytes = sum(part.size for parts in self.copied.values() for part in parts)
 
         async def finish() -> CommitCopy:
             await fill()
-            if [sum(part.size for part in self.copied.get(number, ())) for number in range(len(sizes))] != sizes:
+            segments = [part for number in range(len(pieces)) for part in self.copied.get(number, ())]
+            if _section_sizes(segments) != _section_sizes(manifest.segments):
                 raise NotSavedError("The copied segments do not add up to the checkpoint.")
-            segments = [part for number in range(len(sizes)) for part in self.copied[number]]
             writer = self._target.tier.writer(self.target_save, lambda: self.state.nodes)
             stored = await write_manifest(writer, msgspec.structs.replace(manifest, segments=segments, keepers=[]))
             await self.copier().check(stored)
             return CommitCopy(self.target_save, offer, segments, stored)
 
-        sizes, finishing = [each.size for each in manifest.segments], asyncio.create_task(finish())
+        finishing = asyncio.create_task(finish())
         try:
             while not ((await asyncio.wait([finishing], timeout=note_seconds))[0] or self.state.is_committed):
                 await self._note()
@@ -111,3 +113,7 @@ class CheckpointCopy:
         held_seconds = 0 if isinstance(request, NoteCopy) else TRANSFER_SECONDS
         self.state = await self._target.leader.call(request, CopyState, held_seconds)
         self.answered_at = clock.now()
+
+
+def _section_sizes(segments: list[Segment]) -> list[int]:
+    return [min(each.size - start, SECTION_BYTES) for each in segments for start in range(0, each.size, SECTION_BYTES)]

@@ -81,7 +81,14 @@ class Folder:
         await self._do("delete from", self._look, folder, _remove)
 
     async def abort_uploads(self, folder: str, is_dead: Callable[[str], bool]) -> None:
-        """An unfinished file lies in its folder, and goes with it."""
+        """It looks no deeper than `folder`, since an unfinished file also goes with its own."""
+
+        def remove(path: Path) -> None:
+            for entry in filter(_is_temporary, os.listdir(path)):
+                if is_dead(f"{folder}/{_finished_name(entry)}"):
+                    (path / entry).unlink(missing_ok=True)
+
+        await self._do("delete from", self._look, folder, remove)
 
     async def _do(self, verb: str, function: Callable[..., T], *arguments: object) -> T:
         def run() -> T:
@@ -135,7 +142,7 @@ class Folder:
             by_folder[os.path.dirname(name)].add(os.path.basename(name))
         for folder, doomed in by_folder.items():
             for entry in self._look(folder, os.listdir) or []:
-                if (entry.removeprefix(_TEMPORARY).partition("-")[2] if _is_temporary(entry) else entry) in doomed:
+                if _finished_name(entry) in doomed:
                     (self._root / folder / entry).unlink(missing_ok=True)
 
 
@@ -189,6 +196,10 @@ def _look_afresh(folder: Path) -> None:
 
 def _is_temporary(entry: str) -> bool:
     return entry.startswith(_TEMPORARY)
+
+
+def _finished_name(entry: str) -> str:
+    return entry.removeprefix(_TEMPORARY).partition("-")[2] if _is_temporary(entry) else entry
 
 
 def _remove(folder: Path) -> None:

@@ -4,7 +4,7 @@ import msgspec
 
 from shardline.format.records import Natural, SaveId
 from shardline.protocol.coordinator_api import LaunchId, NodeSet, Seconds
-from shardline.protocol.copy_api import Copied
+from shardline.protocol.copy_api import Copied, Piece
 from shardline.protocol.messages import Message
 
 
@@ -23,8 +23,7 @@ class BeginRound(Message):
     launch: LaunchId
     agent: int
     round: Round
-    lacking: dict[Natural, Natural]
-    """By number, the first section of each segment to copy."""
+    lacking: dict[Natural, Piece]
     nodes: NodeSet
 
 
@@ -35,7 +34,7 @@ class FollowRound(Message):
     round: int
     nodes: NodeSet
     heard: Natural
-    """How many copied segments it has been told of."""
+    """How many copied pieces it has been told of."""
     hold_seconds: Seconds
 
 
@@ -45,7 +44,7 @@ class RoundNews(Message):
 
 
 class TakeShare(Message):
-    """Answered by `Share`. A lane that asks gives its last segment back, unless that is in `copied`."""
+    """Answered by `Share`. A lane that asks gives its last piece back, unless that is in `copied`."""
 
     launch: LaunchId
     agent: int
@@ -57,9 +56,9 @@ class TakeShare(Message):
 
 class Share(Message):
     round: Round | None = None
-    """None if no segment is left to take."""
+    """None if no piece is left to take."""
     number: int = 0
-    first_section: int = 0
+    piece: Piece = (0, 0)
     nodes: NodeSet | None = None
 
 

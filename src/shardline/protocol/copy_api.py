@@ -10,7 +10,9 @@ from shardline.protocol.coordinator_api import NodeSet
 from shardline.protocol.messages import Message
 
 Copied = dict[Natural, tuple[Segment, ...]]
-"""By the number of a source's segment, the target's segments that hold its bytes."""
+"""By the number of a piece, the target's segments that hold its bytes."""
+Piece = tuple[Natural, Natural]
+"""The unit of a copy: these sections of the save, from the first to before the second. They lie in one segment."""
 Purpose = Literal["copy", "archive", "overwrite"]
 """The last is an archive whose job was started with `overwrite`."""
 

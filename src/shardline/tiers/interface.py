@@ -93,6 +93,9 @@ class Keeper(Protocol):
     async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> None:
         """Raise `DataLossError` unless these are still safe enough to commit."""
 
+    async def drop_orphans(self, save: SaveId, segments: Sequence[Segment]) -> None:
+        """Sooner or later delete all else of this committed save, as far as the storage allows."""
+
     async def delete_dead(self, runs: Collection[RecordCopy]) -> None:
         """Take in these durable records, and sooner or later delete the saves that they declare dead."""
 

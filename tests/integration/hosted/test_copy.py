@@ -94,24 +94,29 @@ def test_damage_in_the_source_is_never_copied(folder, other):
     assert other.steps("run") == []
 
 
-def test_an_interrupted_copy_resumes_and_rm_frees_one_that_does_not(folder, bucket):
-    whole = np.arange(3 * SECTION_BYTES // 8).reshape(96, -1)
+def test_an_interrupted_copy_resumes_and_rm_frees_one_that_does_not(folder, tmp_path):
+    whole = np.arange(11 * SECTION_BYTES // 8).reshape(-1, 1024)  # so that segments have two sections, and are cut
     with folder.launch("run", 1, hosts=1) as job:
         job.commit(1, whole)
-    target = bucket
+    target = tmp_path / "target"
 
     def interrupt(done, _):
-        if done > 2 * SECTION_BYTES:
+        if done > 3 * SECTION_BYTES:
             raise ZeroDivisionError
 
     def copy_in_part():
         with pytest.MonkeyPatch.context() as patch, pytest.raises(ZeroDivisionError):
-            patch.setattr("shardline.admin.transfer.copying._SEGMENTS_AT_ONCE", 1)
+            patch.setattr("shardline.admin.transfer.copying._PIECES_AT_ONCE", 1)
             Admin(folder.store).copy("run", to=target, progress=interrupt)
         assert Admin(target).checkpoints() == []
 
     copy_in_part()
     Admin(target).remove_run("run")
     copy_in_part()
-    assert Admin(folder.store).copy("run", to=target).bytes_copied == SECTION_BYTES
-    assert not Admin(target).verify("run").damaged
+    (saved,) = target.glob("run/saves/*")
+    for left_by_a_kill in "0123456789abcdef", ".shardline-unfinished-0-0123456789abcde0":
+        (saved / left_by_a_kill).write_bytes(b"x")
+    assert Admin(folder.store).copy("run", to=target).bytes_copied == 8 * SECTION_BYTES
+    assert len(list(saved.iterdir())) == 11 + 1
+    with Hosted(target, tmp_path / "logs") as copied:
+        copied.assert_restores("run", 1, whole)

@@ -1,4 +1,4 @@
-"""Copies a checkpoint to another store, with all its segments passing through this process."""
+"""Copies a checkpoint to another store, with all its bytes passing through this process."""
 
 from collections.abc import Callable
 from itertools import starmap
@@ -9,12 +9,12 @@ from shardline.admin.access import Access
 from shardline.admin.router import tier_of
 from shardline.copying.checkpoint import CheckpointCopy, End
 from shardline.format.records import Checkpoint
+from shardline.protocol.copy_api import Piece
 from shardline.rpc.agentless import while_pinned
 from shardline.rpc.client import LeaderClient
 from shardline.runtime.tasks import run_all
 
-_SEGMENTS_AT_ONCE = 5
-"""A small checkpoint has ten, and an interrupted copy keeps only those that are whole."""
+_PIECES_AT_ONCE = 8
 _NOTE_SECONDS = 0.25
 
 
@@ -37,11 +37,11 @@ async def copy(
             result.bytes_copied += size
             progress(job.resumed_bytes + result.bytes_copied, checkpoint.size)
 
-        async def copy_segment(number: int, first_section: int) -> None:
-            job.copied[number] = await job.copier(advance).copy(number, first_section)
+        async def copy_piece(number: int, piece: Piece) -> None:
+            job.copied[number] = await job.copier(advance).copy(number, piece)
 
         async def fill() -> None:
-            await run_all(starmap(copy_segment, job.lacking.items()), _SEGMENTS_AT_ONCE)
+            await run_all(starmap(copy_piece, job.lacking.items()), _PIECES_AT_ONCE)
 
         result = CopyResult(run, checkpoint.step, checkpoint.size, 0, False, False)
         async with access.connect(makes_store=True) as target:

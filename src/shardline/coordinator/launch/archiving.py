@@ -1,7 +1,7 @@
 """The leader's part in a launch's archive. It never calls that store, and no save or snapshot waits for anything here.
 
-It names one agent as the archivist, and deals the segments of that one's copy to the hosts that ask. A new leader needs
-none of this: the archivist begins another round with the segments that it still lacks.
+It names one agent as the archivist, and deals the pieces of that one's copy to the hosts that ask. A new leader needs
+none of this: the archivist begins another round with the pieces that it still lacks.
 """
 
 import logging
@@ -27,7 +27,7 @@ from shardline.runtime.tasks import Notifier
 log = logging.getLogger(__name__)
 
 _SHARE_SECONDS_MIN, _TIMES_SLOWEST = 60.0, 4
-"""A host that answers keeps a segment for this long, or for that many times the longest that any has taken."""
+"""A host that answers keeps a piece for this long, or for that many times the longest that any has taken."""
 
 
 class _Lease(NamedTuple):

@@ -101,6 +101,9 @@ class NodeKeeper:
                 )
             await asyncio.sleep(_CONFIRM_PAUSE_SECONDS)
 
+    async def drop_orphans(self, save: SaveId, segments: Sequence[Segment]) -> None:
+        """upkeep/garbage.py does that for every save."""
+
     async def delete_dead(self, runs: Collection[RecordCopy]) -> None:
         if changed := list(filter(self._registry.note_saves, runs)):
             for save in list(filter(self.is_dead, self._located)):

@@ -1,5 +1,6 @@
 """A folder or a bucket as the leader's `Keeper` (tiers/interface.py)."""
 
+import contextlib
 import math
 from collections.abc import Collection, Sequence
 
@@ -51,6 +52,14 @@ class ObjectKeeper:
                     f"A host has written {self._objects.address}/{name}, but it is missing or cut short there. "
                     "All hosts must reach the same storage at that address, and nothing else may delete from it."
                 )
+
+    async def drop_orphans(self, save: SaveId, segments: Sequence[Segment]) -> None:
+        folder = layout.save(save.run, save.serial)
+        needed = {layout.segment(save.run, save.serial, each.id) for each in segments}
+        with contextlib.suppress(ShardlineError):  # they also go with the save
+            names = {f"{folder}/{name}" for name in (await self._objects.list(folder)).sizes}
+            await self._objects.delete(sorted(names - needed))
+            await self._objects.abort_uploads(folder, lambda _: True)
 
     def note(self, runs: Collection[RecordCopy]) -> None:
         """Take in these records for `is_dead`, and delete nothing."""
