@@ -257,7 +257,8 @@ def test_trouble_has_its_exit_code_and_no_traceback(healthy: Cluster, words: lis
     assert "SHARDLINE_TOKEN" in shardline(healthy, *words, exits=4, SHARDLINE_TOKEN="wrong")
     if len(words) > 1:
         assert "`shardline " in shardline(healthy, *words, exits=5)
-    for store, code in [("127.0.0.1:7000", 2), ("nonsense", 5), ("shardline://127.0.0.1:1", 3)]:
+    needs_servers = words[0] in ("drain", "recover")  # "nonsense" names a folder
+    for store, code in [("127.0.0.1:7000", 2), ("nonsense", 2 if needs_servers else 5), ("shardline://127.0.0.1:1", 3)]:
         done = subprocess.run(
             [*argv(healthy, *words, "--timeout", 0), "--store", store], capture_output=True, text=True
         )
