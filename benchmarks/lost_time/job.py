@@ -18,11 +18,11 @@ from typing import Any, NamedTuple
 
 from benchmarks import links
 from benchmarks.lost_time.model import STORED_RATIO, TARGETS, Loss, Target
-from benchmarks.lost_time.rank import STATE_BYTES, TENSORS, Place, sleep_until
+from benchmarks.lost_time.rank import TENSOR_BYTES, Place, sleep_until
 from shardline.bench.job import unwind_on_signals
 from shardline.local import LocalStore
 
-NODES, PEER_PORTS = 3, range(7200, 7220)
+NODES, PEER_PORTS = 6, range(7200, 7220)
 _COMMITTED, _FIRST = 0, 2
 """The step that is committed, and the first on capped links. The one between them is held before training begins."""
 
@@ -37,8 +37,9 @@ class Orders(NamedTuple):
 
 
 class Job:
-    def __init__(self, target: Target, store: str, stack: contextlib.ExitStack) -> None:
-        self._target, self._store, self._stack = target, store, stack
+    def __init__(self, target: Target, store: LocalStore, stack: contextlib.ExitStack) -> None:
+        self._target, self._store, self._stack = target, store.store, stack
+        self._node_ports = [each.port for each in store.processes if each.role == "node"]
         self._numbers, self._agents = itertools.count(), dict[str, subprocess.Popen[str]]()
         self._racks = dict[str, str]()
         self._hosts = [self._add_host(f"rack{host * target.racks // target.hosts}") for host in range(target.hosts)]
@@ -46,6 +47,7 @@ class Job:
         self._ask("restore", 0, False)
         self._ask("commit", _COMMITTED)
         self._ask("snapshot", _FIRST - 1)
+        self._cap(PEER_PORTS)
 
     def suffer(self, kind: str, phase: float, held: bool) -> Loss:
         target, chance = self._target, random.Random(phase)
@@ -67,6 +69,8 @@ class Job:
         for host in lost:
             self._agents[host].send_signal(signal.SIGSTOP)
         kill(*self._ranks)
+        if not target.counts_transfer:
+            self._cap(range(0))
         self._launch("second", hosts, axis=int(kind == "regrowth" or not target.counts_transfer))
         restarted = max(failed + target.restart, time.monotonic())
         steps, ended = zip(*self._ask("restore", restarted, held), strict=True)
@@ -75,14 +79,20 @@ class Job:
         redone = None if steps[0] == _COMMITTED else round(failed - began + (_FIRST - steps[0]) * target.step, 1)
         return Loss(redone, round(max(ended) - restarted, 1))
 
+    def _cap(self, peer_ports: range) -> None:
+        mbit = (target := self._target).tensors * TENSOR_BYTES * 8 / 1e6
+        node_links = dict.fromkeys(self._node_ports, mbit * STORED_RATIO / NODES / target.commit)
+        links.cap(node_links | dict.fromkeys(peer_ports, mbit / target.hosts / target.mirror))
+        links.let_small_packets_pass()
+
     def _add_host(self, rack: str) -> str:
         self._racks[host := f"host{next(self._numbers)}"] = rack
         self._agents[host] = self._start(rack, "shardline", "agent", "--stay", "--store", self._store, "--host", host)
         return host
 
     def _launch(self, name: str, hosts: list[str], axis: int) -> None:
-        replicated = round(self._target.replicated_share * TENSORS)
-        places = (Place(self._store, name, host, rank, len(hosts), axis, replicated) for rank, host in enumerate(hosts))
+        tensors = self._target.tensors, self._target.replicated_tensors
+        places = (Place(self._store, name, host, rank, len(hosts), axis, *tensors) for rank, host in enumerate(hosts))
         module = "benchmarks.lost_time.rank"
         self._ranks = [self._start(self._racks[place.host], module, json.dumps(place)) for place in places]
         self._answers()
@@ -115,16 +125,11 @@ def kill(*processes: subprocess.Popen[str]) -> None:
 def run(orders: Orders) -> Loss:
     links.enter_own_network()
     unwind_on_signals()
-    target = TARGETS[orders.target]
     os.environ.update(OPENBLAS_NUM_THREADS="1", SHARDLINE_REQUIRE_SERVICE="1")
     os.environ.update(SHARDLINE_PEER_PORTS=f"{PEER_PORTS[0]}-{PEER_PORTS[-1]}")
     with LocalStore(Path(orders.folder), nodes=NODES) as local, contextlib.ExitStack() as stack:
         os.environ.update(local.env)
-        job = Job(target, local.store, stack)
-        mbit, ports = STATE_BYTES * 8 / 1e6, [each.port for each in local.processes if each.role == "node"]
-        node_links = dict.fromkeys(ports, mbit * STORED_RATIO / NODES / target.commit)
-        links.cap(node_links | dict.fromkeys(PEER_PORTS, mbit / target.hosts / target.mirror))
-        links.let_small_packets_pass()
+        job = Job(TARGETS[orders.target], local, stack)
         print("ready", flush=True)
         sys.stdin.readline()  # Jobs that are still starting would slow this one.
         return job.suffer(orders.kind, orders.phase, orders.restore == "held")

@@ -23,27 +23,40 @@ class Target(NamedTuple):
     failures: dict[str, float]
     """How many of each kind a day has. job.py says what each kind takes."""
     counts_transfer: bool
-    """If not, a restore counts only beyond the time that a host's link takes for its bytes."""
+    """If not, the hosts' links have no cap once the job has failed."""
     leader: float
     """What the leader adds to a restart at the real count of ranks, to let them join and to plan their restore.
     It alone is measured, by benchmarks/headroom.py."""
     hosts: int
     racks: int
-    replicated_share: float
-    """These three are the scaled job's. They give a restoring host the real multiple of its share."""
+    tensors: int
+    replicated_tensors: int
+    """These four are the scaled job's. They give a restoring host the real multiple of its share."""
 
 
 TARGETS = {
     "first": Target(
-        "2,048 writers, 5 TB", 20, 10, 37, 1200, 60, {"workers": 1.58, "host": 0.4, "many": 0.02}, False, 1.2, 3, 3, 0
+        "2,048 writers, 5 TB",
+        20,
+        10,
+        37,
+        1200,
+        60,
+        {"workers": 1.58, "host": 0.4, "many": 0.02},
+        False,
+        1.2,
+        3,
+        3,
+        24,
+        0,
     ),
     "second": Target(
         "16,384 writers, 39 TB",
         *(20, 9.5 / 20, 98, 600, 20),
         {"workers": 3, "host": 7, "rack": 1, "regrowth": 1, "storage": 1 / 7},
-        *(True, 9.2, 8, 4, 5 / 6),
+        *(True, 9.2, 8, 4, 6, 5),
     ),
-    "trial": Target("only tries the benchmark out", 1, 0.1, 0.5, 600, 1, {"host": 1}, True, 0, 2, 2, 0.5),
+    "trial": Target("only tries the benchmark out", 1, 0.1, 0.5, 600, 1, {"host": 1}, True, 0, 2, 2, 2, 1),
 }
 FROM_STORAGE = "storage"
 """This kind is not run. It loses the time since the last commit, and a read takes as long as a commit."""
@@ -106,9 +119,8 @@ def best_interval(target: Target, call_ms: float) -> float:
 
 def day_of_snapshots(target: Target, call_ms: float, losses: Mapping[str, list[Loss]]) -> Day:
     redone = restores = 0.0
-    transfer = 0 if target.counts_transfer else target.mirror
     for kind, times in target.failures.items():
         for loss in (own := [Loss(None, target.commit)] if kind == FROM_STORAGE else losses[kind]):
             redone += times / len(own) * (since_commit(target, target.interval) if loss.redone is None else loss.redone)
-            restores += times / len(own) * (target.leader + max(loss.restore - transfer, 0))
+            restores += times / len(own) * (target.leader + loss.restore)
     return Day(DAY / target.step * call_ms / 1e3, redone, restores)

@@ -13,8 +13,8 @@ from shardline import Checkpointer, Shard
 from shardline.bench import content
 from shardline.bench.workload import WeightPiece
 
-TENSORS, SHAPE = 6, (1440, 1440)
-STATE_BYTES = TENSORS * SHAPE[0] * SHAPE[1] * 4
+SHAPE = 1440, 1440
+TENSOR_BYTES = SHAPE[0] * SHAPE[1] * 4
 
 
 class Place(NamedTuple):
@@ -24,6 +24,7 @@ class Place(NamedTuple):
     rank: int
     world_size: int
     axis: int
+    tensors: int
     replicated_tensors: int
 
 
@@ -32,7 +33,7 @@ class Rank:
 
     def __init__(self, place: Place) -> None:
         self._place, self._arrays, self._state = place, dict[WeightPiece, content.Array](), dict[str, Shard]()
-        for number in range(TENSORS):
+        for number in range(place.tensors):
             piece, replica = WeightPiece(f"tensor{number}", 4, SHAPE, (0, 0), SHAPE), (place.rank, place.world_size)
             if number >= place.replicated_tensors:
                 piece, replica = piece.cut(place.axis, *replica), (0, 1)

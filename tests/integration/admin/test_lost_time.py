@@ -37,9 +37,9 @@ def test_a_job_loses_a_host_and_resumes_from_a_snapshot(tmp_path):
 def test_a_day_adds_up(tmp_path):
     costs = {"snapshot": [90, 0, 3, 4, 1, 1, *[0] * 4], "dcp_blocking": [500, 0, 400, 400, 0, 200, *[0] * 4]}
     losses = {
-        "first held workers": [[10, 10.8]],
-        "first held host": [[20, 13.8]],
-        "first held many": [[None, 18.8]],
+        "first held workers": [[10, 0.8]],
+        "first held host": [[20, 3.8]],
+        "first held many": [[None, 8.8]],
     }
     (path := tmp_path / "lines").write_text(json.dumps({"calls": costs, "failures": losses}))
     done = run("report", path)
