@@ -55,3 +55,4 @@ These changes keep the storm within the fault model. **They take cases away, and
 | A drain had left two domains, and the aftermath then replaced one voter's disk. The store waited, as it must. | That aftermath needs three domains. |
 | Two of four voters lost their records while the list shrank to three. Both had stored the change, but the leader had not heard so, and waited. | The operator may run `recover --force` if the list before the last change has no majority either. |
 | A host failed a save while there was no leader, its rank finished, and the host was lost. The other ranks waited for their deadline. | That counts as a wait which only the job's own limit ends. |
+| An agent found a dead job's snapshot in its files just before all disks were filled, and a reader waited for that rescue. | That aftermath first starts all agents, and lets a reader wait for any rescue. |
