@@ -27,7 +27,8 @@ A leader that is deposed without knowing it can write nothing, and a snapshot ne
 
 **What is left.** A snapshot whose upload has begun keeps its arena through the outage. If a mirror then fails, the held and the staged snapshot have the other two, and later ones are skipped.
 
-**Measured** with three hosts and steps of 10 s, where the workers die after 120 s. On the simulator no step is lost, whether the bucket is out, is full or refuses the key. REAL
+**Measured** with three hosts and steps of 10 s, where the workers die after 120 s. On the simulator no step is lost, whether the bucket is out, is full or refuses the key.
+On real processes, all 12 snapshots were held while MinIO was dead for 120 s, and a restart had the last one 2.6 s after it was back. So were all 8 while it was paused for 80 s. Each is one run.
 
 ## Losing the coordinator's host
 

@@ -78,7 +78,9 @@ async def keep_door(
         return Opened(_share_of(secret), _cipher(secret, request.share).encrypt(_NONCE, token.encode(), None))
 
     requests, key = Hail | Knock | Succeeded, store_key(token)
-    await serve(listener, guest_token(seat.key), requests, answer, requests, role="door", key=key, job_bytes_max=4 * KIB)
+    await serve(
+        listener, guest_token(seat.key), requests, answer, requests, role="door", key=key, job_bytes_max=4 * KIB
+    )
 
 
 async def hail(seat: Seat, seconds: float) -> Hailed:
