@@ -8,7 +8,7 @@ and a reader or an operator may be unable to reach the job. A commit must still 
 ## What we assume of the storage
 
 1. Of two creations of one name, at most one succeeds while the name exists. A store is probed for that.
-2. A listing of a folder with a dozen names shows one moment within the call, or it goes through the names in rising order and has all that existed throughout. Local file systems do the first in one `getdents`, and S3 does the second.
+2. A listing of a folder with a dozen names shows one moment within the call, or it goes through the names in rising order, has all that existed throughout, and ends only at a moment when no higher name exists. Local file systems do the first in one `getdents`, and S3 does the second.
    NFS shows the server's state once the folder is opened anew, unless it is mounted with `nocto`. We have not tested NFS or Lustre.
 3. Nobody else deletes single records. Deleting a run's whole folder is allowed.
 
@@ -64,3 +64,11 @@ These are medians on three cores of a machine that was busy with other work, wit
 
 `tests/simulation/serverless/planted.py` has a breach of each rule. Random seeds find seven of the fourteen, within 21 seeds. The others need scripted cases, such as a stray in the very place that a paused reader has listed.
 A leader that went on after a write of unknown outcome gave no wrong answer in the one case that we wrote for it, since the abort loses its number to the commit. It ends anyway, so that a host which reaches the storage takes over.
+
+## The second reader's verdict on the proof
+
+The seven steps hold, and `catalog/run_log.py` does what they say, once assumption 2 has its last clause. That clause was missing. A listing that has only "all that existed throughout" may lack every record that was made during it,
+and every one that was deleted during it. If six records are written and the older ones deleted within one listing, its highest number was never `top` during the call, or it is empty. A reader would then get an old record, or a run with no checkpoint.
+
+A folder is safe, since its names come from one `getdents` and are kept even if they have gone by the `stat`. A range scan of an ordered index is safe too. A server that reads a folder's names first, and then drops those that have gone, is not.
+We cannot probe a store for this. On MinIO, three readers made 12,573 calls beside a writer that made 5,550 records in 40 s, on an overloaded machine, and none got a record that was older than its call. That is evidence and no proof.

@@ -38,3 +38,5 @@ Accepted, with one test restored and one expected failure fixed. I compared each
 - Of the tests in `test_extra_state_of_ranks.py`, those on ranks that fill other entries first, wait in a collective or have no process group checked an exchange that is gone. The tables have the others' forms.
 - `test_an_object_may_clear_its_tensors_before_it_loads` was expected to fail. `test_an_object_may_clear_or_reorder_its_tensors_while_it_loads` has six such objects, and passes.
 - The page left out `test_a_handler_cannot_save_before_the_program_s_own_load_state_dict`, which no store can pass. `test_a_save_before_the_program_s_own_load_state_dict_holds_what_was_passed` checks what is promised in its place.
+
+A third reader has checked those last three rows. The first two keep their assertions. The third accepts any `own_bytes` that makes the sum right, which is still exact for each entry's bytes together with the tree's.

@@ -433,8 +433,9 @@ def test_the_promises_hold_under_random_faults(tmp_path: Path, catalog: str) -> 
     assert result.returncode == 0, result.stdout
 
 
-def test_the_promises_hold_without_servers(tmp_path: Path) -> None:
-    result = run_checker(tmp_path, "--catalogs", "bucket", "--faults", "40")
+@pytest.mark.parametrize("place", ["folder", "bucket"])
+def test_the_promises_hold_without_servers(tmp_path: Path, place: str) -> None:
+    result = run_checker(tmp_path, "--catalogs", place, "--faults", "40")
     assert result.returncode == 0, result.stdout
 
 

@@ -196,7 +196,7 @@ def test_watching_runs_no_python_for_each_range(monkeypatch: pytest.MonkeyPatch)
         finally:
             sys.settrace(before)
             gc.enable()
-        assert stops.any() and changed is None
+        assert stops.all() and changed is None
         return len(lines)
 
     assert lines_run(10) >= lines_run(1000)

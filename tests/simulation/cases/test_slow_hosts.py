@@ -143,3 +143,16 @@ def test_a_restart_that_leaves_it_out_does_not_wait_for_it(seconds_before: float
         assert bool(seconds_before) == any(f"needs host {SICK!r}" in each for each in warnings_of(cluster, new))
 
     play(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new leader does not know that the host is slow.")
+def test_nor_does_it_wait_under_a_new_leader_for_a_commit_that_needs_the_host() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await train(cluster, history, commit_every=1)
+        slow_down(cluster, SICK, "sending", 140)
+        await asyncio.sleep(25)
+        cluster.power_off(cluster.leader())
+        job.kill()
+        assert await step_of(restart_without(SICK, cluster, history), history, 45) >= 2
+
+    play(script, SHAPE)
