@@ -149,6 +149,10 @@ def _tell_why(launch: HostLaunch, call: Call) -> None:
         call.still_waiting(UnavailableError(launch.view.hindrance) if launch.view.hindrance else None)
 
 
+def awaits_rescue(launch: HostLaunch, number: int) -> bool:
+    return any(pin.want == "early" and pin.is_tentative for pin in _pins(launch, number))
+
+
 def _pins(launch: HostLaunch, number: int) -> list[Pin]:
     return [pin for pin in launch.view.pins if pin.answers(number)] if launch.view else []
 
@@ -168,6 +172,24 @@ def _answer_with(launch: HostLaunch, call: Call, pin: Pin) -> None:
     if pin.refusal:
         raise LaunchError(pin.refusal) if launch.view and launch.view.fenced else InvalidInputError(pin.refusal)
     call.answer(Resolved(pin))
+
+
+async def check_archive(launch: HostLaunch, call: Call) -> None:
+    assert launch.archiver
+    await launch.archiver.check()
+    call.answer(Done())
+
+
+async def await_archive(launch: HostLaunch, call: Call) -> None:
+    archiver = launch.archiver
+    assert archiver
+    archiver.is_awaited = True
+    launch.report_status(urgently=True)
+    call.still_waiting(UnavailableError("The hosts go on copying it for as long as their agents live."))
+    await launch.changed.until(lambda: archiver.is_settled, None)
+    if not archiver.has_latest:
+        raise UnavailableError(launch.view.archive.trouble if launch.view and launch.view.archive else "")
+    call.answer(Done())
 
 
 async def leave(context: AgentContext, launch: HostLaunch, worker: Worker, call: Call) -> None:
