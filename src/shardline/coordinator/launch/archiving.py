@@ -1,7 +1,7 @@
 """The leader's part in a launch's archive. It never calls that store, and no save or snapshot waits for anything here.
 
-It names one agent as the archivist, and deals the segments of that one's copy to the hosts that ask. A new leader needs
-none of this: the archivist begins another round with the segments that it still lacks.
+It names one agent as the archivist, and deals the pieces of that one's copy to the hosts that ask. A new leader needs
+none of this: the archivist begins another round with the pieces that it still lacks.
 """
 
 import logging
@@ -27,7 +27,7 @@ from shardline.runtime.tasks import Notifier
 log = logging.getLogger(__name__)
 
 _SHARE_SECONDS_MIN, _TIMES_SLOWEST = 60.0, 4
-"""A host that answers keeps a segment for this long, or for that many times the longest that any has taken."""
+"""A host that answers keeps a piece for this long, or for that many times the longest that any has taken."""
 
 
 class _Lease(NamedTuple):
@@ -82,16 +82,14 @@ class Archiving:
         if self._is_lost(self._archivist, now):
             heard = (each for each in self._agents if self._membership.silence(each, now) < CONTROL_SECONDS)
             self._archivist, self._dealing = next(heard, 0), None
-        run, record = self._ledger.run, self._ledger.record
-        latest = run.checkpoints[-1].serial if run.checkpoints and run.writer_epoch == record.epoch else 0
         return ArchiveView(
             self._archivist,
-            latest,
+            self._latest,
             self._archived,
             self._settled,
-            is_awaited=self._is_closing or bool(self._membership.departed),
+            is_awaited=self._is_awaited,
             round=self._dealing.round.id if self._dealing else 0,
-            trouble=record.archive_trouble,
+            trouble=self._ledger.record.archive_trouble,
         )
 
     async def serve(self, request: api.Request) -> Message:
@@ -121,6 +119,15 @@ class Archiving:
         self._wake()
         return Done()
 
+    @property
+    def _latest(self) -> int:
+        run = self._ledger.run
+        return run.checkpoints[-1].serial if run.checkpoints and run.writer_epoch == self._ledger.record.epoch else 0
+
+    @property
+    def _is_awaited(self) -> bool:
+        return self._is_closing or bool(self._membership.departed)
+
     async def _take_report(self, report: api.ReportArchive) -> None:
         self._require_archivist(report.agent)
         launch = self._ledger.launch
@@ -130,9 +137,11 @@ class Archiving:
                 launch.run, lambda run: rules.note_archive(run, launch.token, report.trouble), caller_repeats=True
             )
         if report.serial:
-            self._dealing, self._archived = None, self._archived if report.trouble else report.serial
-            if not report.trouble or self._is_closing or self._membership.departed:
-                self._settled = report.serial
+            self._dealing = None
+            if not report.trouble:
+                self._archived = self._settled = report.serial
+            elif self._is_awaited:  # even if the try was of an older one, or `close` would wait for two failures
+                self._settled = self._latest
 
     def _take_back(self, dealing: _Dealing, now: float) -> None:
         if now - dealing.checked_at < CONTROL_SECONDS:
