@@ -21,7 +21,7 @@ Call a record *genuine* if it was the first under its name, and a *stray* otherw
 3. **A reader gets a genuine record that was the newest during its call.** By 2, the highest number m of its listing was `top`. But it may pause before it reads m, and find a stray there. So it lists again, and accepts m only if that listing has nothing from m + 3 on.
    Then m had never been deleted. A reader that already holds m needs only the first listing.
 4. **A writer learns the truth about its write.** The answer to the creation decides nothing: "created" may mean a stray, and "exists" may be its own earlier try. So it reads the newest record, which has the random ids of its last 64 ancestors.
-   The change is made exactly if its id is at its number. If the record is further behind than that, or the storage fails, the coordinator ends, and reports nothing. Its write may still land, as a valid successor, until somebody takes that number.
+   The change is made exactly if its id is at its number. If the storage fails, a leader [asks again](outlasting-the-storage.md). A guest then ends and reports nothing, and so does either if its record is further behind than that. Its write may still land, as a valid successor, until somebody takes that number.
 5. **Every answer is of the newest record.** A change is, by 1. A question, a refusal and a rule that changes nothing each look again first. So pinning and retiring exclude each other, and a deposed leader writes nothing: its draft would have to follow the record that deposes it.
 6. **Only dead saves are deleted.** A save that a genuine record declares dead is dead in all later ones. A coordinator deletes only after a write of its own, because that has also synced the folder with the records before it.
 7. **`rm --all` is one more record,** so serials and epochs go on counting. **`rm -rf`** is not. So the first writer draws an `origin`, which begins the records' names and is the run's first serial.
@@ -57,13 +57,16 @@ These are medians on three cores of a machine that was busy with other work, wit
 | `Admin.find`, `checkpoints` of one run | 5 ms | 15 ms |
 | `Admin.describe` | 11 ms | 20 ms |
 
+With no job running, each rank of a `dcp.load` reads the whole manifest to learn the names. For 300 tensors of 5 TB on 2,048 ranks, its index is 0.37 MB and is parsed in under 1 ms.
+All ranks together read about 0.8 GB, which is 0.02% of the checkpoint, so nothing shares those reads. Irregular shapes would compress less well.
+
 ## What the simulator found
 
 - A fenced launch was given a coordinator of its own on each host, to tell it so. But a fenced launch may still restore, and its ranks then had no common pin. It is now served like a reader.
 - A reader without a pin reported a retired step as lost. Its pin in memory now ends with the checkpoint, and it says that.
 
 `tests/simulation/serverless/planted.py` has a breach of each rule. Random seeds find seven of the fourteen, within 21 seeds. The others need scripted cases, such as a stray in the very place that a paused reader has listed.
-A leader that went on after a write of unknown outcome gave no wrong answer in the one case that we wrote for it, since the abort loses its number to the commit. It ends anyway, so that a host which reaches the storage takes over.
+A leader that went on after a write of unknown outcome gave no wrong answer in the one case that we wrote for it, since the abort loses its number to the commit. It repeats the write anyway, and [a host which reaches the storage takes over](outlasting-the-storage.md).
 
 ## The second reader's verdict on the proof
 
