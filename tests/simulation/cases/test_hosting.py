@@ -152,3 +152,20 @@ def test_a_restart_still_waits_for_a_late_host_that_has_the_rest_of_a_newer_snap
         assert story.restored(new) == [3] and story.entry.term > 2
 
     tell(script, hosts=5)
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_a_held_snapshot_is_not_given_up_while_the_storage_keeps_a_host_from_finding_the_new_leader(is_held):
+    async def script(story):
+        cluster, job, lost = story.cluster, await hold_two_steps(story), leading_host(story)
+        *living, spare = (each for each in cluster.training_hosts if each != lost)
+        cluster.power_off(lost)
+        job.kill()
+        cluster.cut_from_storage += living[:1]
+        new = story.job(Action("restore", is_held=is_held), hosts=[spare])
+        await asyncio.sleep(30)
+        cluster.cut_from_storage.clear()
+        await story.finish(new)
+        assert story.restored(new) == [3]
+
+    tell(script, hosts=4)

@@ -221,7 +221,8 @@ class _Wait:
             saves.mirroring.restart_hosts.update(hosts)
             saves.schedule.request(newest.sequence, True, now)
             saves.timekeeper.pass_time(now)
-        if is_gone := self._streak.is_long(now) and all(is_lost(each, now) for each in wanted):
+        are_lost = (is_lost(each, now) and not saves.may_yet_hear_the_rest(each, now) for each in wanted)
+        if is_gone := self._streak.is_long(now) and all(are_lost):
             why = _SILENT
         elif why := saves.why_too_slow(wanted, hosts):
             is_gone = True

@@ -21,6 +21,7 @@ from shardline.coordinator.launch.uploads import Uploads
 from shardline.coordinator.records import rules
 from shardline.errors import UnavailableError
 from shardline.format.records import SaveOutcome
+from shardline.limits import LOST_HOST_SECONDS
 from shardline.protocol.coordinator_api import (
     CommitFailure,
     LaunchId,
@@ -80,6 +81,11 @@ class Saves:
         record, membership = self.ledger.record, self.membership
         is_running = not (membership.departed or rules.why_fenced(self.ledger.run, record))
         return self.mirroring.laggards(now) if record.takes_snapshots and is_running else {}
+
+    def may_yet_hear_the_rest(self, snapshot: LeaderSave, now: float) -> bool:
+        """Whether it is held, and lacks a part whose two hosts may still be looking for this leader."""
+        barrier, seconds = snapshot.barrier, LOST_HOST_SECONDS + self._context.finding_seconds
+        return snapshot.outcome == "held" and not barrier.is_complete and barrier.seconds_awaited(now) <= seconds
 
     def why_too_slow(self, wanted: Sequence[LeaderSave], hosts: Collection[str]) -> str:
         """Say why a restart on these hosts should not wait for those snapshots, if so.
