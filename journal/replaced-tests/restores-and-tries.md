@@ -41,7 +41,7 @@ The history checker also allows the new refusal of an operator's second rewind, 
 Accepted. The tests of restores now demand the snapshot where they demanded its loss, which is stricter. The row marked as weaker follows from [the argument that no store can know](../ordering-tries.md#what-no-store-can-know), which holds.
 
 - The history checker's `rollback` objects only if the job ran alone and met no fault, so it sees little. The simulator's `timer` rule and its planted bug carry that promise.
-- The history checker now excuses a timeout on a healed store if the error says that a host of the restoring launch is out of reach, and that launch has indeed lost a rank. [The limits](../../docs/limits.md#snapshots) have always said that such a launch waits. **This is weaker, and has had no second reader.**
+- The history checker now excuses a timeout on a healed store if the error says that a host of the restoring launch is out of reach, and that launch has indeed lost a rank. [The limits](../../docs/limits.md#snapshots) have always said that such a launch waits. This is weaker, and another reader has accepted it.
 - `timer` raised three false alarms in 3,000 seeds. It did not see a `flush` that a standby had relayed, one that was still waiting, or the death of an agent that has a memory folder. It now sees all three.
 - `test_a_new_leader_commits_no_snapshots_that_ended_as_staged_because_their_withdrawal_was_late` waits 5 s longer for its outcomes, since the leader now waits that long for a silent host's seal. Its assertions are unchanged.
 - `test_a_rewind_that_an_operator_asks_for_again_spares_the_restarted_job` told the checker of a rewind that had been refused. It now requires the refusal.

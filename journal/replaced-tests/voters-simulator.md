@@ -46,13 +46,14 @@ Accepted, after the repairs below. I compared the names of all deleted tests wit
 - `test_repair_leaves_room_for_the_next_saves` killed two nodes within 10 ms of a commit. Repair leaves a new commit alone for a round, so whether the older ones took all room was a race: 4 of 6 seeds passed. It now waits for that round, and 10 of 10 pass with the same assertions.
 - `test_a_restore_times_out_if_the_store_never_serves_for_long_enough_to_give_hosts_up` was right, and [found a bug](../bugs/restore-outlasts-its-timeout.md).
 
-These changes keep the storm within the fault model. **They take cases away, and have had no second reader.**
+These changes keep the storm within the fault model. They take cases away. A second reader has accepted all but the last, which came later.
 
 | Seed's story | Change |
 |---|---|
 | Three of six voters were put back to before the last term, which a fourth had missed. The leader took its intact catalog for a clone's, and `recover` passed over that term, which had no commit. | In each term, only one disk goes back to an earlier term. Any number still go back within it. |
-| Two fragments of a 2+1 segment had rotted unnoticed, and one had an intact duplicate. The operator drained that duplicate's node. | The operator does not begin such a drain. |
 | A drain had left two domains, and the aftermath then replaced one voter's disk. The store waited, as it must. | That aftermath needs three domains. |
 | Two of four voters lost their records while the list shrank to three. Both had stored the change, but the leader had not heard so, and waited. | The operator may run `recover --force` if the list before the last change has no majority either. |
 | A host failed a save while there was no leader, its rank finished, and the host was lost. The other ranks waited for their deadline. | That counts as a wait which only the job's own limit ends. |
 | An agent found a dead job's snapshot in its files just before all disks were filled, and a reader waited for that rescue. | That aftermath first starts all agents, and lets a reader wait for any rescue. |
+
+That reader refused one more, which kept the operator from draining a node with the only intact duplicate of a fragment. It was [a bug of the drain](../bugs/drain-drops-the-intact-duplicate.md).

@@ -120,11 +120,6 @@ class Auditor:
         intact = {each.index for each in copies if each.segment == hit.segment and not each.file.is_rotten}
         return len(intact) > hit.segment.k and self.can_spare([hit])
 
-    def hides_rot(self, node: str) -> bool:
-        """Whether only its duplicates keep rot that nobody has noticed within the parity. A drain would drop those."""
-        rotten = {(each.segment, each.index) for each in self.copies() if each.file.is_rotten}
-        return not self.can_spare([each for each in self.copies([node]) if (each.segment, each.index) in rotten])
-
     def may_go_back(self, node: str, disk: Folder) -> bool:
         """Only one disk may go back to before a term. With more, the catalog would look like a clone's."""
         stored, file = self.majorities.stored.get(STORE_KEY), durable_note(disk, STORE_KEY)

@@ -229,8 +229,6 @@ class Operator:
     async def _drain(self) -> None:
         draining = self._auditor.store.draining
         name = self._random.choice(draining or list(self._cluster.nodes))
-        if not draining and self._auditor.hides_rot(name):
-            return
         self._auditor.asked_to_drain.add(name)
         await self._ask(api.Drain(name, not draining))
 

@@ -55,7 +55,7 @@ def draining(shelves: Shelves) -> tuple[Drainer, Store]:
     shelves.registry.nodes["old"] = NodeState("old", "old", up=True, is_draining=True)
     store = Store({name: name for name in shelves.registry.nodes}, draining=["old"])
     records = mock.Mock(store=store, runs={}, update_store=mock.AsyncMock(side_effect=lambda change: change(store)))
-    return Drainer(records, shelves.registry, mock.Mock(wraps=shelves)), store
+    return Drainer(mock.AsyncMock(), records, shelves.registry, mock.Mock(wraps=shelves)), store
 
 
 def test_a_drain_ends_though_saves_commit_faster_than_all_checkpoints_can_be_checked() -> None:

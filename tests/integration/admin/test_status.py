@@ -182,7 +182,7 @@ def test_only_the_standby_is_asked(replicated: Cluster) -> None:
     leader, standby = (address_of(replicated, name) for name in replicated.leader_and_standby())
     assert_says(f"shardline://{standby}", "standby_only", 0, leader, "--store")
     kill_nodes(replicated, 0, 1)
-    found = assert_says(f"shardline://{standby}", "too_few_witnesses", 3, "node-0", "node-1")
+    found = assert_says(f"shardline://{standby}", "too_few_witnesses", 9, "node-0", "node-1")
     assert "standby_only" in [each["code"] for each in found["problems"]]
     kill_nodes(replicated, 2)
     assert_says(f"shardline://{standby}", "standby_only", 3, leader, "waiting for storage nodes")

@@ -47,7 +47,10 @@ FOR_JOBS = {
     "coordinator": {
         "HostStatus", "Watch", "GetUploadAssignment", "Demand", "GetPages", "Locate", "ListSteps", "Find",
         "ListCheckpoints", "WhichStore", "PutTrace", "GetTrace", "Describe", "GetManifestHeader", "GetListings",
-        "Heartbeat", "Relay", "Progress", "AwaitRescue",
+        "Heartbeat", "Relay", "Progress", "AwaitRescue", "ListHeld",
+        # A job with an archive copies its own checkpoints.
+        "GetHistory", "LocateManifest", "OpenCopy", "CommitCopy", "NoteCopy",
+        "BeginRound", "FollowRound", "ReportArchive", "TakeShare",
     },
     "node": {"PutFragment", "GetRecords", "Inspect", "Ping"},
     "agent": {"GetBlocks", "IsWarm", "BeginMirror", "PutMirror"},

@@ -41,6 +41,21 @@ async def drained(cluster: Cluster) -> list[str]:
     return (await call(cluster, GetStatus(), Status)).drained
 
 
+def test_a_drain_has_the_copies_that_stay_read_before_it_ends() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        paths = await duplicate_node0(cluster, history, "server0")
+        cluster.start("node0")
+        await asyncio.sleep(2)
+        for file in map(cluster.drives["spare"].root.durable_file, paths):
+            file.data, file.is_rotten = file.data[::-1], True
+        await call(cluster, Drain("node0", True), Done)
+        await asyncio.sleep(20)
+        assert await drained(cluster) == ["node0"]
+        assert not any(cluster.drives["spare"].root.durable_file(path).is_rotten for path in paths)
+
+    play(script, Shape(domains=3))
+
+
 @pytest.mark.parametrize("slow", ["the check of the other copy", "the deletion"])
 def test_a_drain_and_the_deletion_of_a_duplicate_never_take_both_copies(slow: str) -> None:
     async def script(cluster: Cluster, history: History) -> None:

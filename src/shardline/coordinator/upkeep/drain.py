@@ -22,11 +22,18 @@ from shardline.coordinator.upkeep.repair_plan import Barred, duplicates_to_move
 from shardline.errors import NotFoundError, RefusedError
 from shardline.format.records import SaveId
 from shardline.format.store import Store
+from shardline.limits import TRANSFER_SECONDS
+from shardline.protocol.node_api import Fragment, Inspect, Inspected
+from shardline.rpc.client import Client
+from shardline.runtime import clock
+from shardline.runtime.tasks import run_all
 from shardline.tiers.nodes.placement import choose_code
 
 log = logging.getLogger(__name__)
 
 _DOMAINS_MIN = 2
+_READS_AT_ONCE, _READING_SECONDS = 8, 5.0
+"""Repair waits for a call of `release`, so one begins reads for only so long."""
 
 
 def set_draining(store: Store, name: str, is_draining: bool, nodes: Collection[NodeState]) -> None:
@@ -61,18 +68,25 @@ def _require_live_domains(in_service: Collection[NodeState], name: str) -> None:
 
 
 class Drainer:
-    def __init__(self, records: Records, registry: NodeRegistry, manifest_store: MappedManifests) -> None:
+    def __init__(
+        self, client: Client, records: Records, registry: NodeRegistry, manifest_store: MappedManifests
+    ) -> None:
+        self._client = client
         self._records = records
         self._registry = registry
         self._manifest_store = manifest_store
         self._whole: dict[SaveId, object] = {}
         """For each checkpoint found whole on the nodes that stay, the registry's versions at that time."""
         self._awaited: set[NodeState] = set()
+        self._read: set[tuple[Fragment, str]] = set()
+        """The copies that stay, with their nodes' addresses, which have been found intact during this drain."""
         self._open_at_start: dict[str, set[SaveId]] = {}
         """For each draining node, the saves that were open when this leader first saw it draining."""
 
     def look(self) -> None:
         before, draining = self._open_at_start, self._records.store.draining
+        if not draining:
+            self._read, self._whole = set(), {}
         self._open_at_start = {name: before[name] if name in before else self._open_saves() for name in draining}
 
     def blocked_by(self) -> list[str]:
@@ -90,7 +104,7 @@ class Drainer:
         """
         saves = [save for save, _ in self._manifest_store.checkpoints()]
         self._whole = {save: self._whole[save] for save in self._still_whole(saves)}
-        awaited = set[NodeState]()
+        awaited, until = set[NodeState](), clock.now() + _READING_SECONDS
         for save in (each for each in saves if each not in self._whole):
             looks, staying = (self._registry.version_of(save), self._registry.nodes_version()), self._registry.staying()
             draining = [node for node in self._registry.nodes.values() if node.is_draining]
@@ -102,9 +116,23 @@ class Drainer:
             if is_whole and (sharing := await ask(fragment_map, may_delete)):
                 awaited.update(sharing)
             elif is_whole:
-                self._whole[save] = looks
+                leaving = [node for node in draining if node.up]
+                if await self._are_intact(await ask(fragment_map, partial(_successors, save, staying, leaving)), until):
+                    self._whole[save] = looks
         self._awaited = awaited
         await self._records.update_store(self._let_go)
+
+    async def _are_intact(self, copies: list[tuple[Fragment, str]], until: float) -> bool:
+        """A drained node empties itself, so the copies that stay are read first. Repair mends any that has rotted."""
+
+        async def read(fragment: Fragment, node: str) -> None:
+            if clock.now() < until:
+                address, request = self._registry.named(node), Inspect(fragment)
+                if (await self._client.call(address, request, Inspected, silence_seconds=TRANSFER_SECONDS)).is_intact:
+                    self._read.add((fragment, node))
+
+        await run_all((read(*each) for each in copies if each not in self._read), _READS_AT_ONCE)
+        return self._read.issuperset(copies)
 
     def _let_go(self, store: Store) -> None:
         # Nothing is awaited between this check and `remove_node`, so no commit can come to rely on the node meanwhile.
@@ -153,6 +181,19 @@ def _may_still_delete(
     if not unaware or not fragment_map.among(unaware).shares_a_fragment_with(leaving := fragment_map.among(draining)):
         return []
     return [node for node in unaware if fragment_map.among([node]).shares_a_fragment_with(leaving)]
+
+
+def _successors(
+    save: SaveId, staying: Collection[NodeState], leaving: Collection[NodeState], fragment_map: FragmentMap
+) -> list[tuple[Fragment, str]]:
+    """Return the copies that stay of the fragments which these nodes take with them."""
+    gone, kept = (fragment_map.among(nodes).intact_copies() for nodes in (leaving, staying))
+    return [
+        (Fragment(save, segment, index), node)
+        for segment, theirs, others in zip(fragment_map.segments, gone, kept, strict=True)
+        for index, node in others
+        if index in dict(theirs)
+    ]
 
 
 def _needs_only(

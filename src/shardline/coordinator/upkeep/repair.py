@@ -105,7 +105,7 @@ class Repair:
         self._records = records
         self._registry = registry
         self._manifest_store = manifest_store
-        self._drain = Drainer(records, registry, manifest_store)
+        self._drain = Drainer(client, records, registry, manifest_store)
         self._findings: dict[SaveId, _Finding] = {}
         """Newest first."""
         self._queues: dict[str, _Queue] = {}
