@@ -13,7 +13,7 @@ from functools import partial
 from typing import Any
 
 from shardline.agent.context import AgentContext
-from shardline.copying.archive import Insisting
+from shardline.copying.archive import Archive, Insisting
 from shardline.copying.checkpoint import CheckpointCopy, End
 from shardline.copying.segments import SegmentCopier
 from shardline.errors import InvalidInputError, ShardlineError
@@ -51,7 +51,7 @@ class Archiver:
         self._leader = Insisting(context.leader, _LEADER_SECONDS)
         self._open = partial(context.open_archive, settings)
         self._view: ArchiveView | None = None
-        self._is_fenced = False
+        self._is_fenced = self._is_prepared = False
         self._archived = self._settled = self._helped_round = 0
         self._due_at = self._busy_at = -math.inf
         self._job: CheckpointCopy | None = None
@@ -97,7 +97,7 @@ class Archiver:
     async def _check(self) -> None:
         request = GetHistory(run := self._launch.run)
         with contextlib.closing(self._open()) as archive:
-            await archive.prepare()
+            await self._prepare(archive)
             async with archive.connect() as leader:
                 theirs = await leader.call(request, History)
         if theirs.id and not self.settings.overwrite and theirs.id != (await self._leader.call(request, History)).id:
@@ -106,6 +106,12 @@ class Archiver:
                 "there, bring that step here with `shardline copy`. Or choose another archive, or pass "
                 "`overwrite=True`, with which this job's checkpoints replace the archive's."
             )
+
+    async def _prepare(self, archive: Archive) -> None:
+        """Only once, since a folder that goes missing later is more likely unmounted than meant to be made anew."""
+        if not self._is_prepared:
+            await archive.prepare()
+            self._is_prepared = True
 
     def _take_outcome(self, archived: int, settled: int) -> None:
         if archived not in (0, self._archived):
@@ -165,6 +171,7 @@ class Archiver:
 
     async def _copy(self, checkpoint: Checkpoint) -> int:
         with contextlib.closing(self._open()) as archive:
+            await self._prepare(archive)
             async with archive.connect() as target:
                 ends = End(self._leader, self._tier), End(target, archive.tier)
                 self._job = job = CheckpointCopy(*ends, self._launch.run, checkpoint)

@@ -2,7 +2,7 @@
 
 import os
 
-from shardline.errors import InvalidInputError, ShardlineError
+from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
 from shardline.objects.address import has_servers
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
@@ -11,6 +11,8 @@ from shardline.rpc.config import TARGET_TOKEN_VARIABLE, StoreAddress, check_stor
 from shardline.rpc.host_token import access_variables
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.logs import log
+
+_CHECK_SECONDS = 15.0
 
 
 def settings_of(archive: StoreAddress, store: str, every: float, overwrite: bool) -> api.ArchiveSettings:
@@ -22,8 +24,11 @@ def settings_of(archive: StoreAddress, store: str, every: float, overwrite: bool
 
 
 def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> None:
+    """Raise only for what is definite. An archive that is down must not keep a job from restarting."""
     try:
-        link.ask_for(api.CheckArchive, Done, timeout)
+        link.ask_for(api.CheckArchive, Done, min(timeout, _CHECK_SECONDS))
+    except UnavailableError as error:
+        log.warning("The archive at %s does not answer. Check its address. The job goes on. %s", settings.store, error)
     except ShardlineError as error:
         raise type(error)(f"The archive at {settings.store} cannot be used. {error}") from None
 

@@ -58,3 +58,12 @@ def test_an_archive_that_has_gone_is_said_and_holds_nothing_up(folder, tmp_path,
         job.commit(2)
     assert "before its last commit is in the archive" in caplog.text and not archive.exists()
     assert [each.code for each in Admin(folder.store).status().warnings] == ["archive_failing"]
+
+
+def test_a_job_starts_while_its_archive_is_silent(folder, bucket, s3_server, monkeypatch, caplog):
+    monkeypatch.setattr("shardline.worker.archiving._CHECK_SECONDS", 0.5)
+    with folder.frozen(s3_server.process.pid):
+        job = folder.launch("run", 1, hosts=1, archive=bucket)
+        job.commit(1)
+    job.close()
+    assert "does not answer" in caplog.text and steps_in(bucket) == [1]

@@ -16,7 +16,6 @@ from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.status import copies
 from shardline.format.records import Checkpoint
 from shardline.format.segments import Segment
-from shardline.objects.opening import make_store
 from shardline.objects.patient import Patient
 from shardline.protocol.agent_api import ArchiveSettings
 from shardline.runtime import clock
@@ -43,7 +42,7 @@ class _Connection(FakeObjects):
 
 
 class Archive:
-    """Every job of the story has it."""
+    """Every job of the story has it. No worker checks it at the start, so the first copy makes the store."""
 
     def __init__(self, story, monkeypatch):
         self.cluster, self.puts = story.cluster, Counter()
@@ -53,10 +52,9 @@ class Archive:
         for module in "simulation.cluster", "simulation.serverless.cluster":
             self._patch(f"{module}.Agent", partial(Agent, open_archive=self._open))
 
-    async def make(self, every):
+    def make(self, every):
         settings = ArchiveSettings(self.bucket.address, every)
         self._patch("simulation.worker.WorkerProtocol", partial(WorkerProtocol, archive=settings))
-        await make_store(self.bucket.client())
         return self
 
     async def run(self):
@@ -92,7 +90,7 @@ def troubles(story):
 @pytest.mark.parametrize("seed", range(3))
 def test_all_hosts_write_it_at_most_so_often_and_it_gets_the_last_commit(monkeypatch, seed):
     async def script(story):
-        archive = await Archive(story, monkeypatch).make(every=100)
+        archive = Archive(story, monkeypatch).make(every=100)
         archive.bucket.weather = STORM if seed else Weather()
         await story.finish(story.job(*saves(12, 20), ranks=6, keep_last=9), 300)
         steps = await archive.until_has(12, 100)
@@ -106,7 +104,7 @@ def test_all_hosts_write_it_at_most_so_often_and_it_gets_the_last_commit(monkeyp
 @pytest.mark.parametrize("ailment", ["dead", "hung", "slow"])
 def test_a_sick_one_is_said_holds_nothing_up_and_catches_up(monkeypatch, ailment):
     async def script(story):
-        archive = await Archive(story, monkeypatch).make(every=30)
+        archive = Archive(story, monkeypatch).make(every=30)
         if ailment == "slow":
             archive.before_put = lambda host: asyncio.sleep(400)
         else:
@@ -134,7 +132,7 @@ def test_the_rescue_is_archived_whichever_host_is_lost_in_a_copy(monkeypatch, vi
     """One of them has the leader, and one is the archivist."""
 
     async def script(story):
-        archive = await Archive(story, monkeypatch).make(every=3600)
+        archive = Archive(story, monkeypatch).make(every=3600)
         archive.before_put = lambda host: asyncio.sleep(8)
         job = story.job(*saves(1, 0), Action("snapshot", 1), Action("snapshot", 500), ranks=3)
         await story.until(lambda: archive.puts and "held" in job.outcomes, 10, "the copy's start")
@@ -148,7 +146,7 @@ def test_the_rescue_is_archived_whichever_host_is_lost_in_a_copy(monkeypatch, vi
 
 def test_a_new_leader_costs_a_copy_no_finished_segment(monkeypatch):
     async def script(story):
-        archive = await Archive(story, monkeypatch).make(every=3600)
+        archive = Archive(story, monkeypatch).make(every=3600)
         archive.before_put = lambda host: asyncio.sleep(40 if host == story.cluster.hosts[0] else 1)
         story.start(*story.servers)
         story.job(*saves(1, 0), Action("save", 500), ranks=3)
@@ -163,7 +161,7 @@ def test_a_new_leader_costs_a_copy_no_finished_segment(monkeypatch):
 
 def test_it_follows_a_rewind_and_a_job_that_was_replaced_cannot_undo_that(monkeypatch):
     async def script(story):
-        archive = await Archive(story, monkeypatch).make(every=1)
+        archive = Archive(story, monkeypatch).make(every=1)
         old, new = story.cluster.hosts
         story.job(*saves(3, 10), Action("save", 900), hosts=[old], keep_last=9)
         await archive.until_has(2, 30)
@@ -181,7 +179,7 @@ def test_it_follows_a_rewind_and_a_job_that_was_replaced_cannot_undo_that(monkey
 
 def test_it_takes_nothing_more_from_the_first_store_once_a_job_has_gone_on_in_it(monkeypatch):
     async def script(story):
-        archive = await Archive(story, monkeypatch).make(every=1)
+        archive = Archive(story, monkeypatch).make(every=1)
         story.job(*saves(2, 30), Action("save", 900))
         await archive.until_has(1, 60)
         log = RunLog(archive.bucket.client(), RUN)
@@ -200,7 +198,7 @@ def test_it_takes_nothing_more_from_the_first_store_once_a_job_has_gone_on_in_it
 @pytest.mark.parametrize("last", ["save", "snapshot"])
 def test_a_restart_does_not_wait_for_the_dead_job_s_copy(monkeypatch, last):
     async def script(story):
-        archive = await Archive(story, monkeypatch).make(every=3600)
+        archive = Archive(story, monkeypatch).make(every=3600)
         archive.before_put = lambda host: asyncio.sleep(20)
         job = story.job(*saves(1, 0), Action(last, 1), Action(last, 500), ranks=2)
         await story.until(lambda: len(job.outcomes) == 4, 10, "the second call")
