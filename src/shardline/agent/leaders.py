@@ -127,6 +127,7 @@ class HostedLeaders:
                 self._following.pop(name).context.client.close()
         for run in self._offices.tokens.keys() - last.keys() - self._offices.runs():
             del self._offices.tokens[run]
+            self._offices.leaders.pop(run, None)
 
     def hosts_a_coordinator(self) -> bool:
         return bool(self._offices.runs())
@@ -142,10 +143,13 @@ class HostedLeaders:
 
 def _party_of(launch: HostLaunch) -> Party:
     members = [*(each.member for each in launch.workers.values()), *launch.saves.keeper.departed()]
+    view = launch.view
     return Party(
         world_size=max((each.world_size for each in members), default=1),
         lowest_rank=min((each.rank for each in members), default=0),
         read_only=bool(members) and all(each.read_only for each in members),
         is_joining=any(not (each.member.epoch or each.refusal) for each in launch.present()),
-        is_fenced=bool(launch.view and launch.view.fenced),
+        is_fenced=bool(view and view.fenced),
+        takes_snapshots=bool(view and (view.snapshots or view.snapshot_commit)),
+        is_hindered=bool(view and view.hindrance),
     )
