@@ -1,7 +1,7 @@
 """The seconds that each accelerator loses in a day, with PyTorch DCP and with Shardline. Run it from the root:
 
-    python -m benchmarks.lost_time calls > lost.jsonl        # 5 minutes, 16 cores, 70 GB; needs torch
-    python -m benchmarks.lost_time failures >> lost.jsonl    # 3 minutes, 32 cores, 60 GB; needs `unshare` and `tc`
+    python -m benchmarks.lost_time calls > lost.jsonl        # 6 minutes, 16 cores, 70 GB; needs torch
+    python -m benchmarks.lost_time failures >> lost.jsonl    # 4 minutes, 32 cores, 90 GB; needs `unshare` and `tc`
     python -m benchmarks.lost_time report lost.jsonl
 
 Each measurement prints a line, and the report pools all lines. Without a file, it shows the published figures.

@@ -3,7 +3,7 @@
 Each rank trains a transformer of its own with AdamW, as a stage of a pipeline does. Its tensors lie wherever torch has
 allocated them. The cost is how much longer the steps take, on the slowest rank, from the call until its outcome. That
 covers the call, the wait before the optimizer, page faults, the GIL, and memory's bandwidth. The steps to compare with
-are those just before and after.
+are those just before and after. A day counts only the part for which the trainer cannot run.
 """
 
 import resource
