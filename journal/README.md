@@ -24,6 +24,7 @@ Each page records one design decision: the problem, the options that were tried 
 
 - [One interface for where bytes live](tiers.md)
 - [Bytes in a folder or a bucket](bytes-in-a-folder-or-a-bucket.md)
+- [Copies and archives](copies-and-archives.md)
 
 ## Bytes on the nodes
 
