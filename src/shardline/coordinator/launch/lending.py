@@ -93,7 +93,7 @@ class Lending:
         )
 
     def being_read(self) -> list[LeaderSave]:
-        pinned = {each.sequence for each in rules.pinned_snapshots(self._ledger.run.launches, self._ledger.record)}
+        pinned = {each.sequence for each in rules.pinned_snapshots(self._ledger.run, self._ledger.record)}
         return [each for each in self._ledger.snapshots() if each.sequence in pinned and each.is_sound]
 
     @contextlib.contextmanager
@@ -118,7 +118,7 @@ class Lending:
             return needless
         adoptable = {each.sequence for each in rules.adoptable_snapshots(run, record)}
         needless = [each for each in needless if each.sequence not in adoptable or not each.is_sound]
-        wanted = {*self._offered, *(each.sequence for each in rules.pinned_snapshots(run.launches, record))}
+        wanted = {*self._offered, *(each.sequence for each in rules.pinned_snapshots(run, record))}
         lent = [each for each in needless if each.sequence in wanted and each.is_sound and not each.stopping_agents]
         lasting = (each for each in ledger.live.values() if each.outcome or not each.is_snapshot)
         needed = [each for each in lasting if each not in needless]

@@ -456,17 +456,22 @@ def find_held(run: Run, serial: int) -> Pin | None:
     return next((pin for each in run.launches for pin in each.pins if pin.held and pin.held.serial == serial), None)
 
 
-def pinned_snapshots(readers: list[Launch], lender: Launch) -> list[Held]:
-    """Those of the lender's snapshots that restores read, and can find nowhere but in the hosts' memory."""
-    pins = (pin for launch in readers for pin in launch.pins if not (pin.checkpoint or pin.refusal))
-    return [pin.held for pin in pins if pin.held and pin.held.epoch == lender.epoch]
+def pinned_snapshots(run: Run, lender: Launch) -> list[Held]:
+    """Those of the launch's snapshots that restores read, and can find nowhere but in the hosts' memory."""
+    return _in_memory([pin for launch in run.launches for pin in launch.pins], lender)
 
 
 def adoptable_snapshots(run: Run, lender: Launch) -> list[Held]:
-    """Those that a launch which may save is restoring or has restored. Its fence would void all the lender's others."""
-    heirs = [each for each in run.launches if may_have_staged_work(run, each)]
+    """Those that a newer launch which may save has asked for as "held". Its fence would void all the others."""
+    heirs = [each for each in run.launches if seniority(each) > seniority(lender) and may_have_staged_work(run, each)]
     restored = (each.restored for each in heirs if each.restored and each.restored.epoch == lender.epoch)
-    return [*pinned_snapshots(heirs, lender), *(each for each in restored if each.sequence > lender.committed_sequence)]
+    being_read = _in_memory([pin for heir in heirs for pin in heir.pins if pin.want == "held"], lender)
+    return [*being_read, *(each for each in restored if each.sequence > lender.committed_sequence)]
+
+
+def _in_memory(pins: list[Pin], lender: Launch) -> list[Held]:
+    read = (pin.held for pin in pins if pin.held and not (pin.checkpoint or pin.refusal))
+    return [each for each in read if each.epoch == lender.epoch]
 
 
 def described_snapshot(run: Run, launch: Launch) -> Held | None:
@@ -557,7 +562,7 @@ def _answered(run: Run, launch: Launch, pin: Pin, checkpoint: Checkpoint | None,
         point = msgspec.structs.replace(point, step=held.step, epoch=held.epoch, sequence=held.sequence)
         if checkpoint and _serial_of(run, msgspec.structs.replace(point, serial=0)) == checkpoint.serial:
             return _answered(run, launch, pin, checkpoint, None)
-        if not (launch.read_only or launch.is_accepted):
+        if pin.want == "held" and not (launch.read_only or launch.is_accepted):
             launch.restored = held
     readable = None if held or pin.refusal else checkpoint
     return msgspec.structs.replace(pin, checkpoint=readable, point=point, held=held, is_tentative=held is not None)
