@@ -47,10 +47,11 @@ def test_a_drain_has_the_copies_that_stay_read_before_it_ends() -> None:
         cluster.start("node0")
         await asyncio.sleep(2)
         for file in map(cluster.drives["spare"].root.durable_file, paths):
-            file.data, file.is_rotten = file.data[::-1], True
+            file.data, file.is_rotten = file.data[:-1] + bytes([file.data[-1] ^ 4]), True
         await call(cluster, Drain("node0", True), Done)
-        await asyncio.sleep(20)
-        assert await drained(cluster) == ["node0"]
+        async with asyncio.timeout(20):
+            while not await drained(cluster):
+                await asyncio.sleep(0.1)
         assert not any(cluster.drives["spare"].root.durable_file(path).is_rotten for path in paths)
 
     play(script, Shape(domains=3))

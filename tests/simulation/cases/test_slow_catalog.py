@@ -2,15 +2,21 @@
 
 import asyncio
 from functools import partial
+from itertools import count
 
 import pytest
 
 from shardline.catalog.gateway import CALL_SECONDS
+from shardline.coordinator.records import rules
+from shardline.coordinator.records.store import Records
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Keep
 from simulation.cases.test_cases import finish, start
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
 from simulation.programs import Action
 from simulation.scenario import play
+from simulation.stories import Story, tell
 
 OUTAGE_SECONDS = 30
 SHAPE = Shape(domains=3, coordinators=2)
@@ -52,3 +58,29 @@ def test_a_write_that_outlasts_the_wait_for_it_is_found_and_costs_no_term() -> N
         assert cluster.etcd.keys[b"shardline/leader"] == term
 
     play(script, SHAPE)
+
+
+def test_a_backlog_of_a_run_s_changes_starves_no_join_restore_or_verb(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Those give up their place in the line after 2 s, and the changes of launches that have joined do not."""
+
+    async def note_records(records: Records, *arguments) -> None:
+        found.append(records)
+        await begin_term(records, *arguments)
+
+    async def change_for_ever() -> None:
+        while True:
+            await found[-1].update("main", lambda run: rules.note_change(run, next(changes)))
+
+    async def script(story: Story) -> None:
+        await story.begin()
+        story.cluster.etcd.write_seconds = 0.7
+        for _ in range(6):
+            story.cluster.processes["coordinator0"].spawn(change_for_ever())
+        await asyncio.sleep(5)
+        await story.finish(job := story.job(Action("restore"), read_only=True), 40)
+        assert story.restored(job) == [1]
+        await story.call(Keep("main", 1, True), Done)
+
+    found, changes, begin_term = list[Records](), count(1), Records.begin_term
+    monkeypatch.setattr(Records, "begin_term", note_records)
+    tell(script, Shape(domains=3))

@@ -53,6 +53,7 @@ class Records:
         """Is given the records of runs as they become durable."""
         self._leadership = leadership
         self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
+        self._backlogs = defaultdict[str, asyncio.Lock](asyncio.Lock)
         self._term, self._store_id = Term(), ""
 
     def run(self, name: str) -> Run:
@@ -100,7 +101,10 @@ class Records:
 
     @contextlib.asynccontextmanager
     async def _turn(self, key: str, caller_repeats: bool) -> AsyncIterator[None]:
+        """Changes that can wait join the line one at a time, or a backlog of them would starve those that cannot."""
         async with contextlib.AsyncExitStack() as held:
+            if not caller_repeats:
+                await held.enter_async_context(self._backlogs[key])
             try:
                 async with asyncio.timeout(CALLER_SECONDS if caller_repeats else None):
                     await held.enter_async_context(self._locks[key])
