@@ -81,6 +81,7 @@ _AIMS: dict[tuple[str, bool], dict[str, list[int]]] = {
         "snapshots: commits by close": [3, 9],
         "snapshots: rollbacks past one": [4],
         "snapshots: flushes": [5],
+        "snapshots: restores from memory": [1, 8],
     },
     (f"swift{WARM}", True): {"warm: copies that overran": [0], f"swift{WARM}: copies that overran": [0]},
     ("brief", False): {"describe: restores that followed": [0], OVERTAKEN: [0]},
