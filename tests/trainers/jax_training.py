@@ -105,10 +105,10 @@ def main(store: str, mode: str, folder: Path, orbax: Path, seed: int, mesh: Mesh
 
     def counting_read(data: Any, transfers: Any, deadline: float) -> bool:
         transfers = list(transfers)
-        record(bytes_read=sum(each.size for each in transfers))
+        sizes.extend(each.size for each in transfers)
         return read(data, transfers, deadline)
 
-    read, saving._read = saving._read, counting_read
+    read, saving._read, sizes = saving._read, counting_read, []
     if jax.process_index() == 1:  # This one has its device cut out its part of a replica, as on an accelerator.
         saving.is_in_host_memory = lambda data: bool(data.sharding.memory_kind != "device")
 
@@ -147,6 +147,7 @@ def main(store: str, mode: str, folder: Path, orbax: Path, seed: int, mesh: Mesh
                 snapshot = ckpt.snapshot(step, state, overlap=True)
             elif mode == "save" and step == SAVED_STEP:
                 ckpt.commit(step, state)
+                record(bytes_read=sum(sizes))
             elif mode == "save" and step == LAST_STEP - 1:
                 while not (folder / "go-on").exists():
                     time.sleep(0.05)

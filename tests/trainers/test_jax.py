@@ -128,7 +128,7 @@ def test_a_job_killed_during_a_save_resumes_on_either_layout(
             job.kill()
     assert cluster.steps("run") == [SAVED_STEP]
     # All four devices hold the table, and each of the two processes has read its own half and checked the other's.
-    assert all(1 < first["bytes_read"] / TABLE_BYTES < 1.05 for first, _ in job.records("bytes_read"))
+    assert all(1 < first["bytes_read"] / TABLE_BYTES < 1.05 for (first,) in job.records("bytes_read"))
     for layout in (FIRST, OTHER):
         assert_resumes(store, layout, tmp_path, uninterrupted.steps)
 
