@@ -149,10 +149,6 @@ def _tell_why(launch: HostLaunch, call: Call) -> None:
         call.still_waiting(UnavailableError(launch.view.hindrance) if launch.view.hindrance else None)
 
 
-def awaits_rescue(launch: HostLaunch, number: int) -> bool:
-    return any(pin.want == "early" and pin.is_tentative for pin in _pins(launch, number))
-
-
 def _pins(launch: HostLaunch, number: int) -> list[Pin]:
     return [pin for pin in launch.view.pins if pin.answers(number)] if launch.view else []
 

@@ -1,7 +1,4 @@
-"""Who goes first on a host's link. A job waits for its restore, so a rescue gives way to that.
-
-It does not if the job waits for the rescue too. The pause would only leave this host to end its upload alone.
-"""
+"""Who goes first on a host's link. A job waits for its restore, so a rescue gives way to that."""
 
 import asyncio
 import contextlib

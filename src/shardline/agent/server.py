@@ -237,7 +237,7 @@ class Agent:
         if isinstance(request, IsWarm):
             return Warm(self._context.warm_cache.has(request.save))
         if isinstance(request, GetBlocks):
-            with context.link.serving_a_restore(0 if request.awaits_rescue else size_of(request.wanted)):
+            with context.link.serving_a_restore(size_of(request.wanted)):
                 await context.peer_server.serve(request, connection)
             return None
         if (launch := self._launches.get(request.launch)) is None:
@@ -384,8 +384,7 @@ class Conversation:
                     member = self._worker.member
                     self._worker.last_read = self._worker.last_read if ask.is_aside else ask.number
                     restore = RestoreId(launch.id, ask.number, member.world_size, ask.round)
-                    awaits = calls.awaits_rescue(launch, ask.number)
-                    self._reader = Reader(call, member.rank, ask.layout, ask.timeout, ask.copied, ask.is_aside, awaits)
+                    self._reader = Reader(call, member.rank, ask.layout, ask.timeout, ask.copied, ask.is_aside)
                     reading = self._batches.read(launch, restore, SaveId(launch.id.run, ask.serial), self._reader)
                     await calls.unless_pinned_anew(launch, self._worker, call, ask, reading)
                 case api.AskSteps():

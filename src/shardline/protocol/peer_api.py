@@ -82,8 +82,6 @@ class GetBlocks(Message):
     """If given, only their bytes in the wanted runs are sent, end to end."""
     if_in_memory: bool = False
     """The host is asked as a holder of the sealed part. If it is none, it says so, and fetches nothing."""
-    awaits_rescue: bool = False
-    """The restore cannot end before the rescue does, so it gains nothing by going first on the host's link."""
 
 
 class Served(Message):

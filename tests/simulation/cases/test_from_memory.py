@@ -5,7 +5,6 @@ import math
 
 import pytest
 
-from shardline.agent.link import HostLink
 from shardline.agent.save.upload import Uploader
 from shardline.limits import MIB
 from shardline.protocol import operator_api
@@ -305,18 +304,4 @@ def test_a_rescue_gives_way_to_a_restore_and_a_live_job_does_not(is_dead, serves
         assert commits(history) == [1]
         assert (min(puts) < 9, max(puts) > 9) == (bool(serves_from) or not is_dead, is_dead)
 
-    play(script, SHAPE)
-
-
-@pytest.mark.parametrize("is_held", [False, True])
-def test_a_restore_that_waits_for_the_rescue_does_not_pause_it(upload_seconds, monkeypatch, is_held):
-    async def script(cluster, history):
-        await crash_after_step_3(cluster, history)
-        new = start(cluster, history, SPARES, [Action("restore", is_held=is_held)])
-        await asyncio.sleep(5)
-        assert claims and {size > 0 for size in claims} == {is_held}
-        assert await restored(new, history, 120) == [3, 3]
-
-    serving, claims = HostLink.serving_a_restore, []
-    monkeypatch.setattr(HostLink, "serving_a_restore", lambda link, size: claims.append(size) or serving(link, size))
     play(script, SHAPE)

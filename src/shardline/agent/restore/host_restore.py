@@ -43,21 +43,13 @@ class Reader:
     """One worker's call to fill its arrays."""
 
     def __init__(
-        self,
-        call: Call,
-        rank: int,
-        layout: bytes,
-        timeout: float,
-        runs_sent: list[BlockRun],
-        is_aside: bool = False,
-        awaits_rescue: bool = False,
+        self, call: Call, rank: int, layout: bytes, timeout: float, runs_sent: list[BlockRun], is_aside: bool = False
     ) -> None:
         self.call = call
         self.rank = rank
         self.layout = layout
         self.timeout = timeout
         self.is_aside = is_aside
-        self.awaits_rescue = awaits_rescue
         self.runs_sent = runs_sent
         """The worker has copied its part of these, from this agent or an earlier one, or is about to."""
         self.is_finished = self.is_left_behind = False
@@ -144,8 +136,7 @@ class HostRestore:
             readers[number].finish()
         if len(lookup.errors) == len(readers):
             return
-        timeout = min(reader.timeout for reader in readers)
-        source = BlockFetcher(self._context, self._save, overlaps.demands, timeout, readers[0].awaits_rescue)
+        source = BlockFetcher(self._context, self._save, overlaps.demands, min(reader.timeout for reader in readers))
         ranks = [reader.rank for reader in readers]
         block_fetches = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress, is_shared))
         self._span_recorder.begin("fetching")

@@ -76,10 +76,7 @@ def _hold_seconds(restore: api.RestoreId) -> float:
 class BlockFetcher:
     """One restore's supply of blocks on this host. `fetch` has the order in which their sources are tried."""
 
-    def __init__(
-        self, context: AgentContext, save: SaveId, demands: DemandedRuns, timeout: float, awaits_rescue: bool = False
-    ) -> None:
-        self._awaits_rescue = awaits_rescue
+    def __init__(self, context: AgentContext, save: SaveId, demands: DemandedRuns, timeout: float) -> None:
         self._context = context
         self._save = save
         self._demands = demands
@@ -188,8 +185,7 @@ class BlockFetcher:
             )
             if self._owners.is_resumed:  # counted twice, this host would make the owner drop the partition too soon
                 portion = 0
-        segments = self._segments.around(fetch.runs)
-        return GetBlocks(self._save, segments, partition, fetch.runs, portion, awaits_rescue=self._awaits_rescue)
+        return GetBlocks(self._save, self._segments.around(fetch.runs), partition, fetch.runs, portion)
 
     async def _read_here(self, request: GetBlocks, planned: PlannedFetch, out: memoryview) -> bool:
         """Read through this host's own `PeerServer`, as another host would. Return False if it fails."""
