@@ -59,6 +59,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Not waiting at all: overlapped copies and warm restores](overlap-and-warm-restores.md)
 - [Copies from devices](copies-from-devices.md)
 - [Any holder supplies a part, and a running upload is not dropped](sick-hosts.md)
+- [Timing a restart after each kind of failure](failures.md)
 - [Snapshots are held at the slowest host's pace](slow-hosts.md)
 - [Partners follow from the racks](racks.md)
 - [A term outlasts an outage of the catalog, and a rescue uses the nodes that return](training-through-outages.md)

@@ -1,0 +1,70 @@
+# Timing a restart after each kind of failure
+
+**Problem.** The figures for restarts were single runs of private scripts, on a busy machine. `benchmarks/failures/` makes five failures of each kind, and reports the worst.
+
+## The runs
+
+They are of d2daf931, on a 32-core VM that ran nothing else. Each list goes through a step, from just after a snapshot's call to just before the next.
+
+| Row | Seconds to the state | Steps lost |
+|---|---|---|
+| `workers`\* | 2.8, 2.6, 2.2, 2.3, 3.7 | 0 |
+| `host`\* | 8.9, 10.3, 11.3, 11.2, 10.0 | 1, 1, 1, 0, 0 |
+| `rack`\* | 10.3, 10.0, 13.4, 12.0, 10.8 | 1, 1, 1, 0, 0 |
+| `workers-default`\* | 32.5, 32.0, 30.3, 30.0, 30.8 | 0 |
+| `host-default` | 33.9, 34.1, 35.3, 34.4, 34.3 | 1, 1, 1, 0, 0 |
+| `rack-default` | 34.8, 34.6, 36.3, 33.1, 33.4 | 1, 1, 1, 0, 0 |
+| `host-default-8x`, one run | 33.5 | 1 |
+| `slow-storage`\* | 3.6, 4.8, 4.3, 3.1, 3.1 | 0 |
+| `sick`\* | 12.0, 15.6, 16.5, 17.9, 17.4 | 2 |
+| `sick-default` | 40.5, 43.4, 43.4, 39.6, 44.4 | 2 |
+| `slow-host` | 8.7, 8.7, 8.7, 8.6, 8.7 | 7 |
+| `slow-host-any` | 9.2, 11.2, 8.5, 8.6, 8.8 | 8, 9, 11, 13, 14 |
+| `no-etcd` | 32.2, 32.6, 32.5, 31.7, 31.9 | 0 |
+| `no-nodes` | 39.3, 38.6, 44.1, 45.6, 36.7 | 0 |
+| `sigterm` | 83.9, 30.7, 93.7, 30.7, 29.4 | 0 |
+| `sigterm-256`, at random moments, with 2.5 to 3.9 s of grace | 4.3, 2.8, 3.0, 2.8, 2.9 | 0 |
+| `folder-workers`\* | 1.4, 1.6, 1.2, 0.7, 0.7 | 0 |
+| `folder-host` | 19.1, 19.1, 19.3, 16.3, 16.2 | 1, 1, 1, 0, 0 |
+| `folder-rack` | 8.9, 8.6, 8.5, 19.2, 7.9 | 1, 1, 1, 1, 0 |
+| `columns-workers` | 77.5, 23.9, 22.8, 96.6, 158.1 | 0 |
+| `columns-rack` | 123.1, 190.3, 225.8, 228.8, 176.7 | 1, 1, 1, 1, 0 |
+
+The rows with a star had the seed 144887, and ran 12 side by side. In their 177 s the VM's cores waited 1,712 s for its host, against 33 s in the 595 s of the other capped rows (seed 4501, 22 side by side).
+They were not run again, so it is not known how much of their misses is that. The spare of `slow-host` does the same work as that of `host`, and took 8.7 s.
+
+## The least that the links allow
+
+Six nodes take in 1.5 times 256 MiB. With the packets' headers that is 28.05 s at 20 Mbit/s. A lost host's partner uploads two parts in 21 s, so it is not the limit.
+But that partner also sends the spare its part, which makes 28 s on its link too. The floor counts neither this nor the 2 s of silence after which a host counts as lost.
+
+## The misses
+
+**Rows as columns.** Each block has 16 readers, so it goes through an owner, as if it came from storage. The owner must first fetch whole sections from the holder, and only 9 of 16 hosts were sending.
+Readers then gave the owners up ("no word from storage"), and their last resort fetches whole blocks, which is 16 times the bytes.
+Commit efbd71b0, on the branch `strips-from-holders`, takes strips straight from the holders. One run on three busy cores took 22.4 s when the workers died, where the same failure on the same cores had not ended after 48 s.
+With a rack lost it had not ended after about a minute: holders on full links gave "no answer for 3 s", and were given up in turn. It is not merged. A cure also needs a last resort that asks for strips, and that never gives up a part's only holder.
+
+**A lost host, by default.** `traffic.txt` shows two costs. The nodes' links first carry 2 to 4 s of the newest snapshot, which needs the lost host and is dropped. And the partner gets only two hosts' share of those links, so it ends alone, 3 to 6 s after the others.
+I guessed that the cause was its pause for the spare, from which a restore that waits for the commit gains nothing. Commit d2daf931 left the pause out, and one run on busy cores went from 39.9 to 36.0 s.
+On the idle machine it gained nothing, so it was reverted, and the product is again as in the first column:
+
+| Seconds, with the same five failures | With the pause (ecffa2a8) | Without it (d2daf931) |
+|---|---|---|
+| A host | 34.7, 34.9, 35.8, 34.5, 34.2 | 33.9, 34.1, 35.3, 34.4, 34.3 |
+| A rack | 35.1, 34.9, 35.2, 33.0, 33.8 | 34.8, 34.6, 36.3, 33.1, 33.4 |
+
+**A sick host that is left out, with `"held"`.** In one run the spare got 1 to 2 Mbit/s for 6 s, until it gave up a holder that had not answered for 3 s. Only then did it take its part at full speed, in 7 s.
+
+**The coordinator's host, in a folder.** The miss is about 10 s, between the join and the first rank's state. Commit 9870491e came later, and shortens a new coordinator's wait for the lost host.
+With it, three failures at a time on three busy cores took 14.4, 18.6, 18.4, 7.9 and 11.6 s, so the wait still comes at some moments. Why was not found.
+
+**SIGTERM** lost no step, but two of five restarts took 84 and 94 s. The first of those took 35.5 s when it was run again on a later commit, and the cause was not found.
+
+## What the scaling distorts
+
+- A part is one section, so nodes cannot share their links out section by section. With eight times the bytes and the speed, the one run of a lost host took 33.5 s.
+- Nodes learn how fast their links are. When the links were capped from the start, they took two transfers at once, and a commit took 43 to 45 s with their links far from full. At full size they take twelve, so the first commit is made before the caps.
+- Packets under 512 bytes go first, since acknowledgements and requests are not scaled down. They still count against the cap.
+- After exactly 400 s a slow host is always at the same point of its mirror, which gives 7 steps. `slow-host-any` spreads the failure over a whole mirror, and gives up to 14.
+- A job needs about two cores. Six at once on three cores gave figures that meant nothing.
