@@ -55,6 +55,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Tries are ordered, and not inferred](ordering-tries.md)
 - [Staying within a host's memory](staging-memory.md)
 - [Overlap without guesses](overlap-without-guesses.md)
+- [A cheap watch](a-cheap-watch.md)
 - [Guarding overlapped saves](guarding-overlapped-saves.md)
 - [Not waiting at all: overlapped copies and warm restores](overlap-and-warm-restores.md)
 - [Copies from devices](copies-from-devices.md)

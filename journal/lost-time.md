@@ -3,8 +3,34 @@
 ## The problem
 
 Until now the seconds lost a day were arithmetic, which assumed that a failure costs half an interval. Snapshots claim to cost one step, and only killing real jobs can show
-that. There are also two simpler rivals to the mirror. `python benchmarks/lost_time.py` measures all three against PyTorch DCP. To print all its tables again, add
-`--show benchmarks/results/lost_time.json`. `python benchmarks/plot_lost_time.py` draws them.
+that. There are also two simpler rivals to the mirror. The first benchmark measured all three against PyTorch DCP. The next section describes the one that has replaced it, and the rest of this page is about the first.
+
+## An unscaled clock, and a second target
+
+`python -m benchmarks.lost_time report` prints the published tables, `--older 2346c71` those of the release, and `--plot docs/lost-time.svg` draws them.
+
+The first benchmark ran five times faster than the real job. So a timer of 10 s counted as 50, and with the second target's restart of 20 s every fixed cost would have been wrong. Now only bytes and links are scaled, and each job fails once.
+Real time has no room for an interval of 20 minutes, so whatever goes back to a commit is arithmetic, and that includes all of DCP's failures. The earlier real runs of DCP redid 641 and 148 s where the arithmetic gives 637 and 147. The two rivals are no longer run.
+
+| | 2346c71 | Now | With a call of 10 ms |
+|---|--:|--:|--:|
+| The first target | 524 | 143 | 83 |
+| The second target | not run | 459 | 400 |
+
+All of the gain at the first target is [the call's](a-cheap-watch.md). `"held"` gains nothing measurable there, since the rescue's 37 s fit into the scheduler's 60. A snapshot at every second step would lose about 110 s by arithmetic.
+At the second target the leader's 9.2 s for each restart cost 112 s a day, more than the 59 s of the restores from memory.
+
+**A host that is lost during its mirror costs a restart 10 s more,** although it has been silent for a minute by then. That is about 2 s a day.
+
+**What the scaling broke, and what it still distorts.**
+
+- On links of 2 Mbit/s, heartbeats and records queued behind the data. All nodes were declared down, and a restore took 44 s in place of 5. Short queues gave 15 s. Packets under 4 KiB now pass uncapped.
+- Three nodes stored more than 1.5 times the state, and stretched the rescue. There are six.
+- A host's share is only a few fetches, so on a thin link a restore got no block within 2 s and went around sound peers. The first target does not count the transfer, so its hosts' links lose their cap at the failure.
+  That lets a mirror finish from the lost host's socket buffers, which happened in 3 of 18 such failures. It flatters the day with `"held"` by about 3 s.
+- With three hosts, the leader judged the capped mirror by the uncapped one before it, and took all hosts for sick. There are four.
+- A cap is on the port that serves, so a spare's intake from several hosts has none. No scaled job shows the limit of an agent's CPU.
+- The two commits' failures ran side by side on one quiet machine, with the same moments, and not in turn.
 
 ## After the fixes
 
