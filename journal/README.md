@@ -24,6 +24,9 @@ Each page records one design decision: the problem, the options that were tried 
 
 - [One interface for where bytes live](tiers.md)
 - [Bytes in a folder or a bucket](bytes-in-a-folder-or-a-bucket.md)
+- [A run's catalog as numbered records](numbered-records.md)
+- [Hosting the coordinator in the job's agents](hosting-the-coordinator.md)
+- [A run's leader outlasts its storage](outlasting-the-storage.md)
 - [Copies and archives](copies-and-archives.md)
 
 ## Bytes on the nodes
@@ -55,16 +58,10 @@ Each page records one design decision: the problem, the options that were tried 
 - [Tries are ordered, and not inferred](ordering-tries.md)
 - [Staying within a host's memory](staging-memory.md)
 - [Overlap without guesses](overlap-without-guesses.md)
-- [A cheap watch](a-cheap-watch.md)
 - [Guarding overlapped saves](guarding-overlapped-saves.md)
 - [Not waiting at all: overlapped copies and warm restores](overlap-and-warm-restores.md)
 - [Copies from devices](copies-from-devices.md)
 - [Any holder supplies a part, and a running upload is not dropped](sick-hosts.md)
-- [Timing a restart after each kind of failure](failures.md)
-- [Snapshots are held at the slowest host's pace](slow-hosts.md)
-- [Partners follow from the racks](racks.md)
-- [A term outlasts an outage of the catalog, and a rescue uses the nodes that return](training-through-outages.md)
-- [A run's leader outlasts its folder or bucket](outlasting-the-storage.md)
 - [A stranded snapshot is no longer parked](no-parking.md)
 - [Where a rescue ends](limits-of-a-rescue.md)
 - [`keep` waits for a held snapshot of its step](keep-and-snapshots.md)
@@ -72,10 +69,13 @@ Each page records one design decision: the problem, the options that were tried 
 - [Preemption under Slurm, and watching snapshots](preemption-and-watching-snapshots.md)
 - [Saves at exit, and other versions](saves-at-exit.md)
 - [What handles a failure, and how a program ends](handling-failures.md)
+- [A cheap watch](a-cheap-watch.md)
+- [Partners follow from the racks](racks.md)
+- [Snapshots are held at the slowest host's pace](slow-hosts.md)
+- [A term outlasts an outage of the catalog](training-through-outages.md)
 
 ## Restores
 
-- [Restoring from memory](restoring-from-memory.md)
 - [A restore only reads](a-restore-only-reads.md)
 - [A restore that raises](restores-that-raise.md)
 - [Who reads a block from storage](homes.md)
@@ -83,6 +83,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [When rows become columns](rows-as-columns.md)
 - [Rows become columns at 5 TB](lots.md)
 - [Restoring into a state that has changed](changed-states.md)
+- [Restoring from memory](restoring-from-memory.md)
 
 ## Runs and operators
 
@@ -127,6 +128,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [The benchmark's workload](benchmark-workload.md)
 - [The baseline](baseline.md)
 - [Measurements until 2346c71](earlier-measurements.md)
+- [Timing a restart after each kind of failure](failures.md)
 
 ## Testing and the tree
 
