@@ -57,3 +57,22 @@ We guessed that uploads suffered from a copy in obstore likewise. They do not: i
 A host holds up to 30 of them, which is 1 GB. A folder with direct I/O takes 0.2 s a GB in all to write, and 0.15 s to read.
 
 The first version used obstore's async calls. One `shardline ls` then printed its table and died of SIGABRT, since such a call ends on a thread of obstore's, which was still inside Python as that exited. All calls now block threads of our own.
+
+## What is missed
+
+**A cold restore from S3** takes 3.8 s for 4 GiB on two hosts. Sixteen raw clients take 1.1 s, and our restore from a folder 1.5 s.
+We guessed that eight streams a host were too few, and cut each read into four ranges. That guess was wrong. These are medians of three restores, in seconds, on 32 quiet cores:
+
+| Ranges for a read | Chunks of 256 KiB | 1 MiB | 2 MiB | 4 MiB |
+|---|--:|--:|--:|--:|
+| 1 | 3.58 | | 3.29 | |
+| 2 | | 3.20 | | |
+| 4 | **3.70** (as shipped) | 3.42 | | 2.92 |
+| 8 | | 3.89 | | |
+
+More streams gain nothing on loopback, and larger chunks gain up to 21%, although they cost more CPU on three cores. That points to a limit within the agent's process, such as the GIL around each chunk, but no profile has shown it.
+The next things to try are chunks of 4 MiB, and `readinto` on a signed URL, as the raw client does. The four ranges remain for clouds whose single streams are slow, which is unmeasured. They end once the provider throttles.
+
+**A commit to a folder** reaches 88% of plain writes with fsync: 1.13 s against 1.00 s. Our time includes the local copy, which takes about 0.1 s, and about 25 ms for the records and the manifest. The upload cannot begin before the copy ends.
+
+**A restore on 3,072 ranks from a folder** read 1.12, 1.13 and 1.19 times the unique bytes in three runs, where S3 gave 1.04 in one. All 32 cores were busy. In the third run the agents' logs showed no warning of going around a peer, so the cause is not known.
