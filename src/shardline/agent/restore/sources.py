@@ -73,6 +73,10 @@ def _hold_seconds(restore: api.RestoreId) -> float:
     return _HOLD_SECONDS * max(1, restore.world_size / 768)
 
 
+def _past_the_owner(fetch: Fetch) -> list[Fetch]:
+    return [fetch._replace(runs=runs, partition=NO_PARTITION) for runs in by_section(fetch.runs)]
+
+
 class BlockFetcher:
     """One restore's supply of blocks on this host. `fetch` has the order in which their sources are tried."""
 
@@ -87,6 +91,8 @@ class BlockFetcher:
         self._owners = api.Owners(is_ready=False)
         self._partitions: dict[int, Partition] = {}
         self._owners_of: dict[int, list[str]] = {}
+        self._bypassed: set[int] = set()
+        """The partitions whose strips this host takes from their holders. It does not read those ahead for others."""
         self._wanted_of: Counter[int] = Counter()
         self._left_of: Counter[int] = Counter()
         self._unfinished: deque[int] = deque()
@@ -110,6 +116,11 @@ class BlockFetcher:
         partitions = unpack_table(Partitions, self._owners.partitions) if self._owners.partitions else no_partitions()
         self._learn(restore, partitions)
         fetches = plan_fetches(self._demands, partitions, np.random.default_rng(clock.new_id()), restore.world_size)
+        if self._save.is_held:
+            # A snapshot's holders have the whole part at hand, and cut strips as well as an owner would. An owner would
+            # first have to fetch all of it from them.
+            self._bypassed = {each.partition for each in fetches if each.is_sparse}
+            fetches = [part for each in fetches for part in (_past_the_owner(each) if each.is_sparse else [each])]
         self._wanted_of.clear()
         for fetch in fetches:
             self._wanted_of[fetch.partition] += size_of(fetch.runs)
@@ -242,7 +253,7 @@ class BlockFetcher:
         return [
             partition
             for row, partition in self._partitions.items()
-            if self._owners_of[row][0] == self._context.peer_address
+            if self._owners_of[row][0] == self._context.peer_address and row not in self._bypassed
         ]
 
     def _is_for_many(self, fetch: Fetch) -> bool:
