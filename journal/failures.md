@@ -42,7 +42,7 @@ But that partner also sends the spare its part, which makes 28 s on its link too
 
 **Rows as columns.** Each block has 16 readers, so it goes through an owner, as if it came from storage. The owner must first fetch whole sections from the holder, and only 9 of 16 hosts were sending.
 Readers then gave the owners up ("no word from storage"), and their last resort fetches whole blocks, which is 16 times the bytes.
-Commit efbd71b0, on the branch `strips-from-holders`, takes strips straight from the holders. One run on three busy cores took 22.4 s when the workers died, where the same failure on the same cores had not ended after 48 s.
+Commit efbd71b0, which is in the history but not in the product, takes strips straight from the holders. One run on three busy cores took 22.4 s when the workers died, where the same failure on the same cores had not ended after 48 s.
 With a rack lost it had not ended after about a minute: holders on full links gave "no answer for 3 s", and were given up in turn. It is not merged. A cure also needs a last resort that asks for strips, and that never gives up a part's only holder.
 
 **A lost host, by default.** `traffic.txt` shows two costs. The nodes' links first carry 2 to 4 s of the newest snapshot, which needs the lost host and is dropped. And the partner gets only two hosts' share of those links, so it ends alone, 3 to 6 s after the others.
