@@ -31,7 +31,21 @@ They are of d2daf931, on a 32-core VM that ran nothing else. Each list goes thro
 | `columns-rack` | 123.1, 190.3, 225.8, 228.8, 176.7 | 1, 1, 1, 1, 0 |
 
 The rows with a star had the seed 144887, and ran 12 side by side. In their 177 s the VM's cores waited 1,712 s for its host, against 33 s in the 595 s of the other capped rows (seed 4501, 22 side by side).
-They were not run again, so it is not known how much of their misses is that. The spare of `slow-host` does the same work as that of `host`, and took 8.7 s.
+So they were run again on 27f35b68, ten side by side, with the rows that later changes had touched. The cores then waited 15 s in 345. The seeds were 363623, 510177 for the folder, and 40397 by default.
+
+| Row | Seconds to the state | Steps lost |
+|---|---|---|
+| `workers` | 0.8, 0.8, 0.8, 1.3, 1.5 | 0 |
+| `host` | 8.2, 8.2, 8.2, 8.8, 9.3 | 1, 1, 1, 1, 0 |
+| `rack` | 8.3, 8.4, 8.4, 9.0, 9.6 | 1, 1, 1, 1, 0 |
+| `slow-storage` | 1.7, 1.3, 1.9, 2.7, 2.99 | 0 |
+| `sick` | 15.0, 16.8, 16.1, 14.5, 12.6 | 2 |
+| `folder-workers` | 1.2, 1.0, 1.2, 0.6, 0.6 | 0 |
+| `folder-host` | 16.4, 16.4, 16.0, 16.1, 6.2 | 1, 1, 1, 1, 0 |
+| `folder-rack` | 8.2, 16.6, 8.4, 16.5, 10.8 | 1, 1, 1, 1, 0 |
+| `workers-default` | 29.9, 35.1, 30.6, 29.9, 30.4 | 0 |
+| `host-default` | 34.9, 34.9, 35.4, 36.0, 34.1 | 0, 1, 1, 1, 0 |
+| `rack-default` | 33.2, 35.0, 34.6, 35.3, 33.4 | 0, 1, 1, 1, 0 |
 
 ## The least that the links allow
 
@@ -57,7 +71,8 @@ On the idle machine it gained nothing, so it was reverted, and the product is ag
 **A sick host that is left out, with `"held"`.** In one run the spare got 1 to 2 Mbit/s for 6 s, until it gave up a holder that had not answered for 3 s. Only then did it take its part at full speed, in 7 s.
 
 **The coordinator's host, in a folder.** The miss is about 10 s, between the join and the first rank's state. Commit 9870491e came later, and shortens a new coordinator's wait for the lost host.
-With it, three failures at a time on three busy cores took 14.4, 18.6, 18.4, 7.9 and 11.6 s, so the wait still comes at some moments. Why was not found.
+With it, three failures at a time on three busy cores took 14.4, 18.6, 18.4, 7.9 and 11.6 s, and on the idle machine up to 16.6 s. Those slow runs all failed during a mirror.
+So the new coordinator probably still gives the lost host `LOST_HOST_SECONDS` to call, for the snapshot that needs it. That was not confirmed.
 
 **SIGTERM** lost no step, but two of five restarts took 84 and 94 s. The first of those took 35.5 s when it was run again on a later commit, and the cause was not found.
 
