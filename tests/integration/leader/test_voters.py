@@ -8,17 +8,18 @@ from pathlib import Path
 
 import pytest
 from commands import shardline
-from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
-from proxy import FIRST_COMMIT, before_nodes, holding
+from harness import PATIENCE, Cluster, Job, eventually, outcome_of, tensor_of
+from proxy import PUT, Proxy, before_nodes, holding
 
 from integration.leader.test_recover import assert_stopped, copy_catalog, replace_catalog
 from integration.nodes.test_repair import WHOLE
-from shardline import UnavailableError
+from shardline import Save, UnavailableError
 from shardline.admin.client import Admin
 from shardline.admin.diagnosis import diagnose
 from shardline.rpc.client import Client
 
 LEADER = "coordinator-0"
+RECORD_COPIES = b"PutRecordCopies"
 
 
 def names(numbers: Iterable[int]) -> list[str]:
@@ -156,6 +157,18 @@ def test_a_lost_catalog_is_recovered_without_nodes_that_died_long_ago(tmp_path: 
         cluster.assert_restores("run", 2)
 
 
+@contextlib.contextmanager
+def commit_kept_from(nodes: list[Proxy], job: Job, step: int) -> Iterator[Save]:
+    """Once fragments flow the save is open, so the run's next record is its commit."""
+    with holding(nodes, PUT) as fragments:
+        (save,) = job.begin(step)
+        fragments.wait()
+        with holding(nodes, RECORD_COPIES) as record_copies:
+            fragments.release()
+            record_copies.wait(len(nodes))
+            yield save
+
+
 def test_a_commit_that_lacks_its_majority_has_deleted_nothing(tmp_path: Path) -> None:
     with Cluster(tmp_path / "store", nodes=7) as cluster:
         nodes = before_nodes(cluster)
@@ -163,9 +176,7 @@ def test_a_commit_that_lacks_its_majority_has_deleted_nothing(tmp_path: Path) ->
         with cluster.launch("run", 1, keep_last=1) as job:
             job.commit(1)
             cluster.until_full_width("run")
-            with holding(nodes[3:], b"PutRecordCopies", let_pass=1) as record_copies:
-                (save,) = job.begin(2)
-                record_copies.wait(4)
+            with commit_kept_from(nodes[3:], job, 2) as save:
                 with pytest.raises(TimeoutError):
                     save.wait(8)
                 assert all(
@@ -228,12 +239,13 @@ def test_a_new_leader_completes_the_retention_of_a_commit_that_it_inherits(clust
     nodes = before_nodes(cluster)
     with cluster.launch("run", 1, keep_last=1) as job:
         job.commit(1)
-        with holding(nodes, FIRST_COMMIT, let_pass=1) as record_copies:
-            (save,) = job.begin(2)
-            record_copies.wait(len(nodes))
+        with commit_kept_from(nodes, job, 2) as save, holding(nodes, b"TakeTerm") as terms:
             cluster.restart(LEADER)
             until_status_says(cluster, "starting", "tells the catalog and the storage nodes")
-            assert cluster.stored_serials("run") == {1, 2}
+            with holding(nodes, RECORD_COPIES) as inherited:  # A node hears what is dead before it is sent these.
+                terms.release()
+                inherited.wait(len(nodes))
+                assert cluster.stored_serials("run") == {1, 2}
         assert save.wait(PATIENCE).status == "committed"
         eventually(lambda: cluster.stored_serials("run") == {2})
 
