@@ -40,7 +40,7 @@ Row = tuple[str, float, str]
 
 
 def run(*command: object) -> Any:
-    return json.loads(subprocess.check_output([sys.executable, *map(str, command)]))
+    return json.loads(subprocess.check_output([sys.executable, *map(str, command)], cwd=HERE.parent))
 
 
 @contextmanager
@@ -109,7 +109,10 @@ def rows_of(model: Model, report: Any) -> Iterator[Row]:
 
 def against_dcp(report: Any) -> Iterator[Row]:
     """DCP gets 300 tensors a rank. Our save has more, and also codes, writes and confirms its manifest."""
-    dcp, ours = run(HERE / "dcp_planning.py"), run(HERE / "headroom.py", "--writers", WRITERS)
+    dcp, ours = (
+        run("-m", "benchmarks.rivals.dcp_planning"),
+        run("-m", "benchmarks.scale.headroom", "--writers", WRITERS),
+    )
     first, *later = (save["coordinator_cpu_seconds"] for save in report["saves"])
     yield "DCP's coordinator CPU (s)", dcp["coordinator_seconds"], ""
     yield "... over ours, first save", dcp["coordinator_seconds"] / first, "at least 10"

@@ -23,11 +23,12 @@ from pathlib import Path
 from statistics import mean, median
 from typing import Annotated
 
-import links
-import peer_storage
-import seaweed
 import typer
-from peer_ranks import (
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from benchmarks.rivals import seaweed, storage
+from benchmarks.rivals.ranks import (
     ROW_BYTES,
     Dcp,
     Folder,
@@ -41,7 +42,7 @@ from peer_ranks import (
     time_restores,
     time_saves,
 )
-
+from benchmarks.support import links
 from shardline.bench.job import own_store, unwind_on_signals
 
 BLOCKING, LOCAL, SEAWEED, OURS = "DCP save, local", "DCP async_save, local", "DCP async_save, SeaweedFS", "Shardline"
@@ -162,7 +163,7 @@ def losses_table(results: dict[str, Result]) -> str:
     )
 
 
-def storage_table(rows: Sequence[peer_storage.Row]) -> str:
+def storage_table(rows: Sequence[storage.Row]) -> str:
     cells = {(what, who): f"{median(tries):.2f} ({max(tries):.2f})" for what, who, tries in rows}
     whats, whos = (list(dict.fromkeys(column)) for column in zip(*cells, strict=True))
     return markdown(
@@ -203,8 +204,8 @@ def main(
         timings = {name: asdict(result) for name, result in results.items()}
         tables = [times_table(results), targets_table(results), losses_table(results)]
     else:
-        on_s3 = partial(peer_storage.on_s3, mbit=mbit if store is Store.CAPPED else None)
-        timings = list((peer_storage.in_a_folder if store is Store.FOLDER else on_s3)(settings, parent))
+        on_s3 = partial(storage.on_s3, mbit=mbit if store is Store.CAPPED else None)
+        timings = list((storage.in_a_folder if store is Store.FOLDER else on_s3)(settings, parent))
         tables = [storage_table(timings)]
     if out:
         record = {"unique_bytes": rows * ROW_BYTES, "settings": asdict(settings), "seconds": timings}

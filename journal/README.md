@@ -1,6 +1,6 @@
 # The journal
 
-Each page records one design decision: the problem, the options that were tried with their numbers, and what failed. A page describes its own day, and a later one may have replaced its design. [The manual](../README.md#where-to-read-on) describes today's product.
+Each page records one design decision: the problem, the options that were tried with their numbers, and what failed. A page describes its own day, and a later one may have replaced its design. A benchmark that it names may have moved since, or be only in the history. [The manual](../README.md#where-to-read-on) describes today's product.
 
 [bugs/](bugs/) has a page for each bug, [checks/](checks/) has the checks of the promises, and [replaced-tests/](replaced-tests/) says why tests changed with the rules.
 

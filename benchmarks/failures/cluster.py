@@ -14,7 +14,7 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from benchmarks.failures.rows import Scale
-from benchmarks.network import Network, move_to
+from benchmarks.support.network import Network, move_to
 from shardline import Admin, cli
 
 ETCD, COORDINATORS = "etcd", ("coordinator0", "coordinator1")

@@ -13,7 +13,7 @@ from benchmarks.failures.cluster import ETCD, Cluster
 from benchmarks.failures.launch import FIRST_STEP, Launch
 from benchmarks.failures.rows import ROWS, TRIAL, Row
 from benchmarks.lost_time.rank import sleep_until
-from benchmarks.network import enter_own_namespaces
+from benchmarks.support.network import enter_own_namespaces
 
 
 class Orders(NamedTuple):

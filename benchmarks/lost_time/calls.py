@@ -19,7 +19,7 @@ from torch import nn
 
 from benchmarks.lost_time.model import Cost
 from benchmarks.lost_time.ways import OURS, RANKS_PER_HOST, Way, opened
-from benchmarks.peer_ranks import launch
+from benchmarks.rivals.ranks import launch
 from shardline.bench.job import own_store
 from shardline.rpc.host_channel import stop_agent
 

@@ -16,9 +16,9 @@ import time
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from benchmarks import links
 from benchmarks.lost_time.model import STORED_RATIO, TARGETS, Loss, Target
 from benchmarks.lost_time.rank import TENSOR_BYTES, Place, sleep_until
+from benchmarks.support import links
 from shardline.bench.job import unwind_on_signals
 from shardline.local import LocalStore
 

@@ -26,7 +26,7 @@ class Target(NamedTuple):
     """If not, the hosts' links have no cap once the job has failed."""
     leader: float
     """What the leader adds to a restart at the real count of ranks, to let them join and to plan their restore.
-    It alone is measured, by benchmarks/headroom.py."""
+    It alone is measured, by benchmarks/scale/headroom.py."""
     hosts: int
     racks: int
     tensors: int

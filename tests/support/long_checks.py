@@ -43,7 +43,7 @@ def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[list[Check
         return Check(name, argv)
 
     def soak(name: str, *options: str) -> Check:
-        return Check(name, [sys.executable, "benchmarks/soak.py", "--saves", str(saves), *options])
+        return Check(name, [sys.executable, "-m", "benchmarks.failures.soak", "--saves", str(saves), *options])
 
     with_domains = ",".join(["domains-sqlite", "domains-etcd"] * 3)
     return [

@@ -9,8 +9,9 @@ import pytest
 ROOT = Path(__file__).parents[3]
 PROGRAMS = sorted(
     str(path.relative_to(ROOT))
-    for path in (*ROOT.glob("benchmarks/*.py"), *ROOT.glob("examples/*.py"))
+    for path in (*ROOT.glob("benchmarks/**/*.py"), *ROOT.glob("examples/*.py"))
     if path.parent.name == "examples" or '__name__ == "__main__"' in path.read_text()
+    if path.name not in ("drill.py", "job.py", "rank.py")  # Only a benchmark starts those.
 )
 
 
@@ -20,6 +21,6 @@ def test_every_program_parses_its_arguments() -> None:
     assert [name for name in PROGRAMS if not any(each in (ROOT / name).read_text() for each in parsers)] == []
 
 
-@pytest.mark.parametrize("name", ["examples/first_job.py", "benchmarks/slow_etcd.py", "benchmarks/plot.py"])
+@pytest.mark.parametrize("name", ["examples/first_job.py", "benchmarks/full_count.py", "benchmarks/plot.py"])
 def test_help_is_shown(name: str) -> None:
     assert "usage:" in subprocess.check_output([sys.executable, ROOT / name, "--help"], text=True, timeout=60)
