@@ -106,7 +106,8 @@ class _Snapshots:
         snapshot = claim.snapshot
         for restore, got, at in self.answers:
             if restore.began > claim.since and (got is None or self.model.precedes(got, snapshot)):
-                if claim.promise == "rescue" and self._may_be_apart(restore.launch, at):
+                rolls_back = restore.launch is snapshot.launch and not restore.is_held  # "latest" judges that one
+                if claim.promise == "rescue" and (rolls_back or self._may_be_apart(restore.launch, at)):
                     continue  # the next restore must still get it
                 if not self._may_be_lost(claim, min(at, claim.in_memory_until)):
                     what = f"{snapshot} was {'/'.join(sorted(snapshot.statuses))} and {claim.cause}"

@@ -42,6 +42,9 @@ class Snapshots(Story):
     def die(self) -> Self:
         return self.add(record.Gone(1, 0))
 
+    def lose_rank_1(self) -> Self:
+        return self.add(record.Gone(1, 1))
+
     def suffer(self, kind: str, *victims: str) -> Self:
         return self.add(record.Fault(kind, victims[0], victims), record.Lifted(kind, victims[0]))
 
@@ -134,6 +137,9 @@ STORIES = {
     ),
     "one that is lost to a plain restore": ("rescue", Snapshots().roll_back().die().restart(1)),
     "one that outlives a rollback": ("", Snapshots().roll_back().die().restart(2)),
+    "a rollback after a rank's death": ("", Snapshots().lose_rank_1().roll_back().restart(2)),
+    "one that is lost to such a rollback": ("rescue", Snapshots().lose_rank_1().roll_back().restart(1)),
+    "such a rollback that misses the rescue": ("latest", Snapshots().lose_rank_1().restart(2).roll_back()),
     "one that a timer commits after a rollback": (
         "rollback",
         Snapshots().roll_back().add(record.Committed(1, 0, 2)).snapshot(1, 3),
