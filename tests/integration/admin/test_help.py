@@ -23,4 +23,4 @@ def test_every_program_parses_its_arguments() -> None:
 
 @pytest.mark.parametrize("name", ["examples/first_job.py", "benchmarks/full_count.py", "benchmarks/plot.py"])
 def test_help_is_shown(name: str) -> None:
-    assert "usage:" in subprocess.check_output([sys.executable, ROOT / name, "--help"], text=True, timeout=60)
+    assert "usage:" in subprocess.check_output([sys.executable, ROOT / name, "--help"], text=True, timeout=60).lower()
