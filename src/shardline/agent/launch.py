@@ -86,7 +86,7 @@ class HostLaunch:
         self.listing = asyncio.Lock()
         self.archiver: Archiver | None = None
         self._context = context
-        self._agent_id = clock.new_id()
+        self.agent_id = clock.new_id()
         self.saves = HostSaves(launch, context, self._admitted, self.report_status)
         self._background = TaskScope()
         self._reach = NodeReach(context.client)
@@ -136,7 +136,7 @@ class HostLaunch:
         await self.saves.close(keeps_files=not self._has_finished)
 
     def begin_archiving(self, settings: ArchiveSettings) -> None:
-        self.archiver = self.archiver or Archiver(self.id, self._agent_id, settings, self._context)
+        self.archiver = self.archiver or Archiver(self.id, self.agent_id, settings, self._context)
 
     def add_found(self, found: FoundPart) -> None:
         self.saves.keeper.found.append(found)
@@ -258,7 +258,7 @@ class HostLaunch:
             layouts=layouts,
             asks_who_is_absent=self._asks_who_is_absent,
             host=self._context.host[:NAME_LENGTH_MAX],
-            agent=self._agent_id,
+            agent=self.agent_id,
             address=self._context.peer_address,
             seconds_since_commit=clock.now() - self._last_commit_at,
             released=self.saves.released,
@@ -280,7 +280,7 @@ class HostLaunch:
             # A worker that is not admitted may be reusing the launch's name, and must not pass for a dead rank.
             silence = {member.rank: seconds for member, seconds in silences if member.epoch}
             session, version = (old.session, old.version) if old else (0, 0)
-            watch = Watch(self.id, session, version, hold, are_alive, self._agent_id, silence, answered_at)
+            watch = Watch(self.id, session, version, hold, are_alive, self.agent_id, silence, answered_at)
             watch.is_cut_off_from_nodes = self._reach.is_cut_off
             watch.untold_seconds = 0 if self._untold_since is None else clock.now() - self._untold_since
             if old and old.upload:

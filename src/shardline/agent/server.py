@@ -29,9 +29,10 @@ from shardline.plan.restore.fetches import size_of
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, RestoreId
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
-from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsWarm, PutMirror, Warm
+from shardline.protocol.peer_api import BeginMirror, GetBlocks, HasWork, IsWarm, PutMirror, Warm, Work
 from shardline.rpc import host_proof
 from shardline.rpc.auth.names import AgentKey
+from shardline.rpc.auth.tokens import is_guest_token, roster_token
 from shardline.rpc.config import address_of, named
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_address import service_address
@@ -43,7 +44,8 @@ from shardline.runtime.tasks import Notifier, TaskScope
 
 log = logging.getLogger(__name__)
 
-Request = GetBlocks | IsWarm | BeginMirror | PutMirror
+_OfPeer = GetBlocks | IsWarm | BeginMirror | PutMirror
+Request = _OfPeer | HasWork
 
 _SAME_BYTES = 128 * KIB
 """Arenas whose sizes differ by less are for one state, whose plain values have changed."""
@@ -229,10 +231,20 @@ class Agent:
         return named(self._key.name, address_of(peer_listener)) if peer_listener else ""
 
     async def _serve_peers(self, listener: socket.socket) -> None:
-        key, tokens = self._key, self._leaders.peer_tokens
+        def tokens() -> list[str]:
+            of_rosters = (token for each in self._launches.values() for token in _roster_tokens(each))
+            return [*self._leaders.peer_tokens(), *of_rosters]
+
+        key = self._key
         await serve(listener, tokens, Request, self._serve_peer, Request, role="agent", name=key.name, key=key)
 
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
+        if isinstance(request, HasWork):
+            if (asked := self._launches.get(request.launch)) and connection.token in _roster_tokens(asked):
+                return Work(bool(asked.saves.parts() or asked.saves.keeper.found), asked.agent_id)
+            return Work()
+        if is_guest_token(connection.token):
+            raise AuthenticationError("The caller has not joined that run.")
         context = self._leaders.context_for_peer(connection.token, *_subject_of(request))
         if isinstance(request, IsWarm):
             return Warm(self._context.warm_cache.has(request.save))
@@ -302,7 +314,12 @@ class Agent:
         return self._launches[name]
 
 
-def _subject_of(request: Request) -> tuple[str, LaunchId | None]:
+def _roster_tokens(launch: HostLaunch) -> list[str]:
+    found = (each.description.standing.roster for each in launch.saves.keeper.found)
+    return [roster_token(each) for each in (launch.view.roster if launch.view else None, *found) if each is not None]
+
+
+def _subject_of(request: _OfPeer) -> tuple[str, LaunchId | None]:
     if isinstance(request, BeginMirror | PutMirror):
         return request.launch.run, request.launch
     restore = request.partition.restore if isinstance(request, GetBlocks) else None

@@ -37,8 +37,6 @@ class LeaderContext:
         """By run, the tokens of the launches that had not ended as the term began, while their hosts may find it."""
         self.steps_being_kept: dict[object, tuple[str, int]] = {}
         """The run and step of each `keep` that is decided, but is not stored yet."""
-        self.finding_seconds = 0.0
-        """How much longer than `LOST_HOST_SECONDS` a host that lives may take to find a new leader."""
         self.background = background
         self.warm_lookup = WarmLookup(client.as_job(), background)
         self.recent_traces = RecentTraces()

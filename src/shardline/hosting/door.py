@@ -21,7 +21,6 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
 from shardline.hosting.seats import Seat
-from shardline.limits import KIB
 from shardline.objects import layout
 from shardline.objects.interface import Objects
 from shardline.protocol.door_api import Hail, Hailed, Knock, Opened, Succeeded
@@ -78,9 +77,7 @@ async def keep_door(
         return Opened(_share_of(secret), _cipher(secret, request.share).encrypt(_NONCE, token.encode(), None))
 
     requests, key = Hail | Knock | Succeeded, store_key(token)
-    await serve(
-        listener, guest_token(seat.key), requests, answer, requests, role="door", key=key, job_bytes_max=4 * KIB
-    )
+    await serve(listener, guest_token(seat.key), requests, answer, requests, role="door", key=key)
 
 
 async def hail(seat: Seat, seconds: float) -> Hailed:

@@ -130,3 +130,18 @@ class IsWarm(Message):
 
 class Warm(Message):
     is_warm: bool
+
+
+class HasWork(Message):
+    """Does this host have a part of a save or a snapshot of that launch? Answered by `Work`.
+
+    The leader asks this of hosts that do not call it. It is all that the launch's `roster_token` may ask.
+    """
+
+    launch: LaunchId
+
+
+class Work(Message):
+    has_work: bool = False
+    agent: int = 0
+    """As in the `HostStatus` of that launch."""

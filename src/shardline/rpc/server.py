@@ -19,6 +19,7 @@ from shardline.protocol.messages import Failure, Identity, Message, Queued, as_s
 from shardline.rpc.auth.handshake import greet_client
 from shardline.rpc.auth.names import ServerKey
 from shardline.rpc.auth.tls import tls_from_environment
+from shardline.rpc.auth.tokens import is_guest_token
 from shardline.rpc.config import Tokens, family_of, parse_address
 from shardline.rpc.connection import Connection
 from shardline.rpc.transport import TRANSPORT
@@ -33,6 +34,7 @@ IDLE_SECONDS = 120.0
 NEEDS_OPERATOR = "This takes the operator's token, and SHARDLINE_TOKEN holds a job's."
 _CONNECTION_ERRORS = ConnectionError, TimeoutError
 _ACCEPTS_PER_TURN = 64
+_GUEST_BYTES_MAX = 4096
 _STRANGER_SECONDS = TRANSFER_SECONDS
 _UNAUTHENTICATED_MAX = 8192
 """Well above the 3,072 honest hosts that may connect at once."""
@@ -136,12 +138,12 @@ async def serve(
     role: str = "",
     name: str = "",
     key: ServerKey | None = None,
-    job_bytes_max: int = JOB_REQUEST_BYTES_MAX,
 ) -> NoReturn:
     """`requests` is the union of the messages that `handle` takes. The job token allows only those in `for_jobs`."""
     decoder, tls, identity = msgspec.msgpack.Decoder(requests), tls_from_environment(), Identity(role, name)
 
     async def attend(connection: Connection) -> None:
+        job_bytes_max = _GUEST_BYTES_MAX if is_guest_token(connection.token) else JOB_REQUEST_BYTES_MAX
         most_bytes = MESSAGE_BYTES_MAX if connection.is_operator else job_bytes_max
         while True:
             connection.silence_seconds = IDLE_SECONDS

@@ -13,11 +13,11 @@ from shardline import AuthenticationError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.hosting import door
 from shardline.objects.opening import open_objects
-from shardline.protocol.coordinator_api import ListSteps, Steps
+from shardline.protocol.coordinator_api import LaunchId, ListSteps, Steps
 from shardline.protocol.door_api import Knock, Opened
-from shardline.protocol.peer_api import IsWarm, Warm
+from shardline.protocol.peer_api import HasWork, IsWarm, Warm, Work
 from shardline.rpc import host_proof, host_token
-from shardline.rpc.auth.tokens import guest_token, job_token
+from shardline.rpc.auth.tokens import guest_token, job_token, roster_token
 from shardline.rpc.client import Client
 from shardline.rpc.host_channel import agent_address, unix_socket
 from shardline.runtime.tasks import run_on_new_loop
@@ -53,7 +53,12 @@ def test_only_a_writer_of_the_run_gets_into_its_ports(store, tmp_path):
         assert ask(token, seat.address, ListSteps("run"), Steps).steps == [1]
         assert ask(job_token(token), peer, is_warm, Warm) == Warm(False)
 
-        for known_to_strangers in guest_token(seat.key), "guess", others, job_token(others):
+        (launch,) = store.entry("run").run.launches
+        has_work, of_roster = HasWork(LaunchId("run", launch.token)), roster_token(launch.roster)
+        assert ask(of_roster, peer, has_work, Work).agent
+        assert ask(job_token(others), peer, has_work, Work) == Work()
+
+        for known_to_strangers in guest_token(seat.key), of_roster, "guess", others, job_token(others):
             with pytest.raises(AuthenticationError):
                 ask(known_to_strangers, seat.address, ListSteps("run"), Steps)
             with pytest.raises(AuthenticationError):

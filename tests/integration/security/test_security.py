@@ -53,7 +53,7 @@ FOR_JOBS = {
         "BeginRound", "FollowRound", "ReportArchive", "TakeShare",
     },
     "node": {"PutFragment", "GetRecords", "Inspect", "Ping"},
-    "agent": {"GetBlocks", "IsWarm", "BeginMirror", "PutMirror"},
+    "agent": {"GetBlocks", "IsWarm", "BeginMirror", "PutMirror", "HasWork"},
 }  # fmt: skip
 NOBODY = 65534
 

@@ -9,6 +9,7 @@ from shardline.format.records import Launch, ResumePoint, RetentionChange
 from shardline.limits import CONTROL_SECONDS, SILENT_WORKER_SECONDS
 from shardline.plan.ranks import name_absent
 from shardline.protocol.coordinator_api import LaunchMember, Watch
+from shardline.rpc.config import split_named
 
 _STALL_SECONDS = 1.0
 _HUNG_UP_SECONDS = 60.0
@@ -52,6 +53,8 @@ class Membership:
         self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
         self.slow_agents: set[int] = set()
         """Those that have fallen behind the others in sending their part, and have not kept up with a mirror since."""
+        self.has_new_address = False
+        """Whether an agent has given one since they were last compared with the record."""
         self._agents: dict[int, _Agent] = {}
         self._agent_of: dict[int, int] = {}
         """By rank."""
@@ -100,6 +103,7 @@ class Membership:
         if address is None:
             known.heard_until = until
         else:
+            self.has_new_address |= address != known.address
             known.address, known.heard_until = address, max(known.heard_until, until)
 
     def is_first_status(self, agent: int, number: int) -> bool:
@@ -176,6 +180,12 @@ class Membership:
 
     def address(self, agent: int) -> str:
         return self._agents[agent].address if agent in self._agents else ""
+
+    def addresses(self, in_touch_at: float | None = None) -> set[str]:
+        """Those of all agents that speak for a rank, or of those that are in touch. They have no names in them."""
+        agents = set(self._agent_of.values())
+        heard = (each for each in agents if in_touch_at is None or self._is_in_touch(each, in_touch_at))
+        return {split_named(self.address(each))[1] for each in heard} - {""}
 
     def rack_of(self, ranks: Iterable[int]) -> str:
         """The rack of the host that has these ranks, or "" if nobody has named it."""

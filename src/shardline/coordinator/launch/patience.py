@@ -41,9 +41,9 @@ class Streak:
             self._beginnings = 1
         self._last_look = now if is_serving else -math.inf
 
-    def is_long(self, now: float) -> bool:
+    def is_long(self, now: float, seconds: float = LOST_HOST_SECONDS) -> bool:
         """Whether every host that lives has had the time to call."""
-        return now - self._last_look < CONTROL_SECONDS and self._last_look - self._since > LOST_HOST_SECONDS
+        return now - self._last_look < CONTROL_SECONDS and self._last_look - self._since > seconds
 
     @property
     def is_fitful(self) -> bool:

@@ -7,11 +7,12 @@ patience.py has the rule by which a wait for a snapshot ends.
 
 import asyncio
 import logging
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Set
 
 from shardline.coordinator.launch.patience import Flushing, Streak
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.saves import Saves
+from shardline.coordinator.launch.search import DOUBT_SECONDS
 from shardline.coordinator.launch.snapshots import is_lost
 from shardline.coordinator.records import rules
 from shardline.errors import NotFoundError, NotSavedError
@@ -80,6 +81,7 @@ class Rescue:
         for token, wait in list(self._waits.items()):
             if launches.get(token, wait.saves) is not wait.saves:  # its hosts must report everything again
                 self._waits[token] = wait = _Wait(launches[token], wait.step, wait.is_read_only, now)
+            wait.own_agents = own.membership.addresses if own else frozenset
             if not wait.goes_on(is_heard, hosts, now):
                 del self._waits[token]
                 if warning := wait.warning():
@@ -103,6 +105,8 @@ class _Wait:
         They are copied, since an import extends its own.
         """
         self.has_requested = False
+        self.own_agents: Callable[[], Set[str]] = frozenset
+        """Gives the addresses of the restore's own agents."""
         self._given_up: Unsaved | None = None
         saves.missing.summon_hosts(now)
 
@@ -123,9 +127,8 @@ class _Wait:
         if self.deadlines:
             self.deadlines = {each: end for each, end in self.deadlines.items() if self._awaits_save(each, end, now)}
         if awaits_more := awaits_snapshot or self.deadlines is None:
-            trouble = saves.timekeeper.trouble or (
-                _FITFUL if self._streak.is_fitful and not saves.timekeeper.is_uploading else ""
-            )
+            about_hosts = _FITFUL if self._streak.is_fitful else saves.search.hindrance(now)
+            trouble = saves.timekeeper.trouble or ("" if saves.timekeeper.is_uploading else about_hosts)
             self.hindrance = self._describe(_UNREADABLE if not is_readable else trouble if is_heard else _UNHEARD)
         else:
             self.hindrance = ""
@@ -153,11 +156,17 @@ class _Wait:
         may_hide_work = saves.missing.may_hide_work(now) and not self._have_others_told_all()
         if not (may_hide_work or saves.missing.may_hide_a_save(self._began)):
             return False
-        if self._streak.is_long(now) and not self.is_read_only:
+        if not self._has_waited(now):
+            return True
+        if not self.is_read_only:
             saves.missing.give_up_hidden_work()
-        if self._streak.is_long(now) and saves.missing.are_holders_unheard and not saves.ledger.uncommitted_snapshots():
-            self._given_up = saves.missing.give_up_hosts("Its hosts do not answer.", for_good=not self.is_read_only)
-        return not self._streak.is_long(now)
+        if saves.missing.are_holders_unheard and not saves.ledger.uncommitted_snapshots():
+            why = saves.search.why_given_up(now) or "Its hosts do not answer."
+            self._given_up = saves.missing.give_up_hosts(why, for_good=not self.is_read_only)
+        return False
+
+    def _has_waited(self, now: float) -> bool:
+        return self.saves.search.is_over(self._streak, now, self.own_agents)
 
     def _have_others_told_all(self) -> bool:
         """Whether the hosts that have called have a whole snapshot, and show that the silent ones have no better one.
@@ -221,9 +230,9 @@ class _Wait:
             saves.mirroring.restart_hosts.update(hosts)
             saves.schedule.request(newest.sequence, True, now)
             saves.timekeeper.pass_time(now)
-        are_lost = (is_lost(each, now) and not saves.may_yet_hear_the_rest(each, now) for each in wanted)
-        if is_gone := self._streak.is_long(now) and all(are_lost):
-            why = _SILENT
+        is_in_doubt = all(each.lost_ranks(now, DOUBT_SECONDS) for each in wanted)
+        if is_gone := is_in_doubt and self._has_waited(now) and all(is_lost(each, now) for each in wanted):
+            why = saves.search.why_given_up(now) or _SILENT
         elif why := saves.why_too_slow(wanted, hosts):
             is_gone = True
         elif not is_heard or not (why := saves.timekeeper.why_hopeless("reader" if self.is_read_only else "writer")):
@@ -284,7 +293,9 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     # If a host has only just lost its part, that save may still be copying, and so be unknown to us.
     may_be_copying = now - owner.missing.part_lost_at < LOST_HOST_SECONDS
     is_out_of_reach = all(is_lost(each, now) for each in wanted)
-    may_return = (wanted or owner.missing.may_hide_work(now)) and not waits[target[0]].is_long(now)
+    is_in_doubt = all(each.lost_ranks(now, DOUBT_SECONDS) for each in wanted)
+    has_waited = is_in_doubt and owner.search.is_over(waits[target[0]], now)
+    may_return = (wanted or owner.missing.may_hide_work(now)) and not has_waited
     if is_out_of_reach and not (may_be_copying or may_return):
         cause = f"{_SILENT} {_IF_GONE}" if wanted else owner.missing.why_last_failed()
         raise _not_saved(run, cause if record and record.adopted else rules.why_fenced(run, record) or cause)
@@ -293,7 +304,7 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     if not later and not owner.schedule.is_requested:  # the leader has changed, or the save has failed
         owner.schedule.request(target[1], False, now)
     hindrance = (
-        f"{_SILENT} {_IF_GONE}"
+        owner.search.hindrance(now) or f"{_SILENT} {_IF_GONE}"
         if is_out_of_reach
         else ""
         if later or owner.timekeeper.is_uploading
@@ -308,7 +319,7 @@ def _why_too_early(run: Run, saves: Saves, wait: Flushing, now: float) -> str:
     """Say why a flush cannot tell yet what this launch has staged, if so."""
     has_waited, token = wait.is_long(now), saves.ledger.record.token
     if saves.missing.may_hide_work(now):
-        if not has_waited:
+        if not saves.search.is_over(wait, now):
             return f"The hosts of launch {token!r} have not told this leader what they hold. {_IF_GONE}"
         if saves.missing.are_holders_unheard:
             raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer. {_IF_GONE}")

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Collection, Sequence
+from functools import partial
 
 import msgspec
 
@@ -16,12 +17,12 @@ from shardline.coordinator.launch.mirroring import Mirroring
 from shardline.coordinator.launch.missing import Missing
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader, failure_of
+from shardline.coordinator.launch.search import Search
 from shardline.coordinator.launch.timekeeper import Timekeeper
 from shardline.coordinator.launch.uploads import Uploads
-from shardline.coordinator.records import rules
+from shardline.coordinator.records import hosts, rules
 from shardline.errors import UnavailableError
-from shardline.format.records import SaveOutcome
-from shardline.limits import LOST_HOST_SECONDS
+from shardline.format.records import Run, SaveOutcome
 from shardline.protocol.coordinator_api import (
     CommitFailure,
     LaunchId,
@@ -45,6 +46,7 @@ class Saves:
         self._planner = planner = Planner()
         self.ledger = ledger = Ledger(launch, membership, context)
         self.missing = Missing(ledger, membership, wake)
+        self.search = Search(ledger, membership, context.background)
         self.timekeeper = Timekeeper(ledger, self.missing, membership, schedule, context)
         self.intake = Intake(ledger, self.missing, membership, schedule, planner)
         self.uploads = Uploads(ledger, self.timekeeper, membership, schedule, planner, context, wake)
@@ -82,11 +84,6 @@ class Saves:
         is_running = not (membership.departed or rules.why_fenced(self.ledger.run, record))
         return self.mirroring.laggards(now) if record.takes_snapshots and is_running else {}
 
-    def may_yet_hear_the_rest(self, snapshot: LeaderSave, now: float) -> bool:
-        """Whether it is held, and lacks a part whose two hosts may still be looking for this leader."""
-        barrier, seconds = snapshot.barrier, LOST_HOST_SECONDS + self._context.finding_seconds
-        return snapshot.outcome == "held" and not barrier.is_complete and barrier.seconds_awaited(now) <= seconds
-
     def why_too_slow(self, wanted: Sequence[LeaderSave], hosts: Collection[str]) -> str:
         """Say why a restart on these hosts should not wait for those snapshots, if so.
 
@@ -114,6 +111,7 @@ class Saves:
         self._advancing = None
         if not fenced or self.ledger.record.adopted:
             await self._advance_snapshots()
+            await self._record_new_hosts()
         self.uploads.note_stalled()
 
     async def hold_snapshots(self) -> None:
@@ -179,9 +177,8 @@ class Saves:
             await compare_copies(plan, found, barrier.has_latecomers)
         # This fences older launches, and tells later leaders to wait for the hosts. It is needed only once.
         if save.is_snapshot and not self.ledger.record.takes_snapshots:
-            token, intent = self.ledger.launch.token, self.membership.intent(barrier.resumed)
             try:
-                if not await self.ledger.update(lambda run: rules.accept(run, token, save.attempt, intent)):
+                if not await self.ledger.update(partial(self._accept, save, self.membership.intent(barrier.resumed))):
                     return None
             except UnavailableError:  # this coordinator no longer leads, and the hosts will tell the next
                 return None
@@ -199,6 +196,21 @@ class Saves:
             self.schedule.note_snapshot(now)
             return None
         return await self.uploads.open(save)
+
+    def _accept(self, first: LeaderSave, intent: rules.Intent, run: Run) -> bool:
+        is_accepted = rules.accept(run, self.ledger.launch.token, first.attempt, intent)
+        hosts.note(run, self.ledger.launch.token, self.membership.addresses() if is_accepted else set())
+        return is_accepted
+
+    async def _record_new_hosts(self) -> None:
+        """An agent has replaced another. Until all ranks have called this leader, it cannot tell which."""
+        record, membership = self.ledger.record, self.membership
+        if not (record.takes_snapshots and membership.has_new_address) or self._context.records.fence.hindrance():
+            return
+        membership.has_new_address = False
+        if not (addresses := membership.addresses()) <= (known := hosts.recorded(record)):
+            addresses |= known if membership.digest is None else set()
+            await self.ledger.update(lambda run: hosts.note(run, record.token, addresses))
 
     def _mirror_snapshots(self) -> None:
         now, whole, opened = clock.now(), self.ledger.snapshots(), self.ledger.opened()

@@ -86,7 +86,7 @@ class LaunchState:
 
     @property
     def has_vanished(self) -> bool:
-        return clock.now() - self._agents_heard > IDLE_SECONDS
+        return clock.now() - max(self._agents_heard, self.saves.search.answered_at) > IDLE_SECONDS
 
     @property
     def is_deserted(self) -> bool:

@@ -132,7 +132,6 @@ class RunCoordinator:
         """Within this, `handle` answers. The `client` is for asking agents about their warm caches."""
         records = self._records
         context = LeaderContext(records, self._keeper, ManifestStore(records, self._keeper), client, self._background)
-        context.finding_seconds = PATIENCE_SECONDS  # they must ask the storage, which may throttle them
         self._handlers = RunHandlers(context, PIN_SECONDS, self._hand_back)
         records.on_record = self._follow
         try:

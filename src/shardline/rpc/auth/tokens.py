@@ -12,6 +12,7 @@ from shardline.rpc.auth.names import ServerKey
 from shardline.rpc.config import token_from_environment
 
 _JOB_PREFIX = "job-"
+_GUEST_PREFIX = _JOB_PREFIX + "0" * 64
 _WITHOUT_A_KEY = re.compile(_JOB_PREFIX + "[0-9a-f]{64}")
 
 
@@ -33,7 +34,16 @@ def job_token(token: str) -> str:
 
 def guest_token(key: str) -> str:
     """A job token with no secret in it. Its holder can still tell the server that has this public key from others."""
-    return _JOB_PREFIX + "0" * 64 + key
+    return _GUEST_PREFIX + key
+
+
+def roster_token(roster: int) -> str:
+    """A guest's token for the agents of a launch. A new coordinator shares no secret with them, but has the record."""
+    return guest_token(f"{roster:x}")
+
+
+def is_guest_token(token: str) -> bool:
+    return token.startswith(_GUEST_PREFIX)
 
 
 @lru_cache(maxsize=8)

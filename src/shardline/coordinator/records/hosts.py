@@ -1,0 +1,26 @@
+"""Where the agents of a launch that takes snapshots listen, as the run's record has it."""
+
+import zlib
+from collections.abc import Set
+from functools import lru_cache
+
+from shardline.coordinator.records import rules
+from shardline.format.records import Launch, Run
+
+
+def recorded(launch: Launch) -> frozenset[str]:
+    return _unpack(launch.hosts)
+
+
+def note(run: Run, token: str, addresses: Set[str]) -> None:
+    """The launches that can have no snapshot any more lose theirs, so the record stays small."""
+    for launch in run.launches:
+        if launch.token == token:
+            launch.hosts = zlib.compress("\n".join(sorted(addresses)).encode()) if addresses else b""
+        elif not (rules.may_have_staged_work(run, launch) or rules.has_left_unsaved(run, launch)):
+            launch.hosts = b""
+
+
+@lru_cache(maxsize=64)
+def _unpack(packed: bytes) -> frozenset[str]:
+    return frozenset(zlib.decompress(packed).decode().split("\n") if packed else ())
