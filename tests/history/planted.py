@@ -27,10 +27,12 @@ _UNWATCHED = {
 BUGS = {
     "no-fencing": Bug(
         "fence",
-        "coordinator/records/rules.py",
+        "coordinator/records/rules/launches.py",
         {"if not launch.read_only and seniority(launch) <": "if False and seniority(launch) <"},
     ),
-    "no-pin": Bug("pin", "coordinator/records/rules.py", {"in (*run.checkpoints, *pinned)}": "in run.checkpoints}"}),
+    "no-pin": Bug(
+        "pin", "coordinator/records/rules/steps.py", {"in (*run.checkpoints, *pinned)}": "in run.checkpoints}"}
+    ),
     "no-checksum": Bug(
         "bytes",
         "format/segments.py",
@@ -47,13 +49,13 @@ BUGS = {
     "staged-early": Bug("bytes", "worker/outcome.py", {"self._copy_is_over.wait()": "pass"}, _UNWATCHED),
     "skip-staged-early": Bug(
         "bytes",
-        "worker/checkpointer.py",
+        "worker/saving.py",
         {"if running := [each": "if running := [] and [each"},
         _UNWATCHED,
     ),
-    "no-overlap": Bug("stall", "worker/checkpointer.py", {"if not overlap:": "if True:"}),
+    "no-overlap": Bug("stall", "worker/saving.py", {"if not overlap:": "if True:"}),
     "no-stall-limit": Bug(
-        "stall", "worker/checkpointer.py", {"copy.make(copying.started + self._stall_limit)": "copy.make(1e18)"}
+        "stall", "worker/saving.py", {"copy.make(copying.started + self._stall_limit)": "copy.make(1e18)"}
     ),
     "overwritten-memory": Bug(
         "bytes",
@@ -72,27 +74,27 @@ BUGS = {
     "copies-only-warn": Bug("copies", "plan/copies.py", {"if arrays := [": "if arrays := [] and ["}),
     "fence-at-joining": Bug(
         "bystander",
-        "coordinator/records/rules.py",
+        "coordinator/records/rules/launches.py",
         {
-            "    _unfenced(run, token).roster = roster\n": """    (launch := _unfenced(run, token)).roster = roster
+            "    unfenced(run, token).roster = roster\n": """    (launch := unfenced(run, token)).roster = roster
     if not launch.read_only:
-        _take_over(run, launch.job, launch.epoch)
+        take_over(run, launch.job, launch.epoch)
 """
         },
     ),
     "no-fresh-start-guard": Bug("fresh", "format/resuming.py", {"    if any(not": "    if not points or any(not"}),
     "any-restore-will-do": Bug("fresh", "format/resuming.py", {"each.step <= step": "True"}),
-    "stale-job-takes-over": Bug("fresh", "coordinator/records/rules.py", {"commits >= STALE_COMMITS or": ""}),
+    "stale-job-takes-over": Bug("fresh", "coordinator/records/rules/rewinds.py", {"commits >= STALE_COMMITS or": ""}),
     "retention-of-each-launch": Bug(
         "kept", "coordinator/records/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}
     ),
     "rewind-not-durable": Bug(
         "rewind",
-        "coordinator/records/rules.py",
+        "coordinator/records/rules/rewinds.py",
         {"run.checkpoints = [*(each for each in run.checkpoints if each != checkpoint), checkpoint]": "pass"},
     ),
     "rewind-at-every-start": Bug(
-        "rewind", "coordinator/records/rules.py", {"if progress and not overwrite:": "if False:"}
+        "rewind", "coordinator/records/rules/rewinds.py", {"if progress and not overwrite:": "if False:"}
     ),
     "silent-close": Bug(
         "told", "worker/checkpointer.py", {"error := self._close(waits=True):": "self._close(True) and False:"}
@@ -124,7 +126,7 @@ BUGS = {
     ),
     "partner-in-the-same-rack": Bug("rescue", "plan/partners.py", {'rack in ("", crowded)': "True"}),
     "restore-discards-snapshots": Bug(
-        "rescue", "coordinator/records/rules.py", {"pin.is_rewind and not pin.is_f": "not pin.is_f"}
+        "rescue", "coordinator/records/rules/pins.py", {"pin.is_rewind and not pin.is_f": "not pin.is_f"}
     ),
     "save-skipped-for-a-snapshot": Bug(
         "skip", "worker/flights.py", {"self._flights if not each.attempt.is_snapshot)": "self.undecided())"}
@@ -141,10 +143,10 @@ BUGS = {
         "rescue",
         "worker/checkpointer.py",
         {"if self._protocol.has_taken_snapshots:": "if False:"},
-        {"coordinator/records/rules.py": {"pin.is_rewind and not pin.is_f": "not pin.is_f"}},
+        {"coordinator/records/rules/pins.py": {"pin.is_rewind and not pin.is_f": "not pin.is_f"}},
     ),
     "missing-step-discards-snapshots": Bug(
-        "rescue", "coordinator/records/rules.py", {"pin.is_rewind and not pin.is_f": "pin.is_rewind or pin.is_f"}
+        "rescue", "coordinator/records/rules/pins.py", {"pin.is_rewind and not pin.is_f": "pin.is_rewind or pin.is_f"}
     ),
     "bundle-out-of-order": Bug(
         "bytes", "plan/bundles.py", {"Contents(tensors, ": "Contents(tensors[:: -1 if tensors[0].is_array else 1], "}

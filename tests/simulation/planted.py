@@ -48,9 +48,11 @@ BUGS = {
         },
     ),
     "any-restore-will-do": Bug("first save", "format/resuming.py", {"each.step <= step": "True"}),
-    "stale-job-takes-over": Bug("first save", "coordinator/records/rules.py", {"commits >= STALE_COMMITS or": ""}),
+    "stale-job-takes-over": Bug(
+        "first save", "coordinator/records/rules/rewinds.py", {"commits >= STALE_COMMITS or": ""}
+    ),
     "age-not-taken-over": Bug(
-        "^fence", "coordinator/records/rules.py", {"for each in points if each.job)": "for each in ())"}
+        "^fence", "coordinator/records/rules/saves.py", {"for each in points if each.job)": "for each in ())"}
     ),
     "retention-of-each-launch": Bug(
         "retention", "coordinator/records/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}
@@ -108,14 +110,14 @@ _SNAPSHOT_BUGS = {
     ),
     "rewind-keeps-snapshots": Bug(
         "rollback",
-        "coordinator/records/rules.py",
+        "coordinator/records/rules/rewinds.py",
         {"if attempt.restores < launch.rewound:": "if attempt.restores < launch.rewound and not attempt.is_snapshot:"},
     ),
     "timer-ignores-restores": Bug(
         "timer", "coordinator/launch/saves.py", {"restores = self.ledger.record.restores": "restores = 0"}
     ),
     "restore-discards-snapshots": Bug(
-        "fifth promise", "coordinator/records/rules.py", {"if pin.is_rewind and not pin.is_fruitless:": "if True:"}
+        "fifth promise", "coordinator/records/rules/pins.py", {"if pin.is_rewind and not pin.is_fruitless:": "if True:"}
     ),
     "save-skipped-for-snapshots": Bug(
         "save skipped", "worker/flights.py", {"else free or for_a_save": "else free[1:]"}
@@ -126,15 +128,15 @@ _BUGS_FROM_MEMORY = {
     "two-steps-from-memory": planted.BUGS["two-steps-from-memory"]._replace(breaks="one step"),
     "early-return": Bug(
         "assert",
-        "coordinator/records/rules.py",
+        "coordinator/records/rules/pins.py",
         {"is_tentative=held is not None": 'is_tentative=held is not None and pin.want == "held"'},
     ),
     "nothing-adopted": Bug(
-        "assert", "coordinator/records/rules.py", {"parent.adopted, parent.failures = sequence, []": "pass"}
+        "assert", "coordinator/records/rules/saves.py", {"parent.adopted, parent.failures = sequence, []": "pass"}
     ),
     "adopted-outlasts-a-newer-commit": Bug(
         "stale restore|memory given back|fifth promise",
-        "coordinator/records/rules.py",
+        "coordinator/records/rules/saves.py",
         {"if seniority(each) < seniority(launch) or (each is launch": "if (each is launch"},
     ),
 }

@@ -2,18 +2,14 @@
 
 import contextlib
 import logging
-import math
-import numbers
 import os
 import secrets
 import socket
 import sys
-import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, field
 from functools import partial
-from typing import NamedTuple, Self, TypeVar, Unpack
+from typing import NamedTuple, Self, Unpack
 
 from shardline.errors import (
     AuthenticationError,
@@ -23,11 +19,9 @@ from shardline.errors import (
     ShardlineError,
     StagingError,
     StorageError,
-    UnavailableError,
 )
-from shardline.format.records import SaveOutcome, check_run_name, describer_of
-from shardline.format.values import check_time
-from shardline.limits import ARENAS, LAUNCH_CHARACTERS_MAX, LEAVING_SECONDS, WORLD_SIZE_MAX
+from shardline.format.records import check_run_name, describer_of
+from shardline.limits import LAUNCH_CHARACTERS_MAX, LEAVING_SECONDS, WORLD_SIZE_MAX
 from shardline.objects.address import has_servers
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
@@ -40,6 +34,7 @@ from shardline.rpc.racks import named_rack, slurm_switch
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.alone import LoneClient
 from shardline.worker.archiving import await_archive, check_archive, settings_of
+from shardline.worker.arguments import INT64, check_if_named, check_integer, check_seconds
 from shardline.worker.choosing import Asked, Chooser, until_it_stands
 from shardline.worker.continuity import InvalidSaveError
 from shardline.worker.copy_thread import CopyThread
@@ -49,56 +44,18 @@ from shardline.worker.flights import Flight
 from shardline.worker.outcome import Commit, Outcome, Save, require_process
 from shardline.worker.patterns import Patterns
 from shardline.worker.pinned import Description, Pinned
-from shardline.worker.staging import Copy, Stager
+from shardline.worker.saving import OUTCOME_SECONDS, Saver, checking_time
+from shardline.worker.staging import Stager
 from shardline.worker.state import State
 from shardline.worker.template import restore_state
 from shardline.worker.tries import settle_other_saves
-from shardline.worker.written import PageWatch
-
-T = TypeVar("T")
 
 log = logging.getLogger("shardline")
 
-_OUTCOME_SECONDS = 2.0
-"""How long `commit` and `close` wait for a save's outcome after its deadline has passed."""
 _STEPS_SECONDS_MAX = 30.0
 """The kernel frees about 2.5 GB a second, and an agent may have 60 GB to spare."""
-_LOOK_SECONDS = 0.01
-_INT64 = range(-(1 << 63), 1 << 63)
 _PERIODS = range(1001)
 """These are limited because the run's record lists each checkpoint, and etcd stores at most 1.5 MiB in one."""
-
-
-@dataclass
-class _Copying:
-    """The local copy of a save that was not skipped."""
-
-    save: Save
-    started: float
-    copier: threading.Lock = field(default_factory=threading.Lock)
-    """The thread that makes or cancels the copy takes this and never releases it, so only one of those happens."""
-    has_returned: bool = False
-    """Whether `save` has returned. A signal handler that waited for a save which it had interrupted would hang."""
-    watch: PageWatch = field(default_factory=PageWatch)
-
-    def begin(self, copy: Copy, deadline: float) -> Copy:
-        """Run this aside. A signal handler may have called the save off, and given its arena to another."""
-        if not (rest := copy if self.copier.locked() else copy.begin(self.watch, deadline)):
-            raise _OverrunError
-        return rest
-
-    def end(self) -> None:
-        """Run this aside too, or on the copy thread."""
-        self.watch.close()
-        self.save._copy_is_over.set()
-
-    @property
-    def can_be_waited_for(self) -> bool:
-        return self.has_returned or self.copier.locked()
-
-
-class _OverrunError(Exception):
-    """The `stall_limit` has passed before the copy thread got the copy."""
 
 
 class _Ending(NamedTuple):
@@ -185,25 +142,25 @@ class Checkpointer:
     ) -> None:
         store = check_store(store)
         self.run = check_run_name(run)
-        self.world_size = _integer("world_size", world_size, range(1, WORLD_SIZE_MAX + 1))
-        self.rank = _integer("rank", rank, range(self.world_size))
+        self.world_size = check_integer("world_size", world_size, range(1, WORLD_SIZE_MAX + 1))
+        self.rank = check_integer("rank", rank, range(self.world_size))
         if not isinstance(launch, str) or not 0 < len(launch) <= LAUNCH_CHARACTERS_MAX:
             raise InvalidInputError(f"`launch` must be 1 to {LAUNCH_CHARACTERS_MAX} characters, and is {launch!r}.")
-        self._stall_limit = _seconds("stall_limit", stall_limit)
-        self._save_deadline = _seconds("save_deadline", save_deadline)
-        self._timeout = timeout = _seconds("timeout", timeout)
+        self._stall_limit = check_seconds("stall_limit", stall_limit)
+        self._save_deadline = check_seconds("save_deadline", save_deadline)
+        self._timeout = timeout = check_seconds("timeout", timeout)
 
         member = LaunchMember(
             secrets.randbits(63), self.rank, self.world_size, bool(read_only), overwrite=bool(overwrite)
         )
-        member.keep_last = _if_named("keep_last", keep_last, range(1, _INT64.stop))
-        member.keep_every = _if_named("keep_every", keep_every, range(_INT64.stop))
-        member.keep_hourly = _if_named("keep_hourly", keep_hourly, _PERIODS)
-        member.keep_daily = _if_named("keep_daily", keep_daily, _PERIODS)
-        member.commit_every, member.mirror = _seconds("commit_every", commit_every), bool(mirror)
+        member.keep_last = check_if_named("keep_last", keep_last, range(1, INT64.stop))
+        member.keep_every = check_if_named("keep_every", keep_every, range(INT64.stop))
+        member.keep_hourly = check_if_named("keep_hourly", keep_hourly, _PERIODS)
+        member.keep_daily = check_if_named("keep_daily", keep_daily, _PERIODS)
+        member.commit_every, member.mirror = check_seconds("commit_every", commit_every), bool(mirror)
         member.save_deadline, member.rack, member.switch = self._save_deadline, named_rack(rack), slurm_switch()
         self._may_differ = patterns = Patterns("may_differ", may_differ)
-        every = 0.0 if archive_every == 0 else _seconds("archive_every", archive_every)
+        every = 0.0 if archive_every == 0 else check_seconds("archive_every", archive_every)
         self._archive = None if archive is None or read_only else settings_of(archive, store, every, member.overwrite)
         token = host_token(store)
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
@@ -211,9 +168,6 @@ class Checkpointer:
         self._stager = Stager(
             self.rank, self.world_size, self._copy_thread, patterns, lambda job: self._link.aside(job)
         )
-        self._copyings: list[_Copying] = []
-        self._called_at = -math.inf
-        """When the program last called `save` or `snapshot`."""
         self.last_restore: RestoreReport | None = None
         """The step of the last restore that returned, and the names that it passed over."""
         self._open_reader = partial(
@@ -291,9 +245,9 @@ class Checkpointer:
         is committed.
         """
         self._require_writer("commit")
-        self._call_off_interrupted_save()
-        self._wait_within_deadline(snapshots=False)
-        self._wait_for_an_arena()
+        self._saver.call_off_interrupted_save()
+        self._saver.wait_within_deadline(snapshots=False)
+        self._saver.wait_for_an_arena()
         # Earlier failures must not stop this save, which may succeed.
         self._link.locked(self._protocol.forget_failures)
         try:
@@ -302,7 +256,7 @@ class Checkpointer:
             kind = InvalidSaveError if isinstance(error, InvalidInputError) else NotSavedError
             raise kind(f"Step {step} did not commit (failed). {error}") from error
         if save._outcome is None:
-            self._wait_within_deadline(snapshots=False)
+            self._saver.wait_within_deadline(snapshots=False)
         # Another thread takes the save out of flight, and only then gives it its outcome.
         if why := self._link.locked(save._why_not_committed):
             save._has_raised = True
@@ -361,20 +315,11 @@ class Checkpointer:
         Once every rank has waited, the next save is not skipped. Raise `TimeoutError` while the outcome is unknown.
         """
         self._require_open()
-        deadline = None if timeout is None else time.monotonic() + timeout
-        for copying in self._copyings_in_flight():
-            seconds = None if deadline is None else max(deadline - time.monotonic(), 0)
-            if not (copying.can_be_waited_for and copying.save._until_over(seconds)):
-                raise TimeoutError(f"The outcome of step {copying.save.step} is not known yet.")
-        # The thread that has taken a save out of flight may not have given it its outcome yet.
-        save = self._link.locked(lambda: self._protocol.last_not_skipped)
-        return save.wait(0) if save else None
+        return self._saver.wait(timeout)
 
     def wait_staged(self) -> None:
         """Return when no save or snapshot is copying the state any more."""
-        for copying in self._copyings_in_flight():
-            if copying.can_be_waited_for:
-                copying.save.wait_staged()
+        self._saver.wait_staged()
 
     def steps(self) -> list[int]:
         """The committed steps, latest last."""
@@ -487,6 +432,7 @@ class Checkpointer:
     def _join(self) -> None:
         self._protocol, timeout = self._link.protocol, self._timeout
         self._chooser = Chooser(self.run, self._link, timeout)
+        self._saver = Saver(self._link, self._stager, self._copy_thread, self._stall_limit, self._require_open)
         if self._protocol.member.read_only and self.world_size > 1:
             settle_other_saves(self._link, timeout)  # No other rank can then restore first, since all must join.
         self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
@@ -495,7 +441,7 @@ class Checkpointer:
         if rewind:
             self._require_writer("rewind")
         if not isinstance(step, str):
-            _if_named("step", step, _INT64)
+            check_if_named("step", step, INT64)
         elif step != "held":
             raise InvalidInputError(f'`step` must be an integer, None or "held", and is {step!r}.')
         elif rewind:
@@ -519,166 +465,34 @@ class Checkpointer:
     def _prepare(self, state: State) -> None:
         self._require_open()
         if self._may_touch_arena():
-            self._with_room(partial(self._stager.prepare, state), time.monotonic() + self._timeout)
-
-    def _with_room(self, stage: Callable[[], T], deadline: float) -> T:
-        """If the host lacks memory, have the agent free that of dead jobs, and try once more."""
-        with contextlib.suppress(StagingError):
-            return stage()
-        obstacle = ""
-        try:
-            # Half of the time is left for the copy.
-            self._link.ask_for(api.MakeRoom, Done, (deadline - time.monotonic()) / 2)
-        except (StagingError, UnavailableError) as error:
-            obstacle = str(error)
-        try:
-            return stage()
-        except StagingError as error:
-            raise StagingError(f"{error} {obstacle}".strip()) from None
+            self._saver.with_room(partial(self._stager.prepare, state), time.monotonic() + self._timeout)
 
     def _may_touch_arena(self) -> bool:
         return not self._protocol.member.read_only and self._protocol.flights.is_free(0)
 
     def _save(self, step: int, state: State, overlap: bool, generation: int, is_snapshot: bool) -> Save:
-        self._called_at = started = time.monotonic()
-        note_exceptions_in_progress(self._called_at)
+        self._saver.called_at = started = time.monotonic()
+        note_exceptions_in_progress(self._saver.called_at)
         self._require_writer("save")
         self._chooser.forget_description()
-        step, generation = _integer("step", step, _INT64), _integer("generation", generation, range(_INT64.stop))
+        step, generation = (
+            check_integer("step", step, INT64),
+            check_integer("generation", generation, range(INT64.stop)),
+        )
         adapt = partial(self._adapt_or_decline, step, state, overlap, generation, is_snapshot)
         # A signal handler's save must not be held to the limit of the save that it has interrupted.
-        state = _checking_time(lambda: None, adapt)
-        copying = _Copying(save := Save(step), started)
-        try:
-            earlier, flight = self._link.locked(partial(self._begin_save, copying, is_snapshot, generation))
-            if isinstance(flight, SaveOutcome):
-                self._link.trouble_log.write(flight)
-                save._copy_is_over.set()
-                # A skipped save's `wait_staged` must wait for an earlier save that is still copying the state.
-                if running := [each for each in earlier if each.has_returned]:
-                    save._copy_is_over = running[-1].save._copy_is_over
-                return save
-            try:
-                copy = self._plan(state, flight, deadline := started + self._stall_limit, overlap)
-                if overlap:
-                    copy = self._link.aside(partial(copying.begin, copy, deadline))
-            except _OverrunError:
-                self._fail_copy(flight, self._overrun())
-                self._link.aside(copying.end)
-                return save
-            flight.stall_seconds = time.monotonic() - self._called_at if overlap else 0
-            self._copy_thread.run(partial(self._stage, copying, flight, copy))
-            if not overlap:
-                save._copy_is_over.wait()
-            copying.has_returned = True
-        except BaseException as error:
-            self._abandon(copying, error)
-            raise
-        return save
-
-    def _begin_save(
-        self, copying: _Copying, is_snapshot: bool, generation: int
-    ) -> tuple[list[_Copying], Flight | SaveOutcome]:
-        self._require_open()  # A signal handler may have closed it since, and nothing would then end this save.
-        earlier = self._copyings_in_flight()
-        self._copyings = [*earlier, copying]
-        return earlier, self._protocol.begin_save(copying.save, is_snapshot, generation)
-
-    def _plan(self, state: State, flight: Flight, deadline: float, overlap: bool) -> Copy:
-        def require_time() -> None:
-            if time.monotonic() > deadline:
-                raise _OverrunError
-
-        try:
-            plan = partial(self._stager.plan, state, flight.attempt.step, deadline, flight.slot, overlap)
-            return self._with_room(partial(_checking_time, require_time, plan), deadline)
-        except StagingError as error:
-            if not flight.attempt.is_snapshot:
-                raise
-            raise StagingError(
-                f"{error} For snapshots a rank needs that {ARENAS} times, and its host as much again for the mirror, "
-                "which `mirror=False` turns off."
-            ) from None
-
-    def _copyings_in_flight(self) -> list[_Copying]:
-        saves = [flight.save for flight in self._protocol.flights.undecided()]
-        return [copying for copying in self._copyings if copying.save in saves]
-
-    def _stage(self, copying: _Copying, flight: Flight, copy: Copy) -> None:
-        if not copying.copier.acquire(blocking=False):
-            return
-        try:
-            if (samples := copy.make(copying.started + self._stall_limit)) is None:
-                raise self._overrun()
-            deadline, copied = copying.started + self._save_deadline, (copying.started, time.monotonic())
-            flight.stall_seconds = flight.stall_seconds or copied[1] - self._called_at
-            with self._link.lock:
-                self._protocol.stage(flight, copy.layout, samples, copy.arena, deadline, copied)
-                outcomes = self._protocol.fail_if_unsent()
-            for outcome in outcomes:
-                self._link.trouble_log.write(outcome)
-        except Exception as error:
-            self._fail_copy(flight, error)
-        finally:
-            copying.end()
-
-    def _overrun(self) -> TimeoutError:
-        return TimeoutError(f"overran the stall_limit of {self._stall_limit:g} s")
-
-    def _fail_copy(self, flight: Flight, error: Exception) -> None:
-        """The store cannot cause this failure, so count it against the program. Repeats then raise."""
-        self._give_up(flight, f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}.", is_invalid=True)
-
-    def _abandon(self, copying: _Copying, error: BaseException) -> None:
-        """Before `save` raises, cancel its copy and tell the other ranks. If the copy has begun, wait for it."""
-        copying.save._note_raising(error)
-        for flight in self._link.locked(self._protocol.flights.undecided):  # it waits for a `_begin_save` under way
-            if flight.save is copying.save:
-                if copying.copier.acquire(blocking=False):
-                    self._link.aside(copying.end)
-                    self._give_up(flight, self._protocol.blame(error), isinstance(error, InvalidInputError))
-                copying.has_returned = True
-                copying.save._copy_is_over.wait()
-
-    def _call_off_interrupted_save(self) -> None:
-        """Cancel a save that a signal handler has interrupted. It would make the handler's `commit` be skipped."""
-        for copying in self._link.locked(self._copyings_in_flight):
-            flight = next((each for each in self._protocol.flights.undecided() if each.save is copying.save), None)
-            if flight and not (flight.attempt.is_snapshot or copying.has_returned) and copying.copier.acquire(False):
-                self._link.aside(copying.end)
-                outcome = SaveOutcome(flight.attempt, "skipped", f"On rank {self.rank}, a commit took its place.")
-                self._link.locked(partial(self._protocol.give_up, outcome))
-
-    def _give_up(self, flight: Flight, reason: str, is_invalid: bool) -> None:
-        """Fail a save that is still copying. A staged one is left alone, since the leader may commit it."""
-        if flight.is_copying:
-            self._link.trouble_log.write(
-                outcome := SaveOutcome(flight.attempt, "failed", reason, is_invalid=is_invalid)
-            )
-            self._link.locked(partial(self._protocol.give_up, outcome))
-
-    def _wait_within_deadline(self, snapshots: bool) -> None:
-        """Wait for the save in flight, and for snapshots if asked. Their outcomes may still be unknown afterwards."""
-        saves = [each.save for each in self._protocol.flights.undecided() if snapshots or not each.attempt.is_snapshot]
-        for copying in self._copyings_in_flight():
-            if copying.save in saves and copying.can_be_waited_for:
-                copying.save.wait_staged()
-                copying.save._until_over(copying.started + self._save_deadline + _OUTCOME_SECONDS - time.monotonic())
-
-    def _wait_for_an_arena(self) -> None:
-        deadline = time.monotonic() + self._save_deadline
-        while not self._protocol.flights.slots_for_a_save() and time.monotonic() < deadline:
-            time.sleep(_LOOK_SECONDS)
+        state = checking_time(lambda: None, adapt)
+        return self._saver.save(Save(step), state, started, overlap, generation, is_snapshot)
 
     def _finish_saves(self) -> None:
-        self._wait_within_deadline(snapshots=True)
+        self._saver.wait_within_deadline(snapshots=True)
         if closing := self._link.locked(lambda: None if self._ending else self._protocol.begin_closing()):
-            closing._until_over(self._save_deadline + _OUTCOME_SECONDS)
+            closing._until_over(self._save_deadline + OUTCOME_SECONDS)
         if self._archive and self.last_commit and not self._ending:
             await_archive(self._link, self._archive, self._save_deadline)
 
     def _finish(self, leaving: BaseException | None) -> None:
-        if is_crash(leaving, self._called_at):
+        if is_crash(leaving, self._saver.called_at):
             self._close(waits=False)
         elif error := self._close(waits=True):
             note_failed_close(error)
@@ -690,7 +504,7 @@ class Checkpointer:
             return None
         try:
             while not self._ending:
-                called_at = self._called_at
+                called_at = self._saver.called_at
                 self._finish_saves() if waits else self.wait_staged()
                 self._link.locked(partial(self._end_unless_saved_since, called_at))
             if waits and self._hosts_its_store and self.epoch:
@@ -715,7 +529,7 @@ class Checkpointer:
 
     def _end_unless_saved_since(self, called_at: float) -> None:
         """A save that a signal handler has made while `close` waited must be waited for too."""
-        if self._called_at == called_at:
+        if self._saver.called_at == called_at:
             self._end()
 
     def _end(self) -> _Ending:
@@ -733,28 +547,3 @@ class Checkpointer:
         self._require_open()
         if self._protocol.member.read_only:
             raise InvalidInputError(f"This launch of run {self.run!r} is read-only, and cannot {verb}.")
-
-
-def _checking_time(check: Callable[[], None], job: Callable[[], T]) -> T:
-    before = check_time.get()
-    try:
-        check_time.set(check)
-        return job()
-    finally:
-        check_time.set(before)
-
-
-def _integer(name: str, value: object, allowed: range) -> int:
-    if not isinstance(value, numbers.Integral) or int(value) not in allowed:
-        raise InvalidInputError(f"`{name}` must be an integer from {allowed[0]} to {allowed[-1]}, and is {value!r}.")
-    return int(value)
-
-
-def _if_named(name: str, value: object, allowed: range) -> int | None:
-    return None if value is None else _integer(name, value, allowed)
-
-
-def _seconds(name: str, value: object) -> float:
-    if not isinstance(value, numbers.Real) or not float(value) > 0:
-        raise InvalidInputError(f"`{name}` must be a positive number of seconds, and is {value!r}.")
-    return min(float(value), 1e9)

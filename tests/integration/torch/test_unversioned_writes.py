@@ -216,7 +216,10 @@ def test_nor_does_a_kept_error_blind_another_checkpointer(healthy: Cluster, ckpt
 def test_nor_does_a_kept_interrupt(healthy: Cluster, ckpt: Checkpointer) -> None:
     items = (weight := nn.Parameter(torch.ones(ITEMS))).detach().numpy()
     with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0")) as other:
-        with mock.patch.object(other, "_plan", side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt) as kept:
+        with (
+            mock.patch.object(other._saver, "_plan", side_effect=KeyboardInterrupt),
+            pytest.raises(KeyboardInterrupt) as kept,
+        ):
             other.save(1, {"w": weight}, overlap=True)
         assert_failed_for(save_around(ckpt, {"w": weight}, lambda: items.put(9001, 7)), "'w'")
         other.commit(2, {"w": weight})

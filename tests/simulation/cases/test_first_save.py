@@ -50,7 +50,8 @@ def test_another_job_s_rewind_does() -> None:
 
 
 def test_the_checker_notices_a_store_that_overlooks_another_job_s_rewind(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(rules, "_is_stale", lambda *_: False)
+    for module in (rules.pins, rules.saves):
+        monkeypatch.setattr(module, "is_stale", lambda *_: False)
     with pytest.raises(AssertionError, match="first save"):
         save_after_a_rewind(is_own=False)
 

@@ -208,5 +208,5 @@ def test_an_evaluator_that_has_hung_up_is_not_forgotten(readers_come: str, monke
         assert not any("forgotten" in each for each in evaluator.errors)
         assert not history.restores[-1].has_raised
 
-    monkeypatch.setattr(rules, "_LAUNCHES_KEPT", 2)
+    monkeypatch.setattr(rules.launches, "_LAUNCHES_KEPT", 2)
     play(script, SHAPE)

@@ -62,5 +62,5 @@ def test_the_checker_notices_a_store_that_loses_the_operator_s_rewind(monkeypatc
 
 
 def test_the_checker_notices_a_store_that_loses_the_launch_s_rewind(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(rules, "_rewind_launch", lambda *_: "")
+    monkeypatch.setattr(rules.pins, "rewind_launch", lambda *_: "")
     assert restore_after_two_rewinds(is_operator_first=True) == (2, {"stale restore"})

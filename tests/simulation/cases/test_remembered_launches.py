@@ -90,7 +90,7 @@ def test_readers_that_have_closed_do_not_pile_up_while_the_leader_keeps_changing
         lengths.append(len(run.launches))
 
     lengths, taken_for_silent, begin_launch = list[int](), set[str](), rules.begin_launch
-    monkeypatch.setattr(rules, "_LAUNCHES_KEPT", 2)
+    monkeypatch.setattr(rules.launches, "_LAUNCHES_KEPT", 2)
     monkeypatch.setattr(rules, "begin_launch", begin_and_count)
     play(script, Shape(domains=3, hosts=2))
 

@@ -1,0 +1,113 @@
+"""Every change that a run's record can undergo. `Records.update` applies each in one catalog transaction.
+
+    save:  open -> committed -> retired
+                -> aborted
+
+A save's bytes live exactly as long as its serial is in `live_serials`, and serials are never used again.
+
+Joining and restoring change nothing for other launches. A launch takes the run over, and fences the older ones, only
+when it opens a save or rewinds. Its first save must continue the run (`require_continuation`). If it has
+restored a snapshot from memory, it then adopts that one, which can still commit until a newer commit or a rewind.
+"""
+
+from shardline.coordinator.records.rules.keeping import is_protected, set_kept
+from shardline.coordinator.records.rules.launches import (
+    begin_launch,
+    complete_launch,
+    disown,
+    find_launch,
+    has_left_unsaved,
+    is_void,
+    may_have_staged_work,
+    note_archive,
+    outcomes,
+    seniority,
+    set_ended,
+    successors,
+    take_over_for_operator,
+    why_fenced,
+    writers,
+)
+from shardline.coordinator.records.rules.pins import (
+    adoptable_snapshots,
+    described_snapshot,
+    find_held,
+    pin_anew,
+    pin_restore,
+    pinned_snapshots,
+    release_pins,
+    settle_pin,
+    warn_restore,
+)
+from shardline.coordinator.records.rules.removal import is_removed, may_have_left_work, remove_checkpoints, remove_run
+from shardline.coordinator.records.rules.rewinds import note_change, rewind, why_undone
+from shardline.coordinator.records.rules.saves import (
+    Intent,
+    NotContinuingError,
+    abort_save,
+    accept,
+    add_checkpoint,
+    commit_save,
+    open_save,
+    require_continuation,
+    require_replaceable,
+)
+from shardline.coordinator.records.rules.steps import (
+    find_step,
+    history_of,
+    live_serials,
+    open_serials,
+    readable,
+    require_step,
+)
+
+__all__ = [
+    "Intent",
+    "NotContinuingError",
+    "abort_save",
+    "accept",
+    "add_checkpoint",
+    "adoptable_snapshots",
+    "begin_launch",
+    "commit_save",
+    "complete_launch",
+    "described_snapshot",
+    "disown",
+    "find_held",
+    "find_launch",
+    "find_step",
+    "has_left_unsaved",
+    "history_of",
+    "is_protected",
+    "is_removed",
+    "is_void",
+    "live_serials",
+    "may_have_left_work",
+    "may_have_staged_work",
+    "note_archive",
+    "note_change",
+    "open_save",
+    "open_serials",
+    "outcomes",
+    "pin_anew",
+    "pin_restore",
+    "pinned_snapshots",
+    "readable",
+    "release_pins",
+    "remove_checkpoints",
+    "remove_run",
+    "require_continuation",
+    "require_replaceable",
+    "require_step",
+    "rewind",
+    "seniority",
+    "set_ended",
+    "set_kept",
+    "settle_pin",
+    "successors",
+    "take_over_for_operator",
+    "warn_restore",
+    "why_fenced",
+    "why_undone",
+    "writers",
+]

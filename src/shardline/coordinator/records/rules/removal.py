@@ -1,0 +1,97 @@
+"""An operator's removal of steps, or of a whole run."""
+
+from collections.abc import Collection
+
+import msgspec
+
+from shardline.coordinator.records.rules.launches import is_void, take_over_for_operator, writers
+from shardline.coordinator.records.rules.rewinds import make_latest, set_abandoned
+from shardline.coordinator.records.rules.steps import readable
+from shardline.errors import RefusedError
+from shardline.format.records import (
+    Checkpoint,
+    Retention,
+    Run,
+)
+
+
+def remove_checkpoints(
+    run: Run, serials: Collection[int], gives_up: bool = False, vanished: Collection[str] = ()
+) -> None:
+    """With `gives_up`, an operator has agreed that kept steps and the latest may go too.
+
+    `vanished` has the tokens of the launches whose jobs have long been gone. Their open saves do not prevent that.
+    """
+    readers = {pin.checkpoint.serial: launch.token for launch in run.launches for pin in launch.pins if pin.checkpoint}
+    doomed = [each for each in run.checkpoints if each.serial in serials]
+    for checkpoint in doomed:
+        what = f"Nothing was removed: step {checkpoint.step} of run {run.name!r}"
+        if checkpoint is run.checkpoints[-1] and not gives_up:
+            raise RefusedError(
+                f"{what} is the latest, which a restart would resume from. To undo it, use `shardline rewind`. "
+                "If it is lost, add --lost. To remove the whole run, use --all."
+            )
+        if checkpoint.serial in readers:
+            raise RefusedError(f"{what} is being read by launch {readers[checkpoint.serial]!r}.")
+        if checkpoint.step in run.kept_steps and not gives_up:
+            raise RefusedError(f"{what} is kept. Release it with `shardline keep --undo` first.")
+    if doomed and doomed[-1] is run.checkpoints[-1]:
+        _give_up_latest(run, [each for each in run.checkpoints if each.serial not in serials], vanished)
+    rest = _without(run, serials)
+    run.checkpoints, run.kept_steps, run.periodic_steps = rest.checkpoints, rest.kept_steps, rest.periodic_steps
+
+
+def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = ()) -> None:
+    """Remove all checkpoints, which must be among those that the operator saw, and what the run had been told to keep.
+
+    The record itself stays for good. It tells a node that was away to delete the run. And since serials and epochs go
+    on counting, a new run of this name meets none of the old one's folders, and the old launches stay fenced.
+    """
+    if unseen := [each.step for each in run.checkpoints if each.serial not in serials]:
+        raise RefusedError(f"Run {run.name!r} is being written: it has just committed step {unseen[-1]}.")
+    if run.checkpoints:  # otherwise the request is a repeat, and a new run may be starting
+        remove_checkpoints(run, serials, gives_up=True, vanished=vanished)
+        if readable(run):
+            raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
+        run.retention, run.earlier_retentions, run.rewinds = Retention(), [], {}
+        run.arrivals = []
+        set_abandoned(run, [])
+    elif not serials and may_have_left_work(run, vanished):
+        _give_up_latest(run, [], vanished)
+        run.retention, run.arrivals = Retention(), []
+
+
+def may_have_left_work(run: Run, vanished: Collection[str]) -> bool:
+    """Whether a dead job may have left a snapshot in its hosts, or anybody half an upload or copy."""
+    dead = (each for each in run.launches if each.token in vanished and not is_void(run, each))
+    return bool(run.arrivals) or any(each.takes_snapshots or each.open for each in dead)
+
+
+def is_removed(run: Run) -> bool:
+    """Whether an operator has removed the run's last checkpoint, and no job has begun to save in it since."""
+    is_taken_over = run.writer_epoch > 0 and all(each.epoch != run.writer_epoch for each in run.launches)
+    return is_taken_over and not run.checkpoints
+
+
+def _without(run: Run, serials: Collection[int]) -> Run:
+    steps = {each.step for each in run.checkpoints if each.serial in serials}
+    return msgspec.structs.replace(
+        run,
+        checkpoints=[each for each in run.checkpoints if each.serial not in serials],
+        kept_steps=[step for step in run.kept_steps if step not in steps],
+        periodic_steps=[step for step in run.periodic_steps if step not in steps],
+    )
+
+
+def _give_up_latest(run: Run, remaining: list[Checkpoint], vanished: Collection[str]) -> None:
+    """Like an operator's rewind this fences every launch so far, in case one that seemed to have ended was cut off."""
+    if tokens := writers(run, vanished):
+        raise RefusedError(
+            f"Nothing was removed: run {run.name!r} is being written by launch {tokens[-1]!r}. Stop that job first. "
+            "If its hosts are gone, try again in a minute."
+        )
+    if remaining:
+        history = [each for each in remaining if each.serial not in run.abandoned]
+        newest = max(history, key=lambda each: each.serial, default=remaining[-1])  # rewinds reorder the list
+        make_latest(run, newest, run.next_epoch, overwrite=True)
+    take_over_for_operator(run)

@@ -1,0 +1,217 @@
+"""How a save takes the run over, opens, and commits or aborts."""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+import msgspec
+
+from shardline.coordinator.records import retention
+from shardline.coordinator.records.rules.keeping import is_protected, keep_if_periodic
+from shardline.coordinator.records.rules.launches import (
+    disown,
+    fence,
+    find_launch,
+    is_void,
+    job_of,
+    outcomes,
+    seniority,
+    unfenced,
+    why_fenced,
+)
+from shardline.coordinator.records.rules.pins import serial_of, with_commit
+from shardline.coordinator.records.rules.rewinds import is_stale, note_turn, require_not_undone, set_abandoned
+from shardline.coordinator.records.rules.steps import find_step, history_of, require_step
+from shardline.errors import InvalidInputError, LaunchError, RefusedError
+from shardline.format.records import (
+    Attempt,
+    Checkpoint,
+    Launch,
+    OpenSave,
+    ResumePoint,
+    RetentionChange,
+    Run,
+    SaveOutcome,
+    Turn,
+)
+from shardline.format.resuming import why_not_continuing
+
+_FAILURES_KEPT = 8
+
+
+class Intent(NamedTuple):
+    """What the ranks of a launch have resumed from, and the options with which they save."""
+
+    resumed: Collection[tuple[ResumePoint, ...]] = ((),)
+    """What each rank has resumed from. Ranks that agree need only one entry."""
+    overwrite: bool = False
+    is_import: bool = False
+    retention: RetentionChange = RetentionChange()
+
+
+class NotContinuingError(InvalidInputError):
+    """A launch's first save would not continue the run."""
+
+
+def require_continuation(run: Run, launch: Launch, step: int, intent: Intent) -> None:
+    """Raise unless the launch's first save or snapshot continues the run. It changes nothing.
+
+    Every rank must pass, because a job whose restore raised on one rank may well have started afresh on all.
+    """
+    if launch.is_accepted or not run.checkpoints:
+        return
+    if intent.is_import:  # the command has checked this too, but a job may have committed since
+        if step <= (highest := max(each.step for each in run.checkpoints)) and not intent.overwrite:
+            raise NotContinuingError(f"Run {run.name!r} has reached step {highest}. Choose a higher --step.")
+        if find_step(run, step):
+            raise NotContinuingError(f"Run {run.name!r} has a step {step}. Choose another --step.")
+        return
+    for points in () if intent.overwrite else sorted(intent.resumed, key=len):
+        judged = [
+            msgspec.structs.replace(each, is_stale=is_stale(run, launch, serial_of(run, each))) for each in points
+        ]
+        if reason := why_not_continuing(run.name, step, judged):
+            raise NotContinuingError(reason)
+
+
+def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
+    """Let a save or a snapshot take the run over, or raise.
+
+    A launch joins the oldest job whose checkpoints its processes remember. Return False if that job is fenced. Raising
+    would discard the change to the record, and the workers would never hear of the fence.
+    """
+    launch = unfenced(run, token)
+    require_not_undone(launch, attempt)
+    if not launch.is_accepted:
+        # If the run is empty, any checkpoint that a process remembers was of an earlier run with this name.
+        points = (each for points in intent.resumed for each in points if run.checkpoints or not each.serial)
+        launch.job = min([job_of(launch), *(each.job for each in points if each.job)])
+        if why_fenced(run, launch):
+            return False
+    require_continuation(run, launch, attempt.step, intent)
+    if not launch.is_accepted:
+        _adopt(run, launch, [each for points in intent.resumed for each in points])
+    launch.is_accepted, launch.marks, launch.restored = True, b"", None
+    launch.takes_snapshots |= attempt.is_snapshot
+    fence(run, launch.job, launch.epoch)
+    return True
+
+
+def open_save(
+    run: Run,
+    token: str,
+    attempt: Attempt,
+    deadline_seconds: float,
+    intent: Intent,
+    sequence: int = 0,
+    is_rescue: bool = False,
+) -> int | None:
+    """Let the upload of a save or a snapshot begin. Return the serial to store it under, or None as `accept` explains.
+
+    A launch has one open save at a time, so this aborts any other.
+    """
+    if not (launch := _with_adopted(run, token, attempt, sequence)):
+        if not accept(run, token, attempt, intent):
+            return None
+        launch = unfenced(run, token)
+    require_replaceable(run, attempt.step, intent)
+    if launch.committed_sequence and sequence <= launch.committed_sequence:
+        raise RefusedError(f"Step {attempt.step} is not committed, since a later save or snapshot has been.")
+    if launch.open and launch.open.attempt != attempt:
+        # A save is opened only once every rank has staged it, so each has given any earlier save up.
+        abort_save(run, token, SaveOutcome(launch.open.attempt, "failed", "The ranks went on to another save."))
+    if launch.open is None:
+        launch.open = OpenSave(attempt, run.next_serial, deadline_seconds, sequence, is_rescue)
+        run.next_serial += 1
+    return launch.open.serial
+
+
+def commit_save(
+    run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[str, ...], intent: Intent, plan_digest: bytes = b""
+) -> None:
+    if not ((launch := find_launch(run, token)) and launch.adopted):
+        launch = unfenced(run, token)
+    if launch.open is None or launch.open.serial != checkpoint.serial:
+        raise LaunchError("The save was aborted before it could commit.")
+    require_not_undone(launch, launch.open.attempt)
+    require_replaceable(run, step := checkpoint.step, intent)
+    warnings += add_checkpoint(run, checkpoint, intent)
+    checkpoint = run.checkpoints[-1]
+    point = ResumePoint(step, checkpoint.serial, job_of(launch))
+    outcome = SaveOutcome(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
+    if outcome.attempt.is_snapshot:
+        launch.last_snapshot_commit = outcome
+    else:
+        launch.last_commit, launch.last_snapshot_commit = outcome, None
+    launch.committed_sequence, launch.open = launch.open.sequence, None
+    for each in run.launches:
+        each.pins = [with_commit(pin, checkpoint, launch.committed_sequence, plan_digest) for pin in each.pins]
+        if seniority(each) < seniority(launch) or (each is launch and launch.committed_sequence >= launch.adopted):
+            disown(run, each.token)
+
+
+def add_checkpoint(run: Run, checkpoint: Checkpoint, intent: Intent) -> tuple[str, ...]:
+    """Make it the latest, apply retention, and return the warnings."""
+    step, warnings, history = checkpoint.step, tuple[str, ...](), history_of(run)
+    if run.checkpoints and run.checkpoints[-1].step < step:  # the step was trained again, so forget the rewind to it
+        run.rewinds.pop(step, None)
+    if (replaced := find_step(run, step)) and not replaced.is_rescue:  # a rescue must not cost an ordinary checkpoint
+        checkpoint = msgspec.structs.replace(checkpoint, is_rescue=False)
+    if run.highest_step is None or step > run.highest_step:
+        run.highest_step = step
+    else:
+        checkpoint = msgspec.structs.replace(checkpoint, is_redone=True)
+    note_turn(run, Turn(checkpoint.serial))
+    run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
+    # A job that goes on in an archive parts from the run that was archived there, which must not replace its steps.
+    run.history, run.is_archive = checkpoint.identity if run.is_archive else history, False
+    if not intent.is_import:
+        warnings += retention.adopt(run, intent.retention)
+        warnings += keep_if_periodic(run, step)
+        run.checkpoints = retention.survivors(run)
+    set_abandoned(run, sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned)))
+    return warnings
+
+
+def abort_save(run: Run, token: str, outcome: SaveOutcome) -> None:
+    launch = find_launch(run, token)
+    if launch is None or any(known.attempt == outcome.attempt for known in outcomes(launch)):
+        return
+    if launch.open and launch.open.attempt == outcome.attempt:
+        launch.open = None
+    if not outcome.attempt.is_snapshot:  # a snapshot outlives a failed commit, and may be opened again
+        launch.failures = [*launch.failures, outcome][-_FAILURES_KEPT:]
+
+
+def require_replaceable(run: Run, step: int, intent: Intent) -> None:
+    if is_protected(run, step) and not intent.overwrite:
+        would_a_rewind_help = require_step(run, step).serial not in run.abandoned
+        raise RefusedError(
+            f"An operator has kept step {step} of run {run.name!r}, and this save would replace it. To allow that, "
+            f"release it with `shardline keep --undo`{', or rewind to an earlier step' * would_a_rewind_help}."
+        )
+
+
+def _adopt(run: Run, heir: Launch, points: list[ResumePoint]) -> None:
+    """Spare the snapshot that the heir has restored from its fence, and what that snapshot's launch had adopted."""
+    lenders = [each for each in run.launches if seniority(each) < seniority(heir) and not is_void(run, each)]
+    restored = [
+        (lender, point.sequence)
+        for lender in lenders
+        for point in points
+        if point.epoch == lender.epoch
+        and lender.committed_sequence < point.sequence <= (lender.adopted or point.sequence)
+    ]
+    parent, sequence = max(restored, key=lambda each: (seniority(each[0]), each[1]), default=(None, 0))
+    for launch in run.launches:
+        if parent is None or seniority(launch) > seniority(parent):
+            disown(run, launch.token)
+    if parent:
+        parent.adopted, parent.failures = sequence, []
+        if parent.open and (parent.open.sequence, parent.open.attempt.is_snapshot) != (sequence, True):
+            parent.open = None
+
+
+def _with_adopted(run: Run, token: str, attempt: Attempt, sequence: int) -> Launch | None:
+    """Return the launch if this is its adopted snapshot, or the one that stands in for that."""
+    launch = find_launch(run, token)
+    return launch if launch and attempt.is_snapshot and 0 < sequence <= launch.adopted else None

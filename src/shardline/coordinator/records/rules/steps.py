@@ -1,0 +1,40 @@
+"""Looks up a run's checkpoints, and the serials whose bytes must stay."""
+
+from shardline.errors import NotFoundError
+from shardline.format.records import (
+    Checkpoint,
+    Run,
+)
+
+
+def find_step(run: Run, step: int | None) -> Checkpoint | None:
+    return next((each for each in reversed(run.checkpoints) if step in (None, each.step)), None)
+
+
+def require_step(run: Run, step: int | None) -> Checkpoint:
+    if checkpoint := find_step(run, step):
+        return checkpoint
+    if not run.checkpoints:
+        raise NotFoundError(f"Run {run.name!r} has no checkpoint. `shardline ls` lists those that have.")
+    raise NotFoundError(f"Run {run.name!r} has no step {step}; its latest is {run.checkpoints[-1].step}.")
+
+
+def history_of(run: Run) -> int:
+    """The `identity` of the run's first checkpoint, or 0 while it has none. In an older record, its oldest will do."""
+    stored = (each for each in run.checkpoints if each.manifest)
+    oldest = min(stored, key=lambda each: each.serial, default=None)
+    return (run.history or oldest.identity) if oldest else 0
+
+
+def readable(run: Run) -> dict[int, Checkpoint]:
+    """The checkpoints that may be read, by serial. A pinned one stays readable after retention has retired it."""
+    pinned = (pin.checkpoint for launch in run.launches for pin in launch.pins if pin.checkpoint)
+    return {checkpoint.serial: checkpoint for checkpoint in (*run.checkpoints, *pinned)}
+
+
+def open_serials(run: Run) -> list[int]:
+    return [launch.open.serial for launch in run.launches if launch.open]
+
+
+def live_serials(run: Run) -> tuple[int, ...]:
+    return (*readable(run), *open_serials(run), *(each.serial for each in run.arrivals))

@@ -1,0 +1,249 @@
+"""The local copies of one rank's saves and snapshots, and the waits for their outcomes."""
+
+import contextlib
+import math
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import TypeVar
+
+from shardline.errors import (
+    InvalidInputError,
+    StagingError,
+    UnavailableError,
+)
+from shardline.format.records import SaveOutcome
+from shardline.format.values import check_time
+from shardline.limits import ARENAS
+from shardline.protocol import agent_api as api
+from shardline.protocol.messages import Done
+from shardline.worker.agent_client import AgentClient
+from shardline.worker.copy_thread import CopyThread
+from shardline.worker.flights import Flight
+from shardline.worker.outcome import Outcome, Save
+from shardline.worker.staging import Copy, Stager
+from shardline.worker.state import State
+from shardline.worker.written import PageWatch
+
+T = TypeVar("T")
+
+OUTCOME_SECONDS = 2.0
+"""How long `commit` and `close` wait for a save's outcome after its deadline has passed."""
+_LOOK_SECONDS = 0.01
+
+
+@dataclass
+class _Copying:
+    """The local copy of a save that was not skipped."""
+
+    save: Save
+    started: float
+    copier: threading.Lock = field(default_factory=threading.Lock)
+    """The thread that makes or cancels the copy takes this and never releases it, so only one of those happens."""
+    has_returned: bool = False
+    """Whether `save` has returned. A signal handler that waited for a save which it had interrupted would hang."""
+    watch: PageWatch = field(default_factory=PageWatch)
+
+    def begin(self, copy: Copy, deadline: float) -> Copy:
+        """Run this aside. A signal handler may have called the save off, and given its arena to another."""
+        if not (rest := copy if self.copier.locked() else copy.begin(self.watch, deadline)):
+            raise _OverrunError
+        return rest
+
+    def end(self) -> None:
+        """Run this aside too, or on the copy thread."""
+        self.watch.close()
+        self.save._copy_is_over.set()
+
+    @property
+    def can_be_waited_for(self) -> bool:
+        return self.has_returned or self.copier.locked()
+
+
+class _OverrunError(Exception):
+    """The `stall_limit` has passed before the copy thread got the copy."""
+
+
+class Saver:
+    """A signal handler may call this in the middle of any of its calls."""
+
+    def __init__(
+        self,
+        link: AgentClient,
+        stager: Stager,
+        copy_thread: CopyThread,
+        stall_limit: float,
+        require_open: Callable[[], None],
+    ) -> None:
+        self._link, self._protocol, self._stager, self._copy_thread = link, link.protocol, stager, copy_thread
+        self._rank, self._save_deadline = link.protocol.member.rank, link.protocol.member.save_deadline
+        self._stall_limit, self._require_open = stall_limit, require_open
+        self._copyings: list[_Copying] = []
+        self.called_at = -math.inf
+        """When the program last called `save` or `snapshot`."""
+
+    def save(self, save: Save, state: State, started: float, overlap: bool, generation: int, is_snapshot: bool) -> Save:
+        copying = _Copying(save, started)
+        try:
+            earlier, flight = self._link.locked(partial(self._begin_save, copying, is_snapshot, generation))
+            if isinstance(flight, SaveOutcome):
+                self._link.trouble_log.write(flight)
+                save._copy_is_over.set()
+                # A skipped save's `wait_staged` must wait for an earlier save that is still copying the state.
+                if running := [each for each in earlier if each.has_returned]:
+                    save._copy_is_over = running[-1].save._copy_is_over
+                return save
+            try:
+                copy = self._plan(state, flight, deadline := started + self._stall_limit, overlap)
+                if overlap:
+                    copy = self._link.aside(partial(copying.begin, copy, deadline))
+            except _OverrunError:
+                self._fail_copy(flight, self._overrun())
+                self._link.aside(copying.end)
+                return save
+            flight.stall_seconds = time.monotonic() - self.called_at if overlap else 0
+            self._copy_thread.run(partial(self._stage, copying, flight, copy))
+            if not overlap:
+                save._copy_is_over.wait()
+            copying.has_returned = True
+        except BaseException as error:
+            self._abandon(copying, error)
+            raise
+        return save
+
+    def wait(self, timeout: float | None) -> Outcome | None:
+        deadline = None if timeout is None else time.monotonic() + timeout
+        for copying in self._copyings_in_flight():
+            seconds = None if deadline is None else max(deadline - time.monotonic(), 0)
+            if not (copying.can_be_waited_for and copying.save._until_over(seconds)):
+                raise TimeoutError(f"The outcome of step {copying.save.step} is not known yet.")
+        # The thread that has taken a save out of flight may not have given it its outcome yet.
+        save = self._link.locked(lambda: self._protocol.last_not_skipped)
+        return save.wait(0) if save else None
+
+    def wait_staged(self) -> None:
+        for copying in self._copyings_in_flight():
+            if copying.can_be_waited_for:
+                copying.save.wait_staged()
+
+    def with_room(self, stage: Callable[[], T], deadline: float) -> T:
+        """If the host lacks memory, have the agent free that of dead jobs, and try once more."""
+        with contextlib.suppress(StagingError):
+            return stage()
+        obstacle = ""
+        try:
+            # Half of the time is left for the copy.
+            self._link.ask_for(api.MakeRoom, Done, (deadline - time.monotonic()) / 2)
+        except (StagingError, UnavailableError) as error:
+            obstacle = str(error)
+        try:
+            return stage()
+        except StagingError as error:
+            raise StagingError(f"{error} {obstacle}".strip()) from None
+
+    def call_off_interrupted_save(self) -> None:
+        """Cancel a save that a signal handler has interrupted. It would make the handler's `commit` be skipped."""
+        for copying in self._link.locked(self._copyings_in_flight):
+            flight = next((each for each in self._protocol.flights.undecided() if each.save is copying.save), None)
+            if flight and not (flight.attempt.is_snapshot or copying.has_returned) and copying.copier.acquire(False):
+                self._link.aside(copying.end)
+                outcome = SaveOutcome(flight.attempt, "skipped", f"On rank {self._rank}, a commit took its place.")
+                self._link.locked(partial(self._protocol.give_up, outcome))
+
+    def wait_within_deadline(self, snapshots: bool) -> None:
+        """Wait for the save in flight, and for snapshots if asked. Their outcomes may still be unknown afterwards."""
+        saves = [each.save for each in self._protocol.flights.undecided() if snapshots or not each.attempt.is_snapshot]
+        for copying in self._copyings_in_flight():
+            if copying.save in saves and copying.can_be_waited_for:
+                copying.save.wait_staged()
+                copying.save._until_over(copying.started + self._save_deadline + OUTCOME_SECONDS - time.monotonic())
+
+    def wait_for_an_arena(self) -> None:
+        deadline = time.monotonic() + self._save_deadline
+        while not self._protocol.flights.slots_for_a_save() and time.monotonic() < deadline:
+            time.sleep(_LOOK_SECONDS)
+
+    def _begin_save(
+        self, copying: _Copying, is_snapshot: bool, generation: int
+    ) -> tuple[list[_Copying], Flight | SaveOutcome]:
+        self._require_open()  # A signal handler may have closed it since, and nothing would then end this save.
+        earlier = self._copyings_in_flight()
+        self._copyings = [*earlier, copying]
+        return earlier, self._protocol.begin_save(copying.save, is_snapshot, generation)
+
+    def _plan(self, state: State, flight: Flight, deadline: float, overlap: bool) -> Copy:
+        def require_time() -> None:
+            if time.monotonic() > deadline:
+                raise _OverrunError
+
+        try:
+            plan = partial(self._stager.plan, state, flight.attempt.step, deadline, flight.slot, overlap)
+            return self.with_room(partial(checking_time, require_time, plan), deadline)
+        except StagingError as error:
+            if not flight.attempt.is_snapshot:
+                raise
+            raise StagingError(
+                f"{error} For snapshots a rank needs that {ARENAS} times, and its host as much again for the mirror, "
+                "which `mirror=False` turns off."
+            ) from None
+
+    def _copyings_in_flight(self) -> list[_Copying]:
+        saves = [flight.save for flight in self._protocol.flights.undecided()]
+        return [copying for copying in self._copyings if copying.save in saves]
+
+    def _stage(self, copying: _Copying, flight: Flight, copy: Copy) -> None:
+        if not copying.copier.acquire(blocking=False):
+            return
+        try:
+            if (samples := copy.make(copying.started + self._stall_limit)) is None:
+                raise self._overrun()
+            deadline, copied = copying.started + self._save_deadline, (copying.started, time.monotonic())
+            flight.stall_seconds = flight.stall_seconds or copied[1] - self.called_at
+            with self._link.lock:
+                self._protocol.stage(flight, copy.layout, samples, copy.arena, deadline, copied)
+                outcomes = self._protocol.fail_if_unsent()
+            for outcome in outcomes:
+                self._link.trouble_log.write(outcome)
+        except Exception as error:
+            self._fail_copy(flight, error)
+        finally:
+            copying.end()
+
+    def _overrun(self) -> TimeoutError:
+        return TimeoutError(f"overran the stall_limit of {self._stall_limit:g} s")
+
+    def _fail_copy(self, flight: Flight, error: Exception) -> None:
+        """The store cannot cause this failure, so count it against the program. Repeats then raise."""
+        self._give_up(
+            flight, f"On rank {self._rank}, the local copy failed: {str(error).rstrip('.')}.", is_invalid=True
+        )
+
+    def _abandon(self, copying: _Copying, error: BaseException) -> None:
+        """Before `save` raises, cancel its copy and tell the other ranks. If the copy has begun, wait for it."""
+        copying.save._note_raising(error)
+        for flight in self._link.locked(self._protocol.flights.undecided):  # it waits for a `_begin_save` under way
+            if flight.save is copying.save:
+                if copying.copier.acquire(blocking=False):
+                    self._link.aside(copying.end)
+                    self._give_up(flight, self._protocol.blame(error), isinstance(error, InvalidInputError))
+                copying.has_returned = True
+                copying.save._copy_is_over.wait()
+
+    def _give_up(self, flight: Flight, reason: str, is_invalid: bool) -> None:
+        """Fail a save that is still copying. A staged one is left alone, since the leader may commit it."""
+        if flight.is_copying:
+            self._link.trouble_log.write(
+                outcome := SaveOutcome(flight.attempt, "failed", reason, is_invalid=is_invalid)
+            )
+            self._link.locked(partial(self._protocol.give_up, outcome))
+
+
+def checking_time(check: Callable[[], None], job: Callable[[], T]) -> T:
+    before = check_time.get()
+    try:
+        check_time.set(check)
+        return job()
+    finally:
+        check_time.set(before)
