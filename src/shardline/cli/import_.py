@@ -26,6 +26,9 @@ def import_(
     exclude: Annotated[
         list[str] | None, typer.Option(metavar="GLOB", help="Leave out matching names and side files. Repeatable.")
     ] = None,
+    ranks: Annotated[
+        int | None, typer.Option(min=1, help="How many ranks wrote it, for the files of DCP's Hugging Face writer.")
+    ] = None,
     # This lets a DCP folder be read. It is off because such a folder holds pickles. Turn it on if you know who wrote
     # the folder. Its gain was not measured, and it has no journal entry.
     trust_pickle: Annotated[bool, typer.Option("--trust-pickle", help="Needed for a DCP folder.")] = False,
@@ -36,7 +39,7 @@ def import_(
     timeout: Timeout = 30,
 ) -> None:
     """Commit a DCP folder or safetensors as a step of a run. This fences a job that is still saving to that run."""
-    entries = _read(opened := Source(source, exclude or [], prefix), trust_pickle)
+    entries = _read(opened := Source(source, exclude or [], prefix), trust_pickle, ranks)
     importer = Importer(opened.completed(entries))
     number = opened.step if step is None else step
     with progress_bar("Importing", importer.size) as bar:
@@ -46,15 +49,14 @@ def import_(
     count = len({each.box.name for each in entries})
     result = {"run": run, "step": number, "tensors": count, "bytes": importer.size, "left_out": opened.left_out}
     summary = f"Committed {count} tensors and values, {decimal(importer.size)}, as step {number} of {run}."
-    if opened.unchecked:
-        result["unchecked"] = opened.unchecked
-        typer.echo(f"Warning: {opened.unchecked}", err=True)
     say(json, result, summary + naming_left_out(opened.left_out))
 
 
-def _read(source: Source, trust_pickle: bool) -> list[Incoming]:
+def _read(source: Source, trust_pickle: bool, ranks: int | None = None) -> list[Incoming]:
     if not ((source.path / ".metadata").is_file() or any(source.path.glob("__*.metadata"))):
-        return safetensors.read_source(source)
+        return safetensors.read_source(source, ranks)
+    if ranks:
+        raise InvalidInputError(f"{source.path} gives the whole shapes of its tensors, so leave out --ranks.")
     if not trust_pickle:
         raise InvalidInputError(
             f"{source.path} holds pickles, which are not safe to read. If you trust it, add --trust-pickle."

@@ -12,6 +12,7 @@ import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from safetensors import safe_open
 from safetensors.torch import load_file, save_file, save_model
+from torch.distributed.checkpoint._consolidate_hf_safetensors import consolidate_safetensors_files
 from torch.distributed.checkpoint._extension import ZStandard
 from torch.distributed.checkpoint.filesystem import SerializationFormat
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
@@ -216,25 +217,42 @@ def test_every_layout_of_dcp_is_imported_unless_it_is_incomplete(healthy, verbs,
     on_ranks(healthy, 3, write_layouts, tmp_path)
     lr, seed = {"lr": None}, PerRank(None, merge=list)
     for name, values in {"pieces": {}, "files": {}, "zstd": lr, "within": lr, "alone": lr | {"seed": seed}}.items():
-        state = verbs.restore(verbs.take_in(tmp_path / name), {key: 0 * each for key, each in WHOLE.items()} | values)
+        run = verbs.take_in(tmp_path / name, ranks=3 if name in ("pieces", "files") else None)
+        state = verbs.restore(run, {key: 0 * each for key, each in WHOLE.items()} | values)
         assert all(is_identical(state[key], each) for key, each in WHOLE.items()) and state.get("lr", 0.5) == 0.5, name
-        assert verbs.said["left_out"] == [] and ("unchecked" in verbs.said) == (name in ("pieces", "files"))
+        assert verbs.said["left_out"] == []
     assert seed.value == [0, 1, 2]
-    out = verbs.give_out(verbs.take_in(tmp_path / "pieces"))
+    out = verbs.give_out(verbs.take_in(tmp_path / "pieces", ranks=3))
     dcp.load(state := {"rows": torch.zeros(7, 4)}, storage_reader=dcp.HuggingFaceStorageReader(str(out)))
+    assert is_identical(state["rows"], WHOLE["rows"])
+
+    (tmp_path / "joined").mkdir()
+    consolidate_safetensors_files(f"{tmp_path}/pieces", f"{tmp_path}/joined", {"rows": 1})  # It takes no integers.
+    state = verbs.restore(verbs.take_in(tmp_path / "joined"), {"rows": torch.zeros(7, 4)})
     assert is_identical(state["rows"], WHOLE["rows"])
 
     first, second, last = sorted((tmp_path / "pieces").iterdir())
     shutil.copytree(tmp_path / "pieces", tmp_path / "short", ignore=shutil.ignore_patterns(last.name))
-    verbs.take_in(tmp_path / "short")
-    assert second.name in verbs.warned and "'rows' came out as [6, 4]" in verbs.said["unchecked"]
     shutil.copy(first, tmp_path / "first.safetensors")
-    verbs.take_in(tmp_path / "first.safetensors")
-    assert "'rows' came out as [3, 4]" in verbs.warned
+    (one_of_the_last_rank := max((tmp_path / "files").iterdir())).unlink()
+    shutil.copy(first, next((tmp_path / "joined").glob("*.safetensors")))
+    for name, ranks, words in [
+        ("short", None, "with --ranks"),
+        ("short", 3, f"lacks {last.name}"),
+        ("files", 3, f"lacks {one_of_the_last_rank.name}"),
+        ("first.safetensors", None, "with --ranks"),
+        ("first.safetensors", 3, "lacks shard-00002"),
+        ("pieces", 2, "more than 2 ranks"),
+        ("joined", None, "its index counts"),
+        ("zstd", 3, "leave out --ranks"),
+        (out, 3, "leave out --ranks"),
+    ]:
+        with pytest.raises(InvalidInputError, match=words):
+            verbs.take_in(tmp_path / name, ranks=ranks)
 
     shutil.move(second, tmp_path / "renamed.safetensors")
     (tmp_path / "alone" / "__2.metadata").unlink()
     refusals = {first: "one rank's", "pieces": "incomplete", "renamed.safetensors": "only a piece"}
     for name, words in (refusals | {"alone": "lacks __2", "differing": "'rng' that differ"}).items():
         with pytest.raises(InvalidInputError, match=words):
-            verbs.take_in(tmp_path / name)
+            verbs.take_in(tmp_path / name, ranks={"pieces": 3, "renamed.safetensors": 1}.get(name))

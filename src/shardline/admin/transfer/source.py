@@ -42,8 +42,6 @@ class Source:
         self.hidden: list[Incoming] = []
         """What the checkpoint keeps only for an export."""
         self.left_out: list[str] = []
-        self.unchecked = ""
-        """Sentences on what the source may lack without any sign of it."""
         self._exclude = exclude
         self._files = sorted(self._walk()) if path.is_dir() or path.suffix == ".json" else []
         self._used: dict[str, Path] = {}

@@ -30,7 +30,7 @@ from shardline.worker.state import Box
 
 _HEADER_BYTES_MAX = 100 * MIB
 _NUMBERED = re.compile(r"(?P<stem>.*)[-_](?P<number>\d+)-of-(?P<count>\d+)(?P<ending>\D.*)")
-_OF_A_RANK = re.compile(r"\Ashard-\d+-(?=model-)")
+_OF_A_RANK = re.compile(r"\Ashard-(?P<rank>\d+)-(?=model-)")
 """Begins the name of a file in which DCP has put one rank's pieces of the tensors."""
 _PIECES_KEY, _DCP_VERSION_KEY = "DCP_SHARDING_INFO", "DCP_VERSION"
 _OUR_TYPES = {theirs: (ours, itemsize) for ours, (theirs, itemsize) in TYPES.items()}
@@ -54,34 +54,39 @@ class _Header(NamedTuple):
     """Where DCP says that each entry lies in its tensor."""
 
 
-def read_source(source: Source) -> list[Incoming]:
-    """Take a file, an index, or a folder with an index or with nothing but the files that belong together."""
+def read_source(source: Source, ranks: int | None = None) -> list[Incoming]:
+    """Take a file, an index, or a folder with an index or with nothing but the files that belong together.
+
+    `ranks` is the number of ranks that wrote the files, as the user gives it.
+    """
     file_names, listed = _find_files(source, kept := KeptHeaders())
     holders, of_ranks = defaultdict[str, list[_Header]](list), list[str]()
+    dcp_bytes = 0
     for file_name in file_names:
         header = _read_header(source.file(file_name))
         for name in header.entries:
             holders[name].append(header)
         if _OF_A_RANK.match(file_name) or (header.places and not listed):
             of_ranks.append(file_name)
+        if header.places:
+            dcp_bytes += header.path.stat().st_size - header.data_start
         is_usable = re.fullmatch(r"[^/]+\.safetensors", file_name) and not _OF_A_RANK.match(file_name)
         tensors = [source.prefix + name for name in header.entries if len(holders[name]) == 1]
         kept.files.append(File(file_name if is_usable else "", header.metadata, tensors))
+    _require_all_ranks(source.path, of_ranks, ranks)
     chosen = source.choose(holders.keys() | listed)
     if lacking := sorted(name for name in listed - holders.keys() if name in chosen):
         problem = f"its index lists {lacking[0]!r}, which none of its files has"
         raise InvalidInputError(f"{source.path} is incomplete: {problem}.")
+    # Without `save_distributed`, all ranks write their pieces to the same file, and the last one's remain.
+    total_bytes = kept.index_metadata.get("total_size")
+    is_of_dcp = all(header.places for headers in holders.values() for header in headers)
+    if is_of_dcp and isinstance(total_bytes, int) and dcp_bytes < total_bytes:
+        problem = f"its index counts {total_bytes} bytes, and its files have {dcp_bytes}"
+        raise InvalidInputError(f"{source.path} is incomplete: {problem}.")
     packed = msgspec.json.encode(kept)
     source.hidden.append(incoming_bytes(HEADERS, len(packed), lambda: [packed]))
-    pieces = [piece for name, headers in holders.items() if name in chosen for piece in _pieces(name, headers)]
-    if of_ranks and pieces:
-        largest = max((each.box for each in pieces), key=lambda box: math.prod(box.global_shape))
-        source.unchecked = (
-            f"DCP's files do not say how many ranks wrote them. This read {len(of_ranks)}, of which the last is "
-            f"{of_ranks[-1]}. If one is missing, tensors are too short or absent. So compare their shapes with the "
-            f"model's: {largest.name!r} came out as {list(largest.global_shape)}."
-        )
-    return pieces
+    return [piece for name, headers in holders.items() if name in chosen for piece in _pieces(name, headers)]
 
 
 def read_piece(path: Path, start: int, box: Box) -> Iterable[bytes]:
@@ -130,8 +135,33 @@ def _whole_set(folder: Path) -> list[str]:
     return names
 
 
+def _require_all_ranks(path: Path, file_names: Sequence[str], ranks: int | None) -> None:
+    """DCP's files give neither the whole shapes nor their own number, so fewer of them look like a smaller model."""
+    if not file_names:
+        if ranks:
+            raise InvalidInputError(f"{path} gives the whole shapes of its tensors, so leave out --ranks.")
+        return
+    if not ranks:
+        raise InvalidInputError(
+            f"{path} has pieces of tensors from DCP's ranks, and does not say how many ranks there were. If a file "
+            "is missing, the tensors would come out too short. Give the size of the job that wrote it with --ranks."
+        )
+    writers = defaultdict[str, set[int]](set)
+    for name in file_names:
+        if (rank := int(match["rank"]) if (match := _OF_A_RANK.match(name)) else 1) > ranks:
+            raise InvalidInputError(f"{path} has {name}, so more than {ranks} ranks wrote it. Correct --ranks.")
+        writers[_OF_A_RANK.sub("", name)].add(rank)
+    for name, found in writers.items():
+        if lacking := next((rank for rank in range(1, ranks + 1) if rank not in found), None):
+            raise InvalidInputError(
+                f"{path} seems incomplete: it lacks shard-{lacking:05}-{name}. A rank with nothing for a file does "
+                "not write it, which looks the same. If you know that no file is lost, join them with DCP's "
+                "`consolidate_safetensors_files`, and import the result."
+            )
+
+
 def _pieces(name: str, headers: Sequence[_Header]) -> list[Incoming]:
-    """No file says how large a tensor in pieces is. It ends where its last piece does, as for DCP's own reader."""
+    """All ranks' files are here, so a tensor in pieces ends where its last piece does."""
     pieces = [_incoming(name, header) for header in headers]
     filled = [each for each in pieces if all(each.box.shape)]
     boxes = [each.box for each in filled or pieces]
