@@ -1,0 +1,204 @@
+"""What a very large job costs the leader and the agents. Prints a table, and each phase's figures on the way.
+
+    python -m benchmarks.scale                                   # 16,384 ranks, 660,000 names, 39 TB; wants 32 cores
+    python -m benchmarks.scale --writers 1024 --names 41250      # a sixteenth of it
+    python -m benchmarks.scale --model fsdp --names 300          # few names
+    python -m benchmarks.scale --writers 100000 --readers 100000 --model fsdp --names 30
+
+The leader, its standby, etcd, the nodes and the agents are the product's, and the tensors have their real sizes. But no
+byte of a tensor is touched (no_bytes.py), and most hosts share a process with hundreds of others (hosts.py). So a
+phase lasts far longer than it would on real hosts, while the leader goes on answering their heartbeats. The table
+therefore gives its CPU both in all, and beyond what the same job costs it in as long a time at rest.
+"""
+
+import contextlib
+import itertools
+import json
+import math
+import os
+import shutil
+import statistics
+import sys
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated
+from unittest.mock import patch
+
+import typer
+
+from benchmarks.scale import no_bytes
+from benchmarks.scale.hosts import PATIENCE, Crowd, Site
+from benchmarks.scale.models import Kind, Model
+from benchmarks.scale.watching import cpu_seconds, probing
+from shardline.admin.client import Admin
+from shardline.bench.figures import Figures
+from shardline.bench.job import own_store, unwind_on_signals
+from shardline.bench.meters import peak_memory_bytes
+from shardline.local import LocalStore, layout
+from shardline.protocol.coordinator_api import LaunchId
+from shardline.rpc.config import parse_address
+
+_HOSTS_PER_PROCESS_MAX = 384
+_TRIES_MAX = 100
+
+
+class Measurement:
+    def __init__(self, store: LocalStore, crowd: Crowd, rest_seconds: float) -> None:
+        self.phases: defaultdict[str, list[Figures]] = defaultdict(list)
+        self._store, self._crowd, self._rest_seconds = store, crowd, rest_seconds
+        self._step = 0
+        self._launches = itertools.count()
+        self._find_leader()
+
+    def write(self, writers: int, snapshots: int, commits: int) -> None:
+        self._join("join", writers)
+        self._save("first commit", "committed")
+        for _ in range(commits):
+            self._save("later commit", "committed")
+        for number in range(snapshots + 1):
+            self._save("snapshot" if number else "first snapshot", "held")
+
+    def lose_an_agent(self) -> None:
+        self._crowd.order("doom_agent", int(self.phases["snapshot"][-1]["busiest_host"]))
+        self._until_held("agent dies", time.monotonic())
+
+    def lose_the_leader(self) -> None:
+        """It dies about half way through a snapshot."""
+        delay = self.phases["snapshot"][-1]["wait"] / 2
+        (killing := threading.Timer(delay, self._store.kill, [self._leader.name])).start()
+        died_at, self._step = time.monotonic() + delay, self._step + 1
+        self._crowd.order("save", self._step, True)
+        killing.join()
+        self._until_held("leader dies", died_at)
+        self._store.start(self._leader.name)
+        self._find_leader()
+
+    def restart(self, readers: int, crashes: bool) -> None:
+        self._crowd.order("leave", crashes)
+        self._join(f"join of {readers:,}", readers)
+        with self._phase(f"restore on {readers:,}"):
+            assert set(self._crowd.order("restore")) == {self._step}
+
+    def _join(self, name: str, ranks: int) -> None:
+        self._crowd.prepare(LaunchId("run", f"launch-{next(self._launches)}"), ranks)
+        self._rate_at_rest = 0.0
+        with self._phase(name):
+            self._crowd.order("join")
+        with self._phase(f"rest after the {name}") as rest:
+            time.sleep(self._rest_seconds)
+        self._rate_at_rest = rest["cpu"] / rest["seconds"]
+
+    def _save(self, name: str, expected: str) -> None:
+        self._step += 1
+        with self._phase(name) as figures:
+            outcomes, copied, ended = zip(*self._crowd.order("save", self._step, expected == "held"), strict=True)
+            figures["wait"] = max(ended) - max(copied)
+            figures["not_held"] = int("staged" in outcomes)
+        assert {*outcomes} <= {expected, "staged"}, {*outcomes}
+
+    def _until_held(self, name: str, since: float) -> None:
+        for _ in range(_TRIES_MAX):
+            self._step += 1
+            if {outcome for outcome, *_ in self._crowd.order("save", self._step, True)} == {"held"}:
+                return self._note(name, {"seconds": time.monotonic() - since})
+        raise AssertionError(f"No snapshot is held after the {name}.")
+
+    @contextlib.contextmanager
+    def _phase(self, name: str) -> Iterator[Figures]:
+        figures, pids = Figures(), [self._leader.pid, *self._crowd.lone_pids]
+        began, before = time.monotonic(), list(map(cpu_seconds, pids))
+        with probing(self._address, self._leader.pid, figures):
+            yield figures
+            time.sleep(self._rest_seconds / 20)  # the hosts' last words belong to it
+        cpu, *agents = (cpu_seconds(pid) - earlier for pid, earlier in zip(pids, before, strict=True))
+        figures.update(seconds=(seconds := time.monotonic() - began), cpu=cpu)
+        figures.update(net_cpu=cpu - seconds * self._rate_at_rest, agent=max(agents))
+        self._note(name, figures | {"busiest_host": agents.index(max(agents))})
+
+    def _note(self, name: str, figures: Figures) -> None:
+        self.phases[name].append(figures)
+        rounded = {name: round(value, 2) for name, value in figures.items()}
+        print(time.strftime("%T"), name, json.dumps(rounded), file=sys.stderr, flush=True)
+
+    def _find_leader(self) -> None:
+        self._address = Admin(self._store.store, timeout=PATIENCE).status().leader
+        self._leader = next(each for each in self._store.processes if each.port == parse_address(self._address)[1])
+        print(f"The leader is process {self._leader.pid}", file=sys.stderr, flush=True)
+
+
+def rows_of(phases: dict[str, list[Figures]], readers: list[int]) -> Iterator[tuple[str, list[float], float | None]]:
+    """Each has a label, what was measured, and its limit."""
+
+    def of(figure: str, *names: str) -> list[float]:
+        return [each[figure] for name in names or phases for each in phases.get(name, []) if figure in each]
+
+    for name, limit in ("snapshot", 0.25), ("later commit", 1), ("first commit", 10):
+        yield f"Leader's CPU for a {name} (s)", of("cpu", name), limit
+        yield "... beyond its CPU at rest", of("net_cpu", name), limit
+        yield "... the busiest agent's", of("agent", name), None
+    yield "From the last copy until held (s)", of("wait", "snapshot"), 1
+    yield "Snapshots that were not held", [sum(of("not_held"))], 0
+    for count in readers:
+        both = f"join of {count:,}", f"restore on {count:,}"
+        yield f"Leader's CPU to join {count:,} and plan their restore (s)", [sum(of("cpu", *both))], 3
+        yield "... beyond its CPU at rest", [sum(of("net_cpu", *both))], 3
+        yield "... the busiest agent's, to read the manifest and plan", of("agent", both[1]), 1
+    yield "Slowest heartbeat in a phase (s)", of("heartbeat"), 0.3
+    yield "Slowest answer to another job (s)", of("other_job"), 0.5
+    yield "Leader's peak memory (GiB)", [max(of("memory"))], 4
+    for who in "agent", "leader":
+        yield f"The {who} dies, until a snapshot is held (s)", of("seconds", f"{who} dies"), 15
+
+
+def main(
+    writers: int = 16_384,
+    readers: Annotated[
+        list[int] | None, typer.Option(help="By default 3/4 and 3/2 of the writers. 0 for none.")
+    ] = None,
+    model: Kind = Kind.MOE,
+    names: int = 660_000,
+    ranks_per_host: int = 4,
+    hosts_per_rack: int = 16,
+    nodes: int = 10,
+    snapshots: Annotated[int, typer.Option(min=1)] = 3,
+    commits: Annotated[int, typer.Option(help="After the first.")] = 2,
+    faults: Annotated[bool, typer.Option(help="Lose the busiest agent, and then the leader.")] = True,
+    crash: Annotated[bool, typer.Option(help="The writers die, so the first restore reads their snapshot.")] = False,
+    rest_seconds: Annotated[float, typer.Option(help="For how long to measure a launch at rest.")] = 16,
+    processes: Annotated[int, typer.Option(help="For the hosts.")] = max(1, len(os.sched_getaffinity(0)) - 2),
+    logs: Annotated[Path | None, typer.Option(help="Keep the logs in this folder.")] = None,
+) -> None:
+    unwind_on_signals()
+    readers = [each for each in readers or [writers * 3 // 4, writers * 3 // 2] if each]
+    hosts = math.ceil(max([writers, *readers]) / ranks_per_host)
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(patch.object(layout, "SHARDLINE", (sys.executable, no_bytes.__file__)))
+        store = stack.enter_context(own_store(nodes=nodes, etcd=3))
+        if logs:
+            stack.callback(shutil.copytree, store.dir / "logs", logs, dirs_exist_ok=True)
+        folders = [each.dir for each in store.processes if each.role == "node"]
+        state = Model(model, names, writers)
+        site = Site(store.store, folders, store.dir / "logs", state, ranks_per_host, hosts_per_rack)
+        crowd = Crowd(site, hosts, max(processes, math.ceil(hosts / _HOSTS_PER_PROCESS_MAX)))
+        stack.callback(crowd.close)
+        (measurement := Measurement(store, crowd, rest_seconds)).write(writers, snapshots, commits)
+        if faults:
+            measurement.lose_an_agent()
+            measurement.lose_the_leader()
+        for count in readers:
+            measurement.restart(count, crash)
+        said = "".join(path.read_text() for path in site.logs.glob("coordinator-*.log"))
+        rows = [*rows_of(measurement.phases, readers), ("Leaders deposed", [said.count("Leading,") - 1 - faults], 0)]
+        rows.append(("Memory of all hosts (GiB)", [sum(map(peak_memory_bytes, crowd.pids)) / 2**30], None))
+    print(f"{writers:,} writers, {model}, on {len(os.sched_getaffinity(0))} cores")
+    print("| | Median | Worst | Limit |\n|---|--:|--:|--:|")
+    for label, values, limit in (row for row in rows if row[1]):
+        verdict = "" if limit is None else f"{limit}{' MISSED' * (max(values) > limit)}"
+        print(f"| {label} | {statistics.median(values):.2f} | {max(values):.2f} | {verdict} |")
+
+
+if __name__ == "__main__":
+    typer.run(main)
