@@ -29,7 +29,6 @@ from unittest.mock import patch
 
 import typer
 
-from benchmarks.scale import no_bytes
 from benchmarks.scale.hosts import PATIENCE, Crowd, Site
 from benchmarks.scale.models import Kind, Model
 from benchmarks.scale.watching import cpu_seconds, probing
@@ -43,6 +42,7 @@ from shardline.rpc.config import parse_address
 
 _HOSTS_PER_PROCESS_MAX = 384
 _TRIES_MAX = 100
+_SHARDLINE = sys.executable, "-c", "from benchmarks.scale.no_bytes import run_shardline; run_shardline()"
 
 
 class Measurement:
@@ -175,7 +175,7 @@ def main(
     readers = [each for each in readers or [writers * 3 // 4, writers * 3 // 2] if each]
     hosts = math.ceil(max([writers, *readers]) / ranks_per_host)
     with contextlib.ExitStack() as stack:
-        stack.enter_context(patch.object(layout, "SHARDLINE", (sys.executable, no_bytes.__file__)))
+        stack.enter_context(patch.object(layout, "SHARDLINE", _SHARDLINE))
         store = stack.enter_context(own_store(nodes=nodes, etcd=3))
         if logs:
             stack.callback(shutil.copytree, store.dir / "logs", logs, dirs_exist_ok=True)

@@ -37,7 +37,7 @@ from shardline.worker.outcome import Save
 from shardline.worker.protocol import WorkerProtocol
 
 PATIENCE = 3600.0
-_ARENA_BYTES = 1 << 36
+_STATE_BYTES_MAX = 1 << 46
 
 
 @dataclass(frozen=True)
@@ -231,7 +231,7 @@ def _share_a_process() -> None:
 
 def _play(pipe: Connection, site: Site, numbers: range) -> None:
     async def main() -> None:
-        arena, turn = Arena.create("arena", _ARENA_BYTES), asyncio.Lock()
+        arena, turn = Arena.create("arena", _STATE_BYTES_MAX // max(site.model.writers, 256)), asyncio.Lock()
         hosts = [Host(site, number, arena, turn) for number in numbers]
         while True:
             count, name, *arguments = await asyncio.to_thread(pipe.recv)

@@ -2,7 +2,6 @@
 
 Arenas have their real sizes, but no page of them is used. A mirror is its first request. An upload leaves one empty
 file on each node, which the node lists as that part's fragments. A restore ends when its fetches are planned.
-Run as a script, this is `shardline` with such nodes.
 """
 
 import math
@@ -55,7 +54,8 @@ def change_agents(nodes: list[Path]) -> None:
         patch(f"shardline.{name}", instead).start()
 
 
-def change_nodes() -> None:
+def run_shardline() -> None:
+    """The command, with such nodes."""
     real_entries, real_size = FileSystem.entries, FileSystem.size
     sizes: dict[str, int] = {}
 
@@ -76,6 +76,7 @@ def change_nodes() -> None:
 
     patch.multiple(FileSystem, entries=entries, size=size).start()
     patch("shardline.node.server.Node._scrub", _nothing).start()
+    main()
 
 
 def _segments_of(seal: int, size: int, k: int) -> list[Segment]:
@@ -85,8 +86,3 @@ def _segments_of(seal: int, size: int, k: int) -> list[Segment]:
 
 async def _nothing(*_: object) -> None:
     pass
-
-
-if __name__ == "__main__":
-    change_nodes()
-    main()
