@@ -10,8 +10,12 @@ from hypothesis import HealthCheck, settings
 from s3_server import S3Server
 from tiers import SLOWEST_FIRST, is_quick, position
 
-settings.register_profile("shardline", deadline=None, suppress_health_check=list(HealthCheck), database=None)
-settings.load_profile("shardline")
+# Property tests draw the same examples every time. `--hypothesis-profile random` draws new ones.
+settings.register_profile(
+    "random", deadline=None, suppress_health_check=list(HealthCheck), database=None, derandomize=False
+)
+settings.register_profile("seeded", settings.get_profile("random"), derandomize=True)
+settings.load_profile("seeded")
 
 os.environ["SHARDLINE_ADDRESS"] = "127.0.0.1"  # Agents of a folder or a bucket would listen beyond loopback.
 

@@ -21,6 +21,7 @@ from history.check import Violation, check, check_and_count_excuses, figures, id
 from history.conductor import Conductor
 from history.faults import HARDSHIPS, KINDS, NEED_NAMESPACES, Faults
 from history.hosted import PLACES, STORAGE, HostedFaults, HostedRoles, Storage
+from history.length import Length
 from history.planted import BUGS, LOW_LIMITS, copy_with, plant
 from history.record import Entry, Serverless, Stuck
 from history.roles import HOSTS, NODES, Roles, Supervisor, names
@@ -36,8 +37,6 @@ _CATALOGS = (
     "A folder and a bucket have no servers."
 )
 _RECORD = "history.jsonl"
-_FAULTS_ADDED_MAX = 500
-"""A store that cannot meet a floor even when launches aim at it must fail in the end."""
 
 
 @app.command()
@@ -117,7 +116,8 @@ def store(
         for name in roles.named("coordinator"):
             conductor.follow(name, folder / "logs" / f"{name}.log")
         is_working, bursts, outages_done = conductor.start(), itertools.count(), 0
-        while is_working and (faults.count < count or _goes_on(conductor, faults.count, count, stores, folder.name)):
+        length = Length(count, stores)
+        while is_working and _goes_on(conductor, faults.count, length, stores, folder.name):
             is_working = faults.burst(f"{seed} {next(bursts)}", kinds.split(","))
             while is_working and outages_done < min(outages, outages * faults.count // count):
                 is_working, outages_done = faults.outage(f"{seed} {outages_done}", outage_seconds), outages_done + 1
@@ -137,12 +137,15 @@ def store(
     shutil.rmtree(disks, ignore_errors=True)
 
 
-def _goes_on(conductor: Conductor, faults: int, planned: int, stores: int, name: str) -> bool:
+def _goes_on(conductor: Conductor, faults: int, length: Length, stores: int, name: str) -> bool:
     """Faults may have cut short every try at some case. Launches then aim at it, while the faults go on."""
-    conductor.unmet = unmet_cases(figures(conductor.history[:]), stores)
-    if conductor.unmet:
-        print(f"After {faults} faults, {name} has too few of: {'; '.join(conductor.unmet)}", flush=True)
-    return bool(conductor.unmet) and faults < planned + _FAULTS_ADDED_MAX
+    if faults < length.lap_ends_at:
+        return True
+    counts = figures(conductor.history[:])
+    conductor.unmet = unmet_cases(counts, stores)
+    if reasons := length.reasons_to_go_on(counts):
+        print(f"After {faults} faults, {name} goes on for: {'; '.join(reasons)}", flush=True)
+    return bool(reasons)
 
 
 @app.command()

@@ -15,7 +15,16 @@ from history.excuses import CATALOG_FAULTS, Excuses
 from history.model import FENCED, REFUSALS, Change, Model, Restore, Save, Violation
 from history.record import DRILL, PIN_SECONDS, SLIPS, SNAP, STALL_LIMIT, WARM, Entry, Launch
 
-__all__ = ["CATALOG_FAULTS", "Violation", "check", "check_and_count_excuses", "figures", "idleness", "unmet_cases"]
+__all__ = [
+    "CATALOG_FAULTS",
+    "Violation",
+    "check",
+    "check_and_count_excuses",
+    "figures",
+    "idleness",
+    "narrow_rates",
+    "unmet_cases",
+]
 
 _OVERRAN = "On rank {}, the local copy failed: overran"
 _SCHEDULING_SECONDS = 0.5
@@ -44,12 +53,17 @@ def idleness(history: Sequence[Entry]) -> list[Violation]:
 def unmet_cases(counts: Counter[str], stores: int) -> list[str]:
     """Return the floors that a store should go on for: its own, and its share of those that all stores meet together.
 
-    The floors on commits, restores and bytes are left out, so that a slow store gets no second chance at them.
+    The floors on commits, restores and bytes are left out. They catch a slow store, so no launch may aim at them.
     """
     least = {name: count for name, count in _floors(counts).items() if not _RATES.fullmatch(name)}
     together = check_snapshots.floors(Counter({name: count * stores for name, count in counts.items()}))
     least |= {name: max(least.get(name, 0), -(-count // stores)) for name, count in together.items()}
     return [name for name, count in least.items() if counts[name] < count]
+
+
+def narrow_rates(counts: Counter[str], margin: float) -> list[str]:
+    """Return the floors on commits, restores and bytes that are not met `margin` times over."""
+    return [name for name, least in _floors(counts).items() if _RATES.fullmatch(name) and counts[name] < margin * least]
 
 
 def _floors(counts: Counter[str]) -> dict[str, int]:

@@ -15,6 +15,8 @@ from history.content import State
 from history.planted import BUGS, LOW_LIMITS, copy_with, plant
 from history.record import DRILL, PIN_SECONDS, SLIPS, STALL_LIMIT, WARM, Copying, Entry, Launch
 
+pytestmark = pytest.mark.timeout(3600)  # A run bounds its own waits and faults, and most take about five minutes.
+
 RANKS = (0, 1)
 
 

@@ -70,7 +70,7 @@ def test_short_stores_go_on_for_the_floors_that_they_must_meet_together() -> Non
     assert "snapshots: flushes" in unmet_cases(counts, stores=3)
 
 
-def test_no_store_goes_on_for_want_of_commits_restores_or_bytes_and_launches_aim_at_the_other_floors() -> None:
+def test_launches_aim_at_every_floor_but_those_on_commits_restores_and_bytes() -> None:
     runs = [f"steps{SNAP}", f"fresh{SLIPS}", "calm-warm"]
     unmet = unmet_cases(Counter({"faults": 170} | {f"{run}: launches": 1 for run in runs}), stores=6)
     lanes = [(run, writes) for run in RUNS for writes in (True, False)]
