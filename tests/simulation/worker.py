@@ -12,11 +12,12 @@ import msgspec
 
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import NotFoundError, ShardlineError, UnavailableError
+from shardline.format.following import Cursor
 from shardline.format.records import Attempt, Pin, SaveOutcome, Want
 from shardline.format.tables import pack_layout
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
-from shardline.protocol.messages import Failure, Message
+from shardline.protocol.messages import Done, Failure, Message
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier
@@ -158,6 +159,18 @@ class Worker:
         finally:
             self.protocol.end_restore(restored)
         return pin.source.step if pin.source else None
+
+    async def follow(self, state: State, cursor: Cursor) -> Pin:
+        """Make one of the restores of `follow`."""
+        self.protocol.set_follows(True)
+        resolve = partial(api.Resolve, number=self.protocol.begin_restore(), step=None, cursor=cursor)
+        if (pin := (await self._ask(resolve, api.Resolved)).pin).source:
+            await self._read(state, pin)
+        self.protocol.end_restore(pin)
+        return pin
+
+    async def change(self, make: Callable[[int], api.Ask]) -> None:
+        await self._ask(make, Done)
 
     async def _read(self, state: State, pin: Pin) -> Pin:
         """Return the pin as it stands afterwards. The state is filled unless that is of a later round."""

@@ -52,6 +52,20 @@ def test_an_empty_node_that_cannot_grow_is_warned_of(ckpt: Checkpointer, caplog:
     assert "'stats.mean' and 0 more" in caplog.text
 
 
+def test_a_follower_and_a_branch_get_pytrees(ckpt, healthy):
+    like = {"w": jax.numpy.zeros(2)}
+    ckpt.commit(1, {"w": like["w"] + 1})
+    with Checkpointer(healthy.store, ckpt.run, read_only=True) as reader:
+        for step, tree in reader.follow(like):
+            assert tree["w"].tolist() == [step] * 2
+            if step == 2:
+                break
+            ckpt.commit(2, {"w": like["w"] + 2})
+    with Checkpointer(healthy.store, f"{ckpt.run}-branch", start_from=(ckpt.run, 1)) as branch:
+        step, tree = branch.restore(like)
+    assert (step, tree["w"].tolist()) == (1, [1, 1])
+
+
 def test_a_held_snapshot_is_restored_without_a_commit(ckpt):
     assert ckpt.snapshot(4, {"w": jax.numpy.arange(6.0)}).wait().status == "held"
     step, tree = ckpt.restore({"w": jax.numpy.zeros(6)}, "held")

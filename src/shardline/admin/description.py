@@ -6,7 +6,7 @@ import msgspec
 
 from shardline.admin.report.contents import ContentsEntry, list_entries
 from shardline.admin.report.stragglers import headline, slowest_hosts
-from shardline.format.records import Checkpoint, SaveId
+from shardline.format.records import Checkpoint, Parent, SaveId
 from shardline.format.timeline import HostLane, Timeline, unpack_timeline
 from shardline.protocol.coordinator_api import Describe, Described
 from shardline.rpc.client import LeaderClient
@@ -26,7 +26,7 @@ class Timings(msgspec.Struct):
     headline: str
 
 
-class Shown(msgspec.Struct):
+class Shown(msgspec.Struct, omit_defaults=True):
     run: str
     step: int
     bytes: int
@@ -37,6 +37,8 @@ class Shown(msgspec.Struct):
     tensors: list[ContentsEntry]
     own_bytes: int
     """The part of `bytes` that is in none of the program's entries: the tree, and an import's side files."""
+    parent: Parent | None = None
+    """What the run has started from."""
 
 
 async def describe(leader: LeaderClient, run: str, step: int | None, is_wanted: Callable[[str], bool]) -> Shown:
@@ -47,7 +49,7 @@ async def describe(leader: LeaderClient, run: str, step: int | None, is_wanted: 
         entries = [each for each in entries if not is_hidden(each.name)]
         timings = _timings(unpack_timeline(described.timeline)) if described.timeline else None
         size, ranks = checkpoint.size, checkpoint.world_size
-        return Shown(run, checkpoint.step, size, ranks, described.codes, timings, entries, own)
+        return Shown(run, checkpoint.step, size, ranks, described.codes, timings, entries, own, described.parent)
 
     return await look_at(leader, run, step, look)
 

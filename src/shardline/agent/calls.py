@@ -20,9 +20,18 @@ from shardline.errors import (
     UnavailableError,
 )
 from shardline.format.records import Pin, SaveId
-from shardline.limits import LEAVING_SECONDS, RETRY_SECONDS
+from shardline.limits import CONTROL_SECONDS, LEAVING_SECONDS, RETRY_SECONDS
 from shardline.protocol.agent_api import Admitted, AskContents, Contents, Read, Resolve, Resolved, Settle
-from shardline.protocol.coordinator_api import AwaitEnd, ListSteps, OperationId, PutTrace, RestoreId, Steps
+from shardline.protocol.coordinator_api import (
+    AwaitEnd,
+    KeepStep,
+    ListSteps,
+    OperationId,
+    PutTrace,
+    RestoreId,
+    StartFrom,
+    Steps,
+)
 from shardline.protocol.messages import Done
 from shardline.rpc.manifests import list_tensors
 from shardline.runtime import clock
@@ -63,6 +72,11 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
         view = launch.view
         return view is not None and view.restores > request.number and request.number not in view.unasked
 
+    def has_something_to_ask() -> bool:
+        return is_answered() or not (request.cursor and launch.view and launch.view.awaited == request.cursor)
+
+    while not await launch.changed.until(has_something_to_ask, _LOOK_SECONDS):
+        call.still_waiting(_passing_trouble(launch))
     worker.last_resolved = request.number
     if not is_answered():
         is_asked = any(other.restore and other.restore.number == request.number for other in launch.present())
@@ -86,6 +100,11 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
         raise InvalidInputError(
             f"Rank {worker.member.rank} asks to restore step={ours!r}, rewind={request.rewind}, but another "
             f"rank asked for step={theirs!r}, rewind={pin.is_rewind}. All ranks must ask for the same."
+        )
+    if pin.cursor != request.cursor:
+        raise InvalidInputError(
+            f"Rank {worker.member.rank} does not follow the run as another rank does. All ranks must iterate over "
+            "`follow` together, with the same `every`."
         )
     if pin.is_tentative and request.want == "commit":  # this rank cannot fall back, so it waits for the last word
         pin = await _until_pin(launch, worker, call, request.number, lambda each: not each.is_tentative)
@@ -198,6 +217,10 @@ async def leave(context: AgentContext, launch: HostLaunch, worker: Worker, call:
 
 async def list_steps(context: AgentContext, run: str, call: Call) -> None:
     call.answer(await _persist(call, lambda: context.leader.call(ListSteps(run), Steps)))
+
+
+async def change(context: AgentContext, request: KeepStep | StartFrom, call: Call) -> None:
+    call.answer(await _persist(call, lambda: context.leader.call(request, Done, CONTROL_SECONDS)))
 
 
 async def list_contents(context: AgentContext, launch: HostLaunch, serial: int, call: Call) -> None:

@@ -255,6 +255,7 @@ class HostLaunch:
             restores={number: each.step for number, each in restores.items()},
             rewinds={number for number, each in restores.items() if each.rewind},
             wants={number: each.want for number, each in restores.items()},
+            cursors={number: each.cursor for number, each in restores.items() if each.cursor},
             layouts=layouts,
             asks_who_is_absent=self._asks_who_is_absent,
             host=self._context.host[:NAME_LENGTH_MAX],

@@ -27,7 +27,7 @@ from shardline.hosting.offices import Offices
 from shardline.limits import ARENAS, KIB, RETRY_SECONDS
 from shardline.plan.restore.fetches import size_of
 from shardline.protocol import agent_api as api
-from shardline.protocol.coordinator_api import LaunchId, RestoreId
+from shardline.protocol.coordinator_api import KeepStep, LaunchId, RestoreId, StartFrom
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
 from shardline.protocol.peer_api import BeginMirror, GetBlocks, HasWork, IsWarm, PutMirror, Warm, Work
 from shardline.rpc import host_proof
@@ -370,6 +370,9 @@ class Conversation:
                 worker.member.has_closed = True
             case api.Copied(number) if self._reader and self._reader.call.number == number:
                 self._reader.copied()
+            case api.Follows(follows):
+                worker.member.follows = follows
+                launch.report_status(urgently=not any(each.member.follows for each in launch.present()))
             case api.RestoreDone(count):
                 self._stop_answering()
                 worker.member.restores_done = count
@@ -406,6 +409,10 @@ class Conversation:
                     await calls.unless_pinned_anew(launch, self._worker, call, ask, reading)
                 case api.AskSteps():
                     await calls.list_steps(self._context, launch.id.run, call)
+                case api.AskToKeep():
+                    await calls.change(self._context, KeepStep(launch.id, ask.step, clock.new_id()), call)
+                case api.AskToStartFrom():
+                    await calls.change(self._context, StartFrom(launch.id, ask.parent), call)
                 case api.AskContents():
                     reading = calls.list_contents(self._context, launch, ask.serial, call)
                     await calls.unless_pinned_anew(launch, self._worker, call, ask, reading)

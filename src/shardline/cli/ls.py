@@ -33,7 +33,13 @@ def ls(
     if run is None:  # scripts rely on the keys of this listing
         found = [msgspec.structs.replace(each, committed_at=0) for each in found]
     total = f"{decimal(sum(each.bytes for each in found))} in all{', without parity' * has_nodes}."
-    say(json, found, *((table, total) if found else ("No checkpoints.",)))
+    parents = [(each.run, each.parent.run, each.parent.step) for each in found if each.parent]
+    parents += [(branch, each.run, each.step) for each in found for branch in each.branches]
+    notes = [f"{branch} starts from step {step} of {parent}." for branch, parent, step in sorted(set(parents))]
+    if found:
+        say(json, found, table, *notes, total)
+    else:
+        say(json, found, "No checkpoints.")
 
 
 def _describe(tolerates: int | None) -> str:

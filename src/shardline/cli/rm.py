@@ -43,7 +43,9 @@ def rm(
     verb = "Would remove" if dry_run or lacks_consent else "Removed"
     lines = [f"{verb} step {each.step} of {run} ({decimal(each.size)})." for each in removed]
     if all_ and not removed:
-        lines.append(f"{verb} the snapshot or upload that a dead job has left in {run}, which has no checkpoint.")
+        lines.append(
+            f"{verb} the snapshot, upload or branch that a dead job has left in {run}, which has no checkpoint."
+        )
     if lacks_consent:
         typer.echo("\n".join(lines), err=True)
         raise RefusedError("Nothing was removed. This cannot be undone, so agree to it with --yes.")

@@ -34,6 +34,8 @@ def show(
 def _summary(shown: Shown) -> Table:
     table = Table.grid(padding=(0, 2))
     table.add_row("checkpoint", f"step {shown.step} of run {shown.run}")
+    if shown.parent:
+        table.add_row("parent", f"step {shown.parent.step} of run {shown.parent.run}")
     table.add_row("size", decimal(shown.bytes))
     table.add_row("writers", f"{shown.world_size}" + (f" on {shown.timings.hosts} hosts" if shown.timings else ""))
     table.add_row("segments", ", ".join(f"{count} coded {code}" for code, count in shown.segments.items()) or "none")

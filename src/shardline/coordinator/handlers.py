@@ -11,6 +11,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from shardline.coordinator import branches
 from shardline.coordinator.arrivals import Arrivals
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.choice import list_newest
@@ -23,7 +24,7 @@ from shardline.coordinator.records import rules
 from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.status.traces import TraceBuilder
 from shardline.coordinator.tickets import Tickets
-from shardline.errors import InvalidInputError, NotFoundError, PinExpiredError, UnavailableError
+from shardline.errors import InvalidInputError, LaunchError, NotFoundError, PinExpiredError, UnavailableError
 from shardline.format.migration import OBSOLETE_KEYS
 from shardline.format.records import (
     RUN_KEY_PREFIX,
@@ -36,7 +37,7 @@ from shardline.format.records import (
     check_run_name,
 )
 from shardline.format.timeline import pack_timeline
-from shardline.limits import RETRY_SECONDS
+from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.protocol import archive_api, copy_api, operator_api
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
@@ -59,9 +60,10 @@ _OfOperator = (
     | operator_api.Flush
 )
 
+_JobsChange = api.KeepStep | api.StartFrom
 _OfCopy = copy_api.GetHistory | copy_api.LocateManifest | copy_api.ToTarget
 
-JobRequest = _OfLaunch | _OfManifest | _Listing | _OfCopy | archive_api.Request
+JobRequest = _OfLaunch | _JobsChange | _OfManifest | _Listing | _OfCopy | archive_api.Request
 Request = JobRequest | _OfOperator
 
 PIN_SECONDS = 600.0
@@ -83,6 +85,7 @@ class Handlers(abc.ABC):
         self._crashes: dict[api.LaunchId, Failure] = {}
         self._readers = Readers()
         self._tickets = Tickets()
+        self._branches = branches.Branches(context.records)
         self._arrivals = Arrivals(context, self._write_off, self._call_roll)
 
     @abc.abstractmethod
@@ -132,6 +135,8 @@ class Handlers(abc.ABC):
         if isinstance(request, operator_api.GetTicket):
             return self._tickets.issue()
         await self._confirm()
+        if isinstance(request, _JobsChange):
+            return await self._change_for_job(request)
         if isinstance(request, _OfCopy):
             return await self._serve_copy(request)
         return await (self._list(request) if isinstance(request, _Listing) else self._handle_admin(request))
@@ -186,7 +191,8 @@ class Handlers(abc.ABC):
                     placement.warm_address, placement.commit = warm_address, save.serial
                 return api.Placements(placements, manifest.first_sections[numbers].tolist())
             case api.Describe():
-                return api.Described(Counter(f"{each.k}+{each.m}" for each in manifest.segments), manifest.timeline)
+                codes = Counter(f"{each.k}+{each.m}" for each in manifest.segments)
+                return api.Described(codes, manifest.timeline, self._records.run(save.run).parent)
 
     async def _find_held(self, save: SaveId) -> tuple[SaveId, Loan | None]:
         """Once a snapshot is committed, the commit answers for it. Both have the same addresses."""
@@ -214,6 +220,18 @@ class Handlers(abc.ABC):
             case api.ListCheckpoints():
                 return api.Checkpoints(await self._describe_all())
 
+    async def _change_for_job(self, request: _JobsChange) -> Done:
+        run = self._records.run(request.launch.run)
+        if reason := rules.why_fenced(run, rules.find_launch(run, request.launch.token)):
+            raise LaunchError(reason)
+        if isinstance(request, api.StartFrom):
+            await self._branches.start(request)
+        else:
+            await self._keep(
+                operator_api.Keep(run.name, request.step, True, wait_seconds=CONTROL_SECONDS, id=request.id)
+            )
+        return Done()
+
     async def _serve_copy(self, request: _OfCopy) -> Message:
         match request:
             case copy_api.GetHistory(name):
@@ -230,6 +248,7 @@ class Handlers(abc.ABC):
                     await self._context.keeper.locate(save, await self._manifest_store.segments(save))
                 )
             case operator_api.Remove():
+                await branches.release_ended(self._records, request.run, is_for_a_verb=True)
                 await self._remove(request)
             case operator_api.Keep(is_kept=True):
                 await self._keep(request)
@@ -367,7 +386,7 @@ def _needs_watching(run: Run, launch: Launch) -> bool:
 
     Its open saves and pins must still expire, and a restart must wait for hosts that may have work to rescue.
     """
-    return bool(launch.open or launch.pins) or rules.may_have_staged_work(run, launch)
+    return bool(launch.open or launch.pins or launch.follower) or rules.may_have_staged_work(run, launch)
 
 
 def _pick(parts: list[T], numbers: list[int]) -> list[T]:

@@ -2,6 +2,7 @@
 
 import secrets
 import struct
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, Literal, TypeVar, Unpack
 
 import jax
@@ -94,6 +95,11 @@ class Checkpointer(shardline.Checkpointer):
         return step, number
 
     if TYPE_CHECKING:  # The base class takes only a mapping.
+
+        def follow(  # type: ignore[override]
+            self, state: Tree, every: int = 1, **options: Unpack[RestoreOptions]
+        ) -> Iterator[tuple[int, Tree]]:
+            """It yields what `restore` returns: each step with its pytree."""
 
         def prepare(self, state: Any) -> None: ...
         # `overlap` is off for the reasons that `shardline.Checkpointer.save` gives. See also journal/jax.md.

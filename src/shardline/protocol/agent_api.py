@@ -2,7 +2,8 @@
 
 import msgspec
 
-from shardline.format.records import Attempt, Natural, Pin, ResumePoint, SaveOutcome, Want
+from shardline.format.following import Cursor
+from shardline.format.records import Attempt, Natural, Parent, Pin, ResumePoint, SaveOutcome, Want
 from shardline.plan.boxes import Tensor
 from shardline.protocol.coordinator_api import (
     CommitFailure,
@@ -134,6 +135,8 @@ class Resolve(Ask):
     step: int | None
     rewind: bool = False
     want: Want = "commit"
+    cursor: Cursor | None = None
+    """With this, the agent first waits until the follower has something to read."""
 
 
 class Settle(Ask):
@@ -165,6 +168,14 @@ class AskSteps(Ask):
     pass
 
 
+class AskToKeep(Ask):
+    step: int
+
+
+class AskToStartFrom(Ask):
+    parent: Parent
+
+
 class AskContents(Ask):
     serial: int
     number: int = 0
@@ -192,6 +203,10 @@ class Copied(Message):
     """The worker is done with the oldest `BlocksReady` that it had not confirmed."""
 
     call: int
+
+
+class Follows(Message):
+    follows: bool
 
 
 class RestoreDone(Message):
@@ -328,7 +343,20 @@ class AgentTraffic(Message):
     """By run. Read from a save kept in memory, for peers or for this host."""
 
 
-Question = Join | Resolve | Settle | Read | AskSteps | AskContents | Leave | MakeRoom | CheckArchive | AwaitArchive
+Question = (
+    Join
+    | Resolve
+    | Settle
+    | Read
+    | AskSteps
+    | AskToKeep
+    | AskToStartFrom
+    | AskContents
+    | Leave
+    | MakeRoom
+    | CheckArchive
+    | AwaitArchive
+)
 FromWorker = (
     GetTraffic
     | Hello
@@ -343,6 +371,7 @@ FromWorker = (
     | Question
     | Copied
     | RestoreDone
+    | Follows
 )
 News = RollCall | Decided | Whole | Uploading | LaunchNews | Fenced | NoRoom
 FromAgent = Proof | Greeting | SignOfLife | BlankFile | Answer | News

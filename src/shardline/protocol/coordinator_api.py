@@ -9,11 +9,13 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from shardline.format.following import Cursor
 from shardline.format.manifest import ManifestHeader
 from shardline.format.records import (
     Attempt,
     Checkpoint,
     Natural,
+    Parent,
     Pin,
     ResumePoint,
     SaveId,
@@ -77,6 +79,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """As the worker names it, or else its agent."""
     switch: Name = ""
     """From the scheduler. It stands in for a rack that nobody has named."""
+    follows: bool = False
+    """Whether the worker is in a loop over `follow`."""
 
 
 class UploadGrant(msgspec.Struct, frozen=True):
@@ -209,6 +213,8 @@ class HostStatus(Message):
     has_archive: bool = False
     awaits_archive: bool = False
     """A worker is closing, so the latest commit should be archived now."""
+    cursors: dict[Natural, Cursor] = {}
+    """Those of `restores` that ask for a follower's next step."""
 
     def __post_init__(self) -> None:
         outcomes = [*self.refusals, *(save.failure.outcome for save in self.saves if save.failure)]
@@ -367,6 +373,8 @@ class LaunchView(msgspec.Struct):
     held_back: str = ""
     """A sentence that names the hosts which hold the launch's snapshots back, if any do."""
     archive: ArchiveView | None = None
+    awaited: Cursor | None = None
+    """A follower with this cursor need not ask yet."""
 
 
 class Watched(Message):
@@ -517,6 +525,22 @@ class AwaitEnd(Message):
     hold_seconds: Seconds
 
 
+class KeepStep(Message):
+    """A launch's own `shardline keep`. Answered by `Done`."""
+
+    launch: LaunchId
+    step: Step
+    id: Natural
+    """A random number, the same in all tries."""
+
+
+class StartFrom(Message):
+    """Keep that step until the launch's run has a commit. Answered by `Done`."""
+
+    launch: LaunchId
+    parent: Parent
+
+
 class ListSteps(Message):
     run: str
 
@@ -586,6 +610,7 @@ class Described(Message):
     codes: dict[str, int]
     """How many segments there are of each, such as "4+2"."""
     timeline: bytes
+    parent: Parent | None = None
 
 
 class NodeHeartbeat(Message):
@@ -685,6 +710,10 @@ class CheckpointInfo(msgspec.Struct, omit_defaults=True):
     """Why retention keeps it, or None if only `keep_last` does. With an empty list, a job's next commit retires it."""
     committed_at: float = 0
     """In seconds since 1970, by the leader's clock. It is 0 for a checkpoint that is older than this field."""
+    parent: Parent | None = None
+    """What its run has started from."""
+    branches: list[str] = []
+    """The runs that start from it, and have no commit of their own yet."""
 
 
 class Checkpoints(Message):

@@ -49,6 +49,9 @@ class CheckpointManager(stock.CheckpointManager):
         store: str = ""
         """A folder, s3://bucket/prefix or shardline://host:port,... The default is $SHARDLINE_STORE."""
 
+        start_from: tuple[str, int] | None = None
+        """Another run of the store and a step, from which the job resumes while its own run has no checkpoint."""
+
         # With snapshots a failure costs a step or two, and not all the steps since the last save. They are off because
         # each host then needs memory for six times its share. Turn them on if it has that, and its agent is a service.
         # The gain was measured only without torchtitan, where 2.2 times fewer seconds a day were lost than with DCP
@@ -88,9 +91,8 @@ class CheckpointManager(stock.CheckpointManager):
             refuse_unloadable_states(self.states[DATALOADER])
         make_position_exact(self.states[DATALOADER])
         keep_last = config.keep_latest_k or _KEEP_ALL
-        self._checkpointer = Checkpointer(
-            store, config.run, read_only=config.load_only, keep_last=keep_last, **config.options
-        )
+        options: dict[str, Any] = {"start_from": config.start_from, **config.options}
+        self._checkpointer = Checkpointer(store, config.run, read_only=config.load_only, keep_last=keep_last, **options)
         logger.info(
             f"Shardline replaces that folder with run {config.run!r} at {store}. Saves go on in the background, "
             "whatever checkpoint.async_mode says, and one that comes while another is in flight is skipped."

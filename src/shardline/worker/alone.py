@@ -61,6 +61,11 @@ class LoneClient(AgentClient):
             self._choice_of_rank_0(_FAILED)  # the others wait for this
             raise
         agreed = self._choice_of_rank_0(_choice_in(pin))
+        if agreed is None and ask.cursor:
+            raise InvalidInputError(
+                "The store is read-only or full, so these ranks cannot agree there on the steps that they follow. "
+                "Override `choice_of_rank_0`, or let them write to the run."
+            )
         if agreed is None and ask.step is None:
             raise InvalidInputError(
                 "The store is read-only or full, so these ranks cannot agree there on its latest step. Pass the same "
@@ -78,7 +83,7 @@ class LoneClient(AgentClient):
             return Pin(pin.number, ask.step, None)
         if agreed != _FAILED:
             self.locked(self.protocol.end_description)
-            again = msgspec.structs.replace(ask, number=self.protocol.begin_restore(), step=agreed[0])
+            again = msgspec.structs.replace(ask, number=self.protocol.begin_restore(), step=agreed[0], cursor=None)
             if _choice_in(pin := self._resolve(again, timeout)) == agreed:
                 return pin
         why = "has failed to choose one" if agreed == _FAILED else f"has chosen step {agreed[0]}, which has gone since"

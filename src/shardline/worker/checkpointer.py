@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import numbers
 import os
 import secrets
 import socket
@@ -9,12 +10,13 @@ import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from typing import NamedTuple, Self, Unpack
+from typing import NamedTuple, Self, TypeVar, Unpack, cast
 
 from shardline.errors import (
     AuthenticationError,
     InvalidInputError,
     LaunchError,
+    NotFoundError,
     NotSavedError,
     ShardlineError,
     StagingError,
@@ -35,6 +37,7 @@ from shardline.worker.agent_client import AgentClient
 from shardline.worker.alone import LoneClient
 from shardline.worker.archiving import await_archive, check_archive, settings_of
 from shardline.worker.arguments import INT64, check_if_named, check_integer, check_seconds
+from shardline.worker.branching import Start
 from shardline.worker.choosing import Asked, Chooser, until_it_stands
 from shardline.worker.continuity import InvalidSaveError
 from shardline.worker.copy_thread import CopyThread
@@ -49,6 +52,8 @@ from shardline.worker.staging import Stager
 from shardline.worker.state import State
 from shardline.worker.template import restore_state
 from shardline.worker.tries import settle_other_saves
+
+T = TypeVar("T")
 
 log = logging.getLogger("shardline")
 
@@ -88,6 +93,8 @@ class Checkpointer:
         `SHARDLINE_RACK`, of the worker or else of its agent, and then the switch in `SLURM_TOPOLOGY_ADDR`.
     read_only: the launch may only restore, and does not disturb a job that is saving the run.
     overwrite: lets the first save do something other than continue the run, such as begin it again.
+    start_from: another run of the store and one of its steps. While this run has no checkpoint, `restore` reads that
+        one, and the store keeps it.
     keep_last: how many of the newest checkpoints retention keeps. A new run keeps 3.
     keep_every: also keep the steps that are multiples of this, until an operator releases them.
     keep_hourly, keep_daily: also keep the last checkpoint of each of that many hours or days. These two and
@@ -119,6 +126,7 @@ class Checkpointer:
         # checkpoints. Turn it on for the one start that means to. Its gain was not measured. See
         # journal/continuing-a-run.md.
         overwrite: bool = False,
+        start_from: tuple[str, int] | None = None,
         keep_last: int | None = None,
         # These three keep older steps to go back to. They are off in a new run because each such step takes a
         # checkpoint's room. Turn them on for milestones, or if damage to a model may show late. Their gain was not
@@ -171,9 +179,10 @@ class Checkpointer:
         self.last_restore: RestoreReport | None = None
         """The step of the last restore that returned, and the names that it passed over."""
         self._open_reader = partial(
-            Checkpointer, store, run, rank=rank, world_size=world_size, host=host, read_only=True, timeout=timeout
+            Checkpointer, store, rank=rank, world_size=world_size, host=host, read_only=True, timeout=timeout
         )
         self._readers_opened = 0
+        self._start = None if start_from is None else Start(start_from, run, launch, self._open_reader)
         self._ending: _Ending | None = None
         """Set once `close` has stopped waiting. Until then a signal handler may still save."""
         self._has_closed = False
@@ -192,6 +201,8 @@ class Checkpointer:
                 self._join()
             if self._archive:
                 check_archive(self._link, self._archive, timeout)
+            if self._start and not read_only:
+                self._start.claim(self._link, timeout)
         except BaseException:
             self.close()
             raise
@@ -270,12 +281,19 @@ class Checkpointer:
         in flight.
         """
         self._require_open()
+        description = None if self._means_the_parent(step) else self._describe(step)
+        if description or not self._start:
+            return description
+        with self._start.reader() as reader:
+            return reader.describe(self._start.parent.step)
+
+    def _describe(self, step: Asked) -> Description | None:
         self._chooser.forget_description()
         if self._protocol.has_taken_snapshots:
             # This launch's own pin would count as a rollback of its snapshots, so a read-only launch looks.
             self._readers_opened += 1
             with contextlib.ExitStack() as stack:
-                reader = self._open_reader(launch=f"{describer_of(self.epoch)}{self._readers_opened}")
+                reader = self._open_reader(self.run, launch=f"{describer_of(self.epoch)}{self._readers_opened}")
                 stack.callback(reader.close)
                 if description := reader.describe(step):
                     self._chooser.remember(reader._chooser, stack.pop_all().close)
@@ -308,6 +326,26 @@ class Checkpointer:
         restored = self.restore_with(lambda pinned: restore_state(pinned, state, options), step, rewind=rewind)
         self.prepare_adapted(state)
         return restored
+
+    def follow(self, state: State, every: int = 1, **options: Unpack[RestoreOptions]) -> Iterator[int]:
+        """Restore the latest commit and then each later one whose step is a multiple of `every`, and yield the steps.
+
+        All ranks iterate, and all get the same steps. The loop waits for the next commit for as long as the store
+        answers, so end it with `break`. Until then, retention spares the step that it is at and the next 16. It logs a
+        warning if it has to skip any. After a rewind, it goes on with the steps that are committed anew.
+        """
+        check_restore_options(**options)
+        return cast(Iterator[int], self.follow_with(partial(self.restore, state, **options), every))
+
+    def keep(self, step: int) -> None:
+        """Exempt a committed step from retention, until `shardline keep --undo`. One rank's call is enough.
+
+        It first waits for this rank's save in flight. A read-only launch may call it too, as for the best step so far.
+        """
+        self._require_open()
+        ask = partial(api.AskToKeep, step=check_integer("step", step, INT64))
+        self._saver.wait_within_deadline(snapshots=False)
+        self._link.ask_for(ask, Done, self._timeout)
 
     def wait(self, timeout: float | None = None) -> Outcome | None:
         """Return when no save is in flight, with the outcome of the last one that was not skipped.
@@ -390,13 +428,32 @@ class Checkpointer:
                 until_it_stands(pinned, read) if may_fall_back else read(pinned)
         return pinned.step if pinned else None
 
+    def follow_with(self, restore: Callable[[], T], every: int = 1) -> Iterator[T]:
+        """Do as `follow` does with any call that makes one restore of the latest step, and yield what that returns."""
+        self._require_open()
+        return self._chooser.follow(restore, check_integer("every", every, range(1, INT64.stop)))
+
     @contextlib.contextmanager
     def _pin(self, step: Asked, rewind: bool, is_early: bool) -> Iterator[Pinned | None]:
         self._require_open()
-        check = partial(self._before_choosing, step, rewind)
-        with self._chooser.pin(step, rewind, is_early, check, self._begin_preparing) as pinned:
+        own = None if not rewind and self._means_the_parent(step) else step
+        check = partial(self._before_choosing, own, rewind)
+        with contextlib.ExitStack() as stack:
+            pinned = stack.enter_context(self._chooser.pin(own, rewind, is_early, check, self._begin_preparing))
+            if pinned and own is not step:
+                raise NotFoundError(f"Run {self.run!r} has just made its first commit, and so has no step {step}.")
+            if self._start and not (pinned or self._chooser.cursor):
+                theirs, step = stack.enter_context(self._start.reader())._chooser, self._start.parent.step
+                pinned = stack.enter_context(theirs.pin(step, False, False, lambda: None, self._begin_preparing))
             yield pinned
             self.last_restore = pinned.report if pinned else None
+
+    def _means_the_parent(self, step: Asked) -> bool:
+        """A branch that names the step it starts from means its parent's, while it has no checkpoint of its own."""
+        is_start = self._start and isinstance(step, numbers.Integral) and step == self._start.parent.step
+        if not is_start or self._chooser.is_described(step):
+            return False
+        return self._chooser.has_described_nothing or not self._describe(None)
 
     def prepare_adapted(self, state: State) -> None:
         """Do what `prepare` does for a state that is adapted already, but only warn if the host lacks the memory."""

@@ -5,11 +5,14 @@
 
 import contextlib
 import logging
+import os
+import sys
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Literal, NamedTuple, TypeVar
 
-from shardline.errors import NotFoundError
+from shardline.errors import InvalidInputError, NotFoundError, PinExpiredError
+from shardline.format.following import Cursor
 from shardline.format.records import Pin, Want
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
@@ -39,6 +42,8 @@ class Chooser:
     def __init__(self, run: str, link: AgentClient, timeout: float) -> None:
         self._run, self._link, self._timeout = run, link, timeout
         self._described: _Described | None = None
+        self.cursor: Cursor | None = None
+        """It is set during a restore that `follow` makes."""
 
     def describe(self, step: Asked, check: Callable[[], None]) -> Description | None:
         try:
@@ -50,6 +55,33 @@ class Chooser:
         pin = pinned.pin if pinned else pin
         self._described = _Described(pinned.step if pinned else None, pin, is_held=pin.held is not None)
         return description
+
+    def follow(self, restore: Callable[[], T], every: int) -> Iterator[T]:
+        """Have each call of `restore` read the follower's next step, and yield what it returns."""
+        if self._link.protocol.member.follows:
+            raise InvalidInputError("This Checkpointer is following its run already. End that loop first.")
+        cursor, pid = Cursor(every), os.getpid()
+        self._link.locked(partial(self._link.protocol.set_follows, True))
+        try:
+            while True:
+                self.forget_description()
+                self.cursor = before = cursor
+                try:
+                    result = restore()
+                except PinExpiredError as error:
+                    if self._link.protocol.member.world_size > 1 or self.cursor == before:  # the others may have it
+                        raise
+                    log.warning("This follower has to skip step %s of run %r. %s", self.cursor.step, self._run, error)
+                    continue
+                finally:
+                    cursor, self.cursor = self.cursor, None
+                if cursor != before.waiting():
+                    yield result
+                elif before.commit is None:
+                    log.warning("Run %r has no checkpoint yet, so this follower waits for its first.", self._run)
+        finally:
+            if os.getpid() == pid and not sys.is_finalizing():
+                self._link.locked(partial(self._link.protocol.set_follows, False))
 
     def remember(self, other: "Chooser", release: Callable[[], None]) -> None:
         """Have the next restore ask for what another launch has described, and then release that."""
@@ -66,6 +98,10 @@ class Chooser:
     def is_described(self, step: Asked) -> bool:
         """Whether a restore of this step reads what the last `describe` has found."""
         return self._described is not None and step in (None, "held", self._described.step)
+
+    @property
+    def has_described_nothing(self) -> bool:
+        return self._described is not None and self._described.step is None
 
     @contextlib.contextmanager
     def pin(
@@ -91,7 +127,7 @@ class Chooser:
             if pinned:
                 pinned.settle()
             settle_other_saves(self._link, self._timeout)  # another thread may have saved meanwhile
-            restored = pinned.pin if pinned else pin
+            restored = pinned.pin if pinned else None if self.cursor else pin
         finally:
             self._link.locked(partial(self._link.protocol.end_restore, restored))
             if described:
@@ -105,8 +141,10 @@ class Chooser:
         named = None if step is None or isinstance(step, str) else int(step)
         is_early &= step is None and not (rewind or self._link.protocol.member.read_only)
         want: Want = "held" if isinstance(step, str) else "early" if is_early else "commit"
-        resolve = partial(api.Resolve, number=number, step=named, rewind=bool(rewind), want=want)
+        resolve = partial(api.Resolve, number=number, step=named, rewind=bool(rewind), want=want, cursor=self.cursor)
         pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
+        if cursor := self.cursor:
+            self.cursor = cursor.at(pin.checkpoint.number, pin.checkpoint.step) if pin.checkpoint else cursor.waiting()
         if pin.warning:
             log.warning("%s", pin.warning)
         if pin.checkpoint is None and named is not None:

@@ -224,6 +224,10 @@ class WorkerProtocol:
         self._attempts, self._is_restoring = self._attempts.after_restore(), False
         self._send(api.RestoreDone(self.member.restores_done), None)
 
+    def set_follows(self, follows: bool) -> None:
+        self.member.follows = follows
+        self._send(api.Follows(follows), None)
+
     def withdraw(self, flight: Flight, withdrawal: Withdrawal) -> None:
         if flight.withdrawal not in (withdrawal, "restore"):
             flight.withdrawal = withdrawal

@@ -102,6 +102,19 @@ def test_read_only_access_restores_and_cannot_save(folder):
     assert folder.entry("run").term == 1
 
 
+def test_read_only_access_follows_a_run_but_spares_and_keeps_nothing(folder):
+    with folder.launch("run", 2, keep_last=2) as job, apart(folder, read_only=True) as reader:
+        job.commit(1)
+        assert reader("join(read_only=True) or next(steps := ckpt.follow({'w': tensor_of(0)}))") == "1"
+        for step in 2, 3, 4:
+            job.commit(step)
+        assert reader("next(steps), next(steps)") == "(3, 4)"
+        assert reader("ckpt.keep(4)").startswith("AuthenticationError Step 4 is not kept")
+        job.commit(5)
+        assert reader("next(steps)") == "5"
+    assert folder.steps("run") == [4, 5]
+
+
 def test_ranks_with_read_only_access_get_no_two_saves_of_one_step(folder):
     with folder.launch("run", 2) as job, apart(folder, read_only=True) as reader:
         job.commit(1)

@@ -26,6 +26,9 @@ def save(store):
     with Checkpointer(store, "run") as ckpt:
         ckpt.commit(1, state_of(1, 0) | {"own": PerRank(dist.get_rank())})
     dcp.async_save(state_of(2, 0), storage_writer=StorageWriter(store, "run", 2)).result()
+    with Checkpointer(store, "branch", start_from=("run", 1)) as ckpt:
+        assert ckpt.restore(state := state_of(0, 1) | {"own": PerRank(None)}) == 1
+    assert torch.equal(state["w"].full_tensor(), random_tensor(1, (12, 30))) and state["own"].value == dist.get_rank()
 
 
 def load(store):
@@ -33,6 +36,8 @@ def load(store):
     assert torch.equal(latest["w"].full_tensor(), random_tensor(2, (12, 30)))
     with Checkpointer(store, "run", read_only=True) as ckpt:
         assert ckpt.restore(state_of(0, 1)) == 2
+        assert next(ckpt.follow(followed := state_of(0, 1))) == 2
+        assert torch.equal(followed["w"].full_tensor(), random_tensor(2, (12, 30)))
         first = state_of(0, 1) | {"own": PerRank(None, merge=tuple)}
         assert ckpt.restore(first, 1) == 1
     assert torch.equal(first["w"].full_tensor(), random_tensor(1, (12, 30)))

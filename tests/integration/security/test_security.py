@@ -47,7 +47,7 @@ FOR_JOBS = {
     "coordinator": {
         "HostStatus", "Watch", "GetUploadAssignment", "Demand", "GetPages", "Locate", "ListSteps", "Find",
         "ListCheckpoints", "WhichStore", "PutTrace", "GetTrace", "Describe", "GetManifestHeader", "GetListings",
-        "Heartbeat", "Relay", "Progress", "AwaitRescue", "ListHeld",
+        "Heartbeat", "Relay", "Progress", "AwaitRescue", "ListHeld", "KeepStep", "StartFrom",
         # A job with an archive copies its own checkpoints.
         "GetHistory", "LocateManifest", "OpenCopy", "CommitCopy", "NoteCopy",
         "BeginRound", "FollowRound", "ReportArchive", "TakeShare",

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from shardline.coordinator import branches
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave, StateOnLeader
@@ -27,6 +28,7 @@ async def commit(
     _require_assigned(plan, reports)
     found = [(report.samples, report.deviations) for report in reports]
     warnings = await compare_copies(plan, found, save.barrier.has_latecomers)
+    await branches.release_ended(context.records, run)
 
     # The hosts' data is durable, so the manifest may now point to it.
     segments = [segment for report in reports for segment in report.segments]

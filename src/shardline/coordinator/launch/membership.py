@@ -258,6 +258,10 @@ class Membership:
         are_done = all(self._is_gone(each) or each.is_closing or each.restores_done > number for each in everyone)
         return len(everyone) == launch.world_size and are_done
 
+    def have_stopped_following(self, launch: Launch) -> bool:
+        everyone = self.members.values()
+        return len(everyone) == launch.world_size and all(self._is_gone(each) or not each.follows for each in everyone)
+
     def _is_gone(self, member: LaunchMember) -> bool:
         if member.has_hung_up:
             return (self._last_look or 0) - self._hung_up_at[member.rank] > _HUNG_UP_SECONDS

@@ -15,6 +15,7 @@ from shardline.coordinator.launch.rescue import Launches
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError, UnavailableError
+from shardline.format.following import Cursor
 from shardline.format.records import Held, Launch, Pin, Run, Want
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_ranks
@@ -30,6 +31,7 @@ class _Asked(NamedTuple):
     """None asks for the latest."""
     rewinds: bool
     want: Want
+    cursor: Cursor | None = None
 
 
 class Restores:
@@ -55,6 +57,8 @@ class Restores:
     def hear(self, host_status: HostStatus) -> None:
         for number, step in host_status.restores.items():
             rewinds, want = number in host_status.rewinds, host_status.wants.get(number, "commit")
+            if cursor := host_status.cursors.get(number):
+                self._asked.setdefault(number, _Asked(None, False, "commit", cursor))
             self._asked.setdefault(number, _Asked(step, rewinds, "commit" if rewinds or step is not None else want))
 
     async def advance(self) -> None:
@@ -96,14 +100,17 @@ class Restores:
         launch, asked, first = self._launch, self._asked[number], self._membership.members.get(0)
         is_known = launch is None or (number < launch.restores and number not in launch.unasked)
         is_late = launch is not None and number < launch.restores and asked.want != "held"
-        if is_known or is_late or asked.rewinds or (first and not first.awaits_rescue):
+        is_next = asked.cursor is not None and asked.cursor.commit is not None
+        if is_known or is_late or is_next or asked.rewinds or (first and not first.awaits_rescue):
             found: Offer | Otherwise = Otherwise.COMMIT
         elif (found := self._look(number, asked.want, asked.step)) is Otherwise.WAIT:
             return False
         token, overwrite = self._ledger.launch.token, self._membership.may_overwrite()
 
         def pin(held: Held | None, warning: str, refusal: str, run: Run) -> None:
-            rules.pin_restore(run, token, number, asked.step, asked.rewinds, overwrite, refusal, asked.want, held)
+            rules.pin_restore(
+                run, token, number, asked.step, asked.rewinds, overwrite, refusal, asked.want, held, asked.cursor
+            )
             rules.warn_restore(run, token, number, warning)
 
         try:

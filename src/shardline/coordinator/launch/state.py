@@ -270,6 +270,8 @@ class LaunchState:
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
                 have_ended = not are_gone and self._membership.restores_done > max(spent)
                 await self.saves.ledger.update(lambda run: rules.release_pins(run, token, spent, have_ended))
+            if launch.follower and (are_gone or self._membership.have_stopped_following(launch)):
+                await self.saves.ledger.update(lambda run: rules.stop_following(run, token))
 
     async def _disown_if_passed_by(self) -> None:
         if self.saves.ledger.record.adopted and is_passed_by(self.saves, self._launches().values()):
@@ -297,7 +299,7 @@ class LaunchState:
         is_saving = any(not each.is_snapshot or each.committing for each in self.saves.ledger.live.values())
         archive = self._view.archive
         is_archiving = archive and archive.archivist and archive.latest not in (0, archive.settled)
-        if is_saving or is_archiving or (launch and (launch.pins or launch.open)):
+        if is_saving or is_archiving or (launch and (launch.pins or launch.open or launch.follower)):
             return False
         is_given_up = self.has_vanished and not self.saves.missing.may_yet_hear_of_a_save(
             self._agents_heard, clock.now()
@@ -323,6 +325,7 @@ class LaunchState:
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,
+            awaited=rules.awaited_by(self._records.run(self._id.run), launch),
             awaits_upload=self._restores.is_waiting,
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,

@@ -52,7 +52,7 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
     run.arrivals = [each for each in run.arrivals if each.step != checkpoint.step]
     if not becomes_latest(run, offer):
         place = sum(each.step < checkpoint.step for each in run.checkpoints[:-1])
-        run.checkpoints.insert(place, msgspec.structs.replace(checkpoint, is_redone=True))
+        run.checkpoints.insert(place, msgspec.structs.replace(checkpoint, is_redone=True, number=0))
         run.abandoned.append(checkpoint.serial)  # or retention would take it for the newest, by its serial
         return
     rules.take_over_for_operator(run)

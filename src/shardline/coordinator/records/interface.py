@@ -30,6 +30,9 @@ class RunRecords(Protocol):
 
     def run(self, name: str) -> Run: ...
 
+    async def of(self, name: str) -> "RunRecords":
+        """Return records that have that run of the same store, and that are at least as new as these."""
+
     async def update(self, name: str, change: Callable[[Run], T], caller_repeats: bool = False) -> T:
         """Apply one of the `rules` to a run, durably. It may be applied to several versions, and only the last counts.
 

@@ -15,6 +15,7 @@ from itertools import groupby
 
 import msgspec
 
+from shardline.format.following import FOLLOWED_MAX
 from shardline.format.records import Checkpoint, Retention, RetentionChange, Run
 
 _HOUR_SECONDS = 3600
@@ -79,6 +80,16 @@ def _rules(run: Run, retention: Retention) -> Iterator[tuple[str, Sequence[Check
     yield "keep_daily", _last_of_periods(history, _DAY_SECONDS, retention.keep_daily)
     yield "keep_every", [each for each in ranked if each.step in kept and each.step in periodic]
     yield "operator", [each for each in ranked if each.step in kept and each.step not in periodic]
+    followed, branched = set(_followed(run)), {each.checkpoint.serial for each in run.branches}
+    yield "follower", [each for each in ranked if each.serial in followed]
+    yield "branch", [each for each in ranked if each.serial in branched]
+
+
+def _followed(run: Run) -> Iterator[int]:
+    """A follower's present step stays too, since it may want to `keep` that once it has evaluated it."""
+    for cursor in (launch.follower.cursor for launch in run.launches if launch.follower):
+        yield from (each.serial for each in run.checkpoints if (each.number, each.step) == (cursor.commit, cursor.step))
+        yield from (each.serial for each in run.unread(cursor)[:FOLLOWED_MAX])
 
 
 def _last_of_periods(history: Sequence[Checkpoint], seconds: int, count: int) -> list[Checkpoint]:

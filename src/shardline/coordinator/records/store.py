@@ -59,6 +59,9 @@ class Records:
     def run(self, name: str) -> Run:
         return self.runs.get(name) or Run(name, next_serial=self.store.first_serial)
 
+    async def of(self, name: str) -> "Records":
+        return self
+
     def share_of_bound(self, name: str) -> float:
         """From 1 on, the run's record takes no more checkpoints."""
         return self._share_of_bound(self.copies[RUN_KEY_PREFIX + name])

@@ -19,14 +19,14 @@ from shardline.coordinator.run.handlers import Request, RunHandlers
 from shardline.coordinator.run.private_log import PrivateLog
 from shardline.coordinator.run.records import LogRecords
 from shardline.coordinator.run.roll_call import watch_guest
-from shardline.errors import ShardlineError, UnavailableError
+from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
 from shardline.format.records import RUN_KEY_PREFIX
 from shardline.format.run_log import Entry
 from shardline.format.store import RecordCopy
 from shardline.objects.interface import Objects
 from shardline.objects.opening import make_store, require_conditional_creation
 from shardline.objects.patient import PATIENCE_SECONDS
-from shardline.protocol.coordinator_api import AwaitEnd, Watch
+from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, Watch
 from shardline.protocol.messages import Done, Message
 from shardline.rpc import server
 from shardline.rpc.client import Client
@@ -150,6 +150,8 @@ class RunCoordinator:
     async def handle(self, request: Request) -> Message:
         if self._handlers is None or self.failure:
             raise UnavailableError(str(self._records.failure))
+        if isinstance(request, KeepStep) and isinstance(self._log, PrivateLog):
+            raise AuthenticationError(f"Step {request.step} is not kept: {self._log.objects.address} is read-only.")
         return await self._handlers.serve(request)
 
     def _is_overdue(self) -> bool:

@@ -6,7 +6,7 @@ Each launch has one coordinator at a time. That is the leader, unless the record
 from collections.abc import Callable, Collection
 from functools import partial
 
-from shardline.coordinator import handlers
+from shardline.coordinator import branches, handlers
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.records import retention, rules
 from shardline.coordinator.records.interface import copy_of
@@ -152,7 +152,8 @@ class RunHandlers(handlers.Handlers):
         return tokens | super()._write_off(run)
 
     async def _describe_all(self) -> list[api.CheckpointInfo]:
-        describe, reasons = partial(describe_checkpoint, run := self._records.entry.run), retention.reasons(run)
+        run = await branches.without_ended(self._records, self._records.entry.run)
+        describe, reasons = partial(describe_checkpoint, run), retention.reasons(run)
         return [describe(each, None, reasons[each.serial]) for each in run.checkpoints]
 
     async def _require_lost(self, run: str, checkpoint: Checkpoint) -> None:

@@ -57,6 +57,7 @@ class LogRecords:
         self._lock = asyncio.Lock()
         self._waiting_since = math.inf
         self._look_with_others = SharedCheck(self._look, background)
+        self._background = background
 
     @property
     def runs(self) -> Mapping[str, Run]:
@@ -80,6 +81,10 @@ class LogRecords:
         if name != self._log.run:
             raise InvalidInputError(f"This coordinator serves only run {self._log.run!r}.")
         return self.entry.run
+
+    async def of(self, name: str) -> "LogRecords":
+        run_log = RunLog(self._log.objects, name)
+        return _Visitor(run_log, await run_log.newest(), self.id, self._background)
 
     def serves(self, token: str) -> bool:
         return self.entry.coordinator_of(token) == self.id
@@ -198,3 +203,11 @@ class LogRecords:
     def _require_going_on(self) -> None:
         if self.ended.is_set():
             raise UnavailableError(str(self.failure)) from self.failure
+
+
+class _Visitor(LogRecords):
+    """Another run's records, for one request. Nobody takes its place, so its caller gets the storage's own error."""
+
+    def _require_going_on(self) -> None:
+        if self.ended.is_set():
+            raise self.failure

@@ -47,6 +47,7 @@ def release_all_pins(run: Run, tokens: Collection[str]) -> None:
     for launch in run.launches:
         if launch.token in tokens:
             rules.release_pins(run, launch.token, [pin.number for pin in launch.pins])
+            rules.stop_following(run, launch.token)
 
 
 async def watch_guest(records: LogRecords, guest: int, pin_seconds: float) -> None:

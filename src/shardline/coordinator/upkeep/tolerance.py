@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from typing import NamedTuple
 
+from shardline.coordinator import branches
 from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState, count_domains
 from shardline.coordinator.nodes.manifests import MappedManifests
@@ -54,13 +55,13 @@ class Tolerances:
         began = clock.now()
         await self._registry.refresh()
         while True:
-            runs = sorted(self._records.runs.items())
-            kept = [(run, each) for _, run in runs for each in run.checkpoints]
+            runs = [await branches.without_ended(self._records, run) for _, run in sorted(self._records.runs.items())]
+            kept = [(run, each) for run in runs for each in run.checkpoints]
             saves = [SaveId(run.name, each.serial) for run, each in kept]
             counts = await self._count_all(saves[::-1], began + _ANSWER_SECONDS)
             is_retiring = any(self._registry.is_dead(save) for save in saves if save not in counts)
             if not is_retiring or clock.now() - began > CONTROL_SECONDS:
-                reasons = {name: retention.reasons(run) for name, run in runs}
+                reasons = {run.name: retention.reasons(run) for run in runs}
                 return [
                     describe_checkpoint(run, each, counts.get(save), reasons[run.name][each.serial])
                     for (run, each), save in zip(kept, saves, strict=True)

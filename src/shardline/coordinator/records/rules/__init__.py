@@ -10,6 +10,15 @@ when it opens a save or rewinds. Its first save must continue the run (`require_
 restored a snapshot from memory, it then adopts that one, which can still commit until a newer commit or a rewind.
 """
 
+from shardline.coordinator.records.rules.branching import (
+    add_branch,
+    begin_branch,
+    drop_branches,
+    has_parent,
+    is_needed,
+    set_parent,
+)
+from shardline.coordinator.records.rules.following import awaited_by, stop_following
 from shardline.coordinator.records.rules.keeping import is_protected, set_kept
 from shardline.coordinator.records.rules.launches import (
     begin_launch,
@@ -66,18 +75,24 @@ __all__ = [
     "NotContinuingError",
     "abort_save",
     "accept",
+    "add_branch",
     "add_checkpoint",
     "adoptable_snapshots",
+    "awaited_by",
+    "begin_branch",
     "begin_launch",
     "commit_save",
     "complete_launch",
     "described_snapshot",
     "disown",
+    "drop_branches",
     "find_held",
     "find_launch",
     "find_step",
     "has_left_unsaved",
+    "has_parent",
     "history_of",
+    "is_needed",
     "is_protected",
     "is_removed",
     "is_void",
@@ -103,7 +118,9 @@ __all__ = [
     "seniority",
     "set_ended",
     "set_kept",
+    "set_parent",
     "settle_pin",
+    "stop_following",
     "successors",
     "take_over_for_operator",
     "warn_restore",

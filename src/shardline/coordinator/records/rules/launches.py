@@ -47,7 +47,7 @@ def begin_launch(run: Run, token: str, world_size: int, read_only: bool, active:
         return
     # A launch is remembered while anyone may yet ask what became of its saves or restores.
     needed = {run.writer_epoch, *(checkpoint.epoch for checkpoint in run.checkpoints)}
-    needed.update(old.epoch for old in run.launches if old.adopted)
+    needed.update(old.epoch for old in run.launches if old.adopted or old.follower)
     # A silent launch may only be cut off. A writer's `has_ended` does not rule that out, as a reader's does.
     silent = [old for old in run.launches if old.roster is not None and old.token not in active]
     needed.update([old.epoch for old in silent if old.read_only and not old.has_ended][-_LAUNCHES_KEPT:])

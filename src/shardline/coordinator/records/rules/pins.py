@@ -5,9 +5,12 @@ from itertools import pairwise
 
 import msgspec
 
+from shardline.coordinator.records.rules.branching import find_branched
+from shardline.coordinator.records.rules.following import follow
 from shardline.coordinator.records.rules.launches import find_launch, job_of, may_have_staged_work, seniority
 from shardline.coordinator.records.rules.rewinds import is_stale, rewind_launch
 from shardline.coordinator.records.rules.steps import find_step
+from shardline.format.following import Cursor
 from shardline.format.records import (
     Checkpoint,
     Held,
@@ -34,6 +37,7 @@ def pin_restore(
     store_refusal: str = "",
     want: Want = "commit",
     held: Held | None = None,
+    cursor: Cursor | None = None,
 ) -> None:
     """Choose and pin the checkpoint for a launch's n-th restore. This happens once, even if the pin has since gone.
 
@@ -43,8 +47,12 @@ def pin_restore(
     if launch is None or (number < launch.restores and number not in launch.unasked):
         return
     checkpoint = find_step(run, step) or (None if rewinds else _find_described(run, launch, step))
+    checkpoint, warning = (None if rewinds else find_branched(run, launch, step)) or checkpoint, ""
+    if cursor:
+        checkpoint, warning = follow(run, launch, cursor)
     refusal = store_refusal or (rewind_launch(run, launch, number, step, overwrite) if rewinds else "")
     pin = Pin(number, step, None, rewinds, refusal, is_refused_by_store=bool(store_refusal), want=want)
+    pin = msgspec.structs.replace(pin, cursor=cursor, warning=warning)
     _add_pin(run, launch, _answered(run, launch, pin, checkpoint, held))
     unasked = [*launch.unasked, *range(launch.restores, number)[-_UNASKED_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_UNASKED_MAX:]

@@ -9,6 +9,7 @@ from shardline.coordinator.records.rules.rewinds import make_latest, set_abandon
 from shardline.coordinator.records.rules.steps import readable
 from shardline.errors import RefusedError
 from shardline.format.records import (
+    Branch,
     Checkpoint,
     Retention,
     Run,
@@ -33,10 +34,13 @@ def remove_checkpoints(
             )
         if checkpoint.serial in readers:
             raise RefusedError(f"{what} is being read by launch {readers[checkpoint.serial]!r}.")
+        if not gives_up:
+            _require_no_branch(run, [each for each in run.branches if each.checkpoint.serial == checkpoint.serial])
         if checkpoint.step in run.kept_steps and not gives_up:
             raise RefusedError(f"{what} is kept. Release it with `shardline keep --undo` first.")
     if doomed and doomed[-1] is run.checkpoints[-1]:
         _give_up_latest(run, [each for each in run.checkpoints if each.serial not in serials], vanished)
+    run.branches = [each for each in run.branches if each.checkpoint not in doomed]
     rest = _without(run, serials)
     run.checkpoints, run.kept_steps, run.periodic_steps = rest.checkpoints, rest.kept_steps, rest.periodic_steps
 
@@ -50,27 +54,36 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
     if unseen := [each.step for each in run.checkpoints if each.serial not in serials]:
         raise RefusedError(f"Run {run.name!r} is being written: it has just committed step {unseen[-1]}.")
     if run.checkpoints:  # otherwise the request is a repeat, and a new run may be starting
+        _require_no_branch(run, run.branches)
         remove_checkpoints(run, serials, gives_up=True, vanished=vanished)
         if readable(run):
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
         run.retention, run.earlier_retentions, run.rewinds = Retention(), [], {}
-        run.arrivals = []
+        run.arrivals, run.branch_id, run.parent = [], 0, None
         set_abandoned(run, [])
     elif not serials and may_have_left_work(run, vanished):
         _give_up_latest(run, [], vanished)
-        run.retention, run.arrivals = Retention(), []
+        run.retention, run.arrivals, run.branch_id = Retention(), [], 0
 
 
 def may_have_left_work(run: Run, vanished: Collection[str]) -> bool:
-    """Whether a dead job may have left a snapshot in its hosts, or anybody half an upload or copy."""
+    """Whether a dead job may have left a snapshot in its hosts, or anybody half an upload, a copy or a branch."""
     dead = (each for each in run.launches if each.token in vanished and not is_void(run, each))
-    return bool(run.arrivals) or any(each.takes_snapshots or each.open for each in dead)
+    return bool(run.arrivals or run.branch_id) or any(each.takes_snapshots or each.open for each in dead)
 
 
 def is_removed(run: Run) -> bool:
     """Whether an operator has removed the run's last checkpoint, and no job has begun to save in it since."""
     is_taken_over = run.writer_epoch > 0 and all(each.epoch != run.writer_epoch for each in run.launches)
     return is_taken_over and not run.checkpoints
+
+
+def _require_no_branch(run: Run, branches: list[Branch]) -> None:
+    for branch in branches:
+        raise RefusedError(
+            f"Nothing was removed: run {branch.run!r} starts from step {branch.checkpoint.step} of run {run.name!r}, "
+            "and has no commit of its own yet. Let it commit, or remove it with `shardline rm --all`."
+        )
 
 
 def _without(run: Run, serials: Collection[int]) -> Run:

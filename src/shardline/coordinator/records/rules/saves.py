@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from shardline.coordinator.records import retention
+from shardline.coordinator.records.rules.following import count_commit
 from shardline.coordinator.records.rules.keeping import is_protected, keep_if_periodic
 from shardline.coordinator.records.rules.launches import (
     disown,
@@ -134,6 +135,8 @@ def commit_save(
         raise LaunchError("The save was aborted before it could commit.")
     require_not_undone(launch, launch.open.attempt)
     require_replaceable(run, step := checkpoint.step, intent)
+    if not run.checkpoints:
+        run.parent = launch.parent or next((each.parent for each in run.launches if each.epoch == launch.job), None)
     warnings += add_checkpoint(run, checkpoint, intent)
     checkpoint = run.checkpoints[-1]
     point = ResumePoint(step, checkpoint.serial, job_of(launch))
@@ -160,6 +163,8 @@ def add_checkpoint(run: Run, checkpoint: Checkpoint, intent: Intent) -> tuple[st
         run.highest_step = step
     else:
         checkpoint = msgspec.structs.replace(checkpoint, is_redone=True)
+    count_commit(run, step)
+    checkpoint = msgspec.structs.replace(checkpoint, number=run.commits)
     note_turn(run, Turn(checkpoint.serial))
     run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
     # A job that goes on in an archive parts from the run that was archived there, which must not replace its steps.

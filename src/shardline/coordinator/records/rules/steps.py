@@ -14,6 +14,8 @@ def find_step(run: Run, step: int | None) -> Checkpoint | None:
 def require_step(run: Run, step: int | None) -> Checkpoint:
     if checkpoint := find_step(run, step):
         return checkpoint
+    if run.branch_id and not run.checkpoints and (parents := [each.parent for each in run.launches if each.parent]):
+        raise NotFoundError(f"Run {run.name!r} has no checkpoint of its own yet. It starts from {parents[-1]}.")
     if not run.checkpoints:
         raise NotFoundError(f"Run {run.name!r} has no checkpoint. `shardline ls` lists those that have.")
     raise NotFoundError(f"Run {run.name!r} has no step {step}; its latest is {run.checkpoints[-1].step}.")
@@ -27,8 +29,9 @@ def history_of(run: Run) -> int:
 
 
 def readable(run: Run) -> dict[int, Checkpoint]:
-    """The checkpoints that may be read, by serial. A pinned one stays readable after retention has retired it."""
-    pinned = (pin.checkpoint for launch in run.launches for pin in launch.pins if pin.checkpoint)
+    """The checkpoints that may be read, by serial. One that is pinned, or has a branch, may be listed no longer."""
+    pinned = [pin.checkpoint for launch in run.launches for pin in launch.pins if pin.checkpoint]
+    pinned += [each.checkpoint for each in run.branches]
     return {checkpoint.serial: checkpoint for checkpoint in (*run.checkpoints, *pinned)}
 
 

@@ -1,0 +1,67 @@
+"""Which commit a follower reads next, and which it has missed.
+
+Its workers pass their `Cursor` with each restore, so the order of its steps depends on no note in the record. The note
+only tells retention what to spare, and counts the commits that were due to it.
+"""
+
+from shardline.format.following import FOLLOWED_MAX, Cursor, Follower
+from shardline.format.records import Checkpoint, Launch, Run
+
+
+def follow(run: Run, launch: Launch, cursor: Cursor) -> tuple[Checkpoint | None, str]:
+    """Move the launch on to its next checkpoint, if there is one yet. Return that, and a warning of any it skips."""
+    if cursor.commit is None:
+        found, warning = run.checkpoints[-1:], ""
+    else:
+        found, warning = run.unread(cursor)[:1], _describe_missed(run, cursor, launch.follower)
+    cursor = cursor.at(found[0].number, found[0].step) if found else cursor.waiting()
+    launch.follower = Follower(cursor, len(run.unread(cursor)), run.commits)
+    return next(iter(found), None), warning
+
+
+def count_commit(run: Run, step: int) -> None:
+    run.commits += 1
+    for follower in (each.follower for each in run.launches if each.follower):
+        follower.due, follower.counted = follower.due + follower.cursor.wants(step), run.commits
+
+
+def awaited_by(run: Run, launch: Launch) -> Cursor | None:
+    """The launch's cursor, if a restore with it would bring neither a step nor a warning."""
+    follower = launch.follower
+    has_news = follower and (run.unread(follower.cursor) or _describe_missed(run, follower.cursor, follower))
+    return follower.cursor if follower and not has_news else None
+
+
+def stop_following(run: Run, token: str) -> None:
+    for launch in run.launches:
+        if launch.token == token:
+            launch.follower = None
+
+
+def _describe_missed(run: Run, cursor: Cursor, follower: Follower | None) -> str:
+    if follower is None or follower.cursor != cursor:
+        follower = Follower(cursor, 0, cursor.commit or 0)
+    unread, where = (
+        run.unread(cursor),
+        f"of run {run.name!r}" + f" after step {cursor.step}" * (cursor.step is not None),
+    )
+    if (missed := follower.due - sum(each.number <= follower.counted for each in unread)) > 0:
+        return (
+            f"This follower has to skip {missed} of the steps {where}. They were retired, replaced, removed or rewound "
+            f"before it came to them. Retention spares only the next {FOLLOWED_MAX} that it has yet to read."
+        )
+    uncounted = [
+        each for each in run.checkpoints if each.number > follower.counted and each.serial not in run.abandoned
+    ]
+    if len(uncounted) < run.commits - follower.counted and not _are_all_multiples_there(run, cursor, unread):
+        return (
+            f"This follower may have to skip steps {where}, since later commits have gone. Retention spares none for "
+            "a follower that has long been silent, or that may not write to its folder or bucket."
+        )
+    return ""
+
+
+def _are_all_multiples_there(run: Run, cursor: Cursor, unread: list[Checkpoint]) -> bool:
+    if not run.checkpoints or (latest := run.checkpoints[-1].step) <= (last := cursor.step or 0):
+        return False
+    return sum(each.step > last for each in unread) == latest // cursor.every - last // cursor.every

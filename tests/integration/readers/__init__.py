@@ -1,0 +1,1 @@
+"""Evaluators and branches, on each kind of store."""

@@ -1,0 +1,86 @@
+"""`follow` and `keep`."""
+
+import numpy as np
+import pytest
+from harness import PATIENCE, eventually, in_background, split, tensor_of
+
+from shardline import Admin, InvalidInputError, LaunchError, NotFoundError
+
+
+class Followers:
+    def __init__(self, job, **options):
+        self._job = job
+        self._shards = [split(tensor_of(0), rank, job.size, axis=1) for rank in range(job.size)]
+        self.loops = [ckpt.follow({"w": self._shards[ckpt.rank]}, **options) for ckpt in job.ranks]
+
+    def next(self):
+        (step,) = set(self._job.each(lambda ckpt: next(self.loops[ckpt.rank])))
+        assert np.array_equal(np.hstack([each.data for each in self._shards]), tensor_of(step))
+        return step
+
+
+def test_a_slow_follower_gets_every_step_and_keeps_the_best(store, run, caplog):
+    admin = Admin(store.store)
+    with store.launch(run, 2, keep_last=1) as job, store.launch(run, 3, read_only=True) as readers:
+        first = in_background((followers := Followers(readers, every=2)).next)
+        eventually(lambda: "waits for its first" in caplog.text)
+        for step in range(1, 8):
+            job.commit(step)
+        assert [first.result(PATIENCE), followers.next()] == [2, 4]
+        job.commit(8)
+        readers.each(lambda ckpt: ckpt.keep(4))
+        assert followers.next() == 6 and "skip" not in caplog.text
+        assert [each.reasons for each in admin.checkpoints(run)] == [
+            ["operator"],
+            ["follower"],
+            ["keep_last", "follower"],
+        ]
+
+        followers.loops.clear()
+        eventually(lambda: admin.checkpoints(run)[1].reasons == [])
+        job.begin(9)
+        job.ranks[0].keep(9)
+        job.each(lambda ckpt: ckpt.wait())
+        job.commit(10)
+        assert job.ranks[0].steps() == [4, 9, 10]
+
+
+def test_a_follower_says_what_it_skips_and_goes_on_after_a_rewind(healthy, run, caplog):
+    with healthy.launch(run, 1, keep_last=1) as job, healthy.launch(run, 2, read_only=True) as readers:
+        job.commit(1)
+        followers = Followers(readers)
+        assert followers.next() == 1
+        for step in range(2, 21):
+            job.commit(step)
+        assert job.ranks[0].steps() == [*range(1, 18), 20]
+        assert followers.next() == 2 and caplog.text.count("has to skip 2 of the steps") == 2
+        job.ranks[0].restore({}, 3, rewind=True)
+        job.commit(4)
+        assert [followers.next(), followers.next()] == [3, 4] and "has to skip 15 of the steps" in caplog.text
+
+
+def test_bad_input_is_refused_and_changes_nothing(healthy, run):
+    with healthy.launch(run, 1) as job, healthy.launch(run, 2, read_only=True) as readers:
+        job.commit(1)
+        first, second = readers.ranks
+        for every in 0, -1, 1.5, "2", None:
+            with pytest.raises(InvalidInputError, match="`every` must be an integer"):
+                first.follow({}, every)
+        for step in "held", None, 1.0:
+            with pytest.raises(InvalidInputError, match="`step` must be an integer"):
+                first.keep(step)
+        with pytest.raises(NotFoundError, match="has no step 2"):
+            first.keep(2)
+        loop = first.follow({})
+        assert next(loop) == 1
+        with pytest.raises(InvalidInputError, match="same `every`"):
+            next(second.follow({}, every=2))
+        with pytest.raises(InvalidInputError, match="following its run already"):
+            next(first.follow({}))
+        first.close()
+        with pytest.raises(InvalidInputError, match="is closed"):
+            next(loop)
+        Admin(healthy.store).rewind(run, 1)
+        with pytest.raises(LaunchError, match="is fenced"):
+            job.ranks[0].keep(1)
+    assert [(each.step, each.kept) for each in Admin(healthy.store).checkpoints(run)] == [(1, False)]
