@@ -27,6 +27,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [A run's catalog as numbered records](numbered-records.md)
 - [Hosting the coordinator in the job's agents](hosting-the-coordinator.md)
 - [A run's leader outlasts its storage](outlasting-the-storage.md)
+- [The leader asks the hosts that do not call](asking-late-hosts.md)
 - [Copies and archives](copies-and-archives.md)
 
 ## Bytes on the nodes

@@ -44,7 +44,7 @@ A new leader gave every host 10 s to say what it holds. But a later snapshot wou
 If they have a newer one that lacks the part of the only silent host, that one was never held, or its mirror would be among them. The rule serves the store with servers too.
 
 One wait was too short. A host finds a new leader through the storage, so throttling can make it late, and a restart then gave a held snapshot up after 10 s. A test on an overloaded machine lost one with the very warning that this gives on the simulator.
-A held snapshot that lacks a part now gets 30 s more, which costs time only if a host and its partner are both lost. If no host calls at all, the wait is still 10 s, since that is how every crash looks that takes the agents with it.
+A held snapshot that lacked a part first got 30 s more. [A rule has replaced that timer](asking-late-hosts.md).
 
 Three waits stay, since a promise rests on each. Two hails of 1.5 s must fail before a takeover. With several silent hosts, a newer snapshot that lacks a part may have been held, so they get their 10 s.
 And a snapshot that is only staged gets its 10 s, except from a restore of `"held"` while the held one has yet to commit.
