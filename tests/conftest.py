@@ -1,3 +1,4 @@
+import gc
 import os
 import subprocess
 from collections.abc import Iterator
@@ -28,6 +29,11 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     for item in items:
         if is_quick(item.nodeid):
             item.add_marker(pytest.mark.quick)
+
+
+def pytest_collection_finish() -> None:
+    """Every simulated story begins with a full garbage collection, which would walk through torch and all the tests."""
+    gc.freeze()
 
 
 @pytest.fixture(scope="session")
