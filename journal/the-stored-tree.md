@@ -43,7 +43,20 @@ At first an object was given its own tensors, filled in place. A ring buffer tha
 | Copy, except within a module's or an optimizer's `state_dict()` | It was built first. It took 50 lines, and a wrapper that resets its model stayed wrong. |
 | Fill in place, and give other code than torch's own a copy | Chosen. Both kinds of object are right. |
 
-DTensors are not copied, since they are the bulk of a job that has no memory to spare, and wrappers only pass them on to torch. The time for the copies was not measured.
+At first DTensors, other subclasses and tensors on a full device were not copied, which left those wrong in silence. Tests then showed the same for a `Shard`, a `PerRank`, a `Keyed`, a skipped tensor and a tied weight's second name.
+Now all are copied. These were the options for a device with no room, of which only the last was built:
+
+| Option | What comes of it |
+|---|---|
+| Lend the tensor, and compare checksums around the load | It misses a change that is undone, and an object that keeps the loaded tensor for later. |
+| Copy to the host | An object that assigns gets the wrong device, and an optimizer moves its moments back while the old ones live, so it needs the same room. |
+| Try the copy, and refuse by name | Chosen. `torch.load` would run out of memory there too. A wrapper around `set_state_dict` now needs room for its state twice, and the error says how to do without. |
+
+## A loader that is asked
+
+Not asking was not enough for torchdata's `nodes.Loader`. It is asked if there is no tree, by every `dcp.load`, and within any object that also has a tensor. Each time it began again in silence.
+Asking again after the load and comparing would refuse every loader that loads lazily, as this one and Hugging Face's do. Building its state from dotted names is a guess.
+So its `__iter__` is changed to prefer a loaded state, which is the only way to reach one that lies within another object.
 
 ## A trial by a second engineer
 

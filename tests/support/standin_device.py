@@ -192,9 +192,9 @@ class OnGpu(torch.Tensor):
             return first
         if function in (aten.index.Tensor, aten.equal.default):  # Each waits for a transfer.
             Cuda.active.current_stream().synchronize()
+        if function in (aten.cat.default, aten.clone.default) and Cuda.active.is_fragmented:
+            raise torch.OutOfMemoryError
         result = function(*args, **kwargs)
         if function is aten.cat.default:
-            if Cuda.active.is_fragmented:
-                raise torch.OutOfMemoryError
             Cuda.active.clones.append((Cuda.active.current_stream(), weakref.ref(result.untyped_storage())))
         return tree_map_only(torch.Tensor, OnGpu, result)

@@ -2,11 +2,13 @@
 
 import secrets
 from functools import partial
+from itertools import islice
 
 import datasets
 import pytest
 import torch
 import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
 import torchmetrics
 from datasets.distributed import split_dataset_by_node
 from integration.torch.oracle import resumes_as_in_torch
@@ -15,7 +17,7 @@ from torchdata import nodes
 from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
-from shardline.torch import Checkpointer
+from shardline.torch import Checkpointer, StorageReader
 
 
 def stream():
@@ -68,10 +70,38 @@ def test_loaders_and_metrics_resume_as_in_torch(healthy):
     on_ranks(healthy, 2, resume_each, secrets.token_hex(8))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only its own state tells the form, and asking starts it."
-)
+def of_nodes():
+    return nodes.Loader(nodes.IterableWrapper(range(99)))
+
+
 def test_a_loader_that_must_not_be_asked_resumes_with_no_tree(healthy):
     with Checkpointer(healthy.store, secrets.token_hex(8)) as ckpt:
         ckpt.stores_tree = False
-        resumes_as_in_torch(ckpt, 1, partial(reading, lambda: nodes.Loader(nodes.IterableWrapper(range(99)))))
+        resumes_as_in_torch(ckpt, 1, partial(reading, of_nodes))
+
+
+class App:
+    """It is asked for its state even if there is a tree, since it has a tensor to fill."""
+
+    def __init__(self):
+        self.loader = of_nodes()
+
+    def state_dict(self):
+        return {"weight": torch.ones(2), "loader": self.loader.state_dict()}
+
+    def load_state_dict(self, state):
+        self.loader.load_state_dict(state["loader"])
+
+
+def resume_within_an_object(store, run, is_by_dcp):
+    assert list(islice((old := App()).loader, 3)) == [0, 1, 2]
+    with Checkpointer(store, run) as ckpt:
+        ckpt.commit(1, {"app": old})
+        state = {"app": (new := App())}
+        dcp.load(state, storage_reader=StorageReader(store, run)) if is_by_dcp else ckpt.restore(state)
+    assert [list(new.loader), list(new.loader)] == [list(range(3, 99)), list(range(99))]
+
+
+@pytest.mark.parametrize("is_by_dcp", [False, True])
+def test_a_loader_resumes_within_an_object_that_is_asked(healthy, is_by_dcp):
+    on_ranks(healthy, 1, resume_within_an_object, secrets.token_hex(8), is_by_dcp)

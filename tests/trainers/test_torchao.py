@@ -70,3 +70,21 @@ def test_training_resumes_with_equal_bits_on_other_world_sizes(healthy: Cluster)
     assert resume(healthy.store, run) == expected
     with pytest.raises(InvalidInputError, match="whole number of blocks"):
         on_ranks(healthy, 5, resume, run)
+
+
+def test_a_wrapper_gets_copies_of_low_bit_moments(healthy: Cluster) -> None:
+    train(state := build(KINDS[0]), 1)
+    optimizer = state["optimizer"]
+
+    def clear_and_load(loaded: Any) -> None:
+        optimizer.state[state["model"].weight]["exp_avg"].scale.zero_()
+        type(optimizer).load_state_dict(optimizer, loaded)
+
+    optimizer.load_state_dict = clear_and_load
+    with Checkpointer(healthy.store, secrets.token_hex(8)) as ckpt:
+        ckpt.commit(1, state)
+        train(state, 2)
+        expected = weights(state)
+        ckpt.restore(state)
+    train(state, 2)
+    assert weights(state) == expected

@@ -1,6 +1,5 @@
 """Restores a PyTorch state. Each object loads the tree that it saved, and only supplies tensors to fill."""
 
-import copy
 import logging
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
@@ -28,8 +27,9 @@ from shardline.adapter import (
     shards_in,
 )
 from shardline.torch.blanks import LOW_BIT, Blanks, order_of
-from shardline.torch.devices import has_room
+from shardline.torch.copies import Copies, is_wrapper
 from shardline.torch.extra_state import is_extra_state, is_no_pickle, names_of_other_modules, require_safe_extra_state
+from shardline.torch.loaders import let_loaders_be_asked
 from shardline.torch.low_bit import blank_low_bit, is_low_bit
 from shardline.torch.matching import OptimizerTarget, is_stored_by_name
 from shardline.torch.modules import ModuleTarget, is_module_state, is_torch_s, renames, state_of
@@ -79,6 +79,7 @@ class Held:
                 self.stand_ins[key], self.states[key] = flat, flat.state_dict()
 
     def ask(self, name: str, stateful: Any) -> None:
+        let_loaders_be_asked()
         if isinstance(stateful, torch.nn.Module):
             state = self.modules.setdefault(f"{name}.", ModuleTarget(name, stateful, self._contents)).state
         else:
@@ -137,13 +138,18 @@ class TorchTemplate(Template):
         self._sharder, self._blanks = sharder, Blanks(held.tensors, self.contents, self.saved.notes)
         self.claimed.update(identity_of(held.tensors[name]) for name in held.fixed)
         self.objects = held.objects
-        self._copies: dict[int, Any] = {}
-        """For `copy.deepcopy`. A tensor that the restore has made stands for itself."""
+        self._copies = Copies()
         self._owners: dict[str, _Owner] = {}
         """For the prefix of each parameter's state in an optimizer."""
         self._never_unpickled = {name for name in held.other_names if is_no_pickle(held.tensors.get(name))}
         for name, owner in held.objects.items():
             self._never_unpickled |= names_of_other_modules(name, owner)
+
+    def restore(self, state: State) -> None:
+        try:
+            self.plan(state)()
+        finally:
+            self._copies.release()
 
     def entry(self, name: str, held: Any, mode: Mode) -> Later:
         was_no_object = name in self.saved.leaves and f"{name}.{ITSELF}" not in self.saved.notes
@@ -153,7 +159,8 @@ class TorchTemplate(Template):
             return self._optimizer(name, None, held, Mode.WHOLE if mode is Mode.CHOSEN else mode)
         if mode is Mode.CHOSEN and (is_extra_state(name) or is_optimizer_state(held)):
             mode = Mode.WHOLE
-        return super().entry(name, held, mode)
+        restored = super().entry(name, held, mode)
+        return self._handed_over(name, restored) if mode is Mode.NEW and is_wrapper(name, held) else restored
 
     def branch(self, prefix: str, held: Any, forms: list[Branch], mode: Mode) -> Later:
         if mode is Mode.CHOSEN and is_module_state(held):
@@ -206,13 +213,13 @@ class TorchTemplate(Template):
     def leaf(self, name: str, held: Any, mode: Mode) -> Later:
         is_ready = isinstance(held, torch.Tensor) and is_low_bit(held)
         if not is_ready and self._was_low_bit(name) and (owner := self._owner_of(name)):
-            held = blank_low_bit(name, *owner, name.rpartition(".")[2])
+            held = self._copies.exempt(blank_low_bit(name, *owner, name.rpartition(".")[2]))
         if name not in self.contents and any(each in self.contents for each in self.held.ties.get(name, ())):
-            return lambda: held
-        restored = super().leaf(name, held, Mode.CHOSEN if self._is_fixed(name, mode) else mode)
-        if mode is Mode.NEW and name in self.contents and self._goes_to_other_code(name):
-            return lambda: self._copy_of(restored())
-        return restored
+            restored: Later = partial(_same, held)
+        else:
+            restored = super().leaf(name, held, Mode.CHOSEN if self._is_fixed(name, mode) else mode)
+        is_for_object = mode is Mode.NEW and (name in self.contents or self.is_array(held))
+        return self._handed_over(name, restored) if is_for_object else restored
 
     def is_array(self, held: object) -> bool:
         return isinstance(held, torch.Tensor | np.ndarray)
@@ -234,7 +241,7 @@ class TorchTemplate(Template):
         return not held.is_meta and 0 not in held.stride() and (not note or note.order == order_of(held))
 
     def make_array(self, saved: Tensor, held: Any) -> Any:
-        return self._copies.setdefault(id(made := self._blank(saved, held)), made)
+        return self._copies.exempt(self._blank(saved, held))
 
     def _blank(self, saved: Tensor, held: Any) -> Any:
         if self._was_array(saved.name) or (isinstance(held, np.ndarray) and saved.name not in self.saved.notes):
@@ -357,20 +364,14 @@ class TorchTemplate(Template):
             return mode is Mode.CHOSEN
         return not module.loads_by_itself(name.removeprefix(f"{module.name}."))
 
-    def _goes_to_other_code(self, name: str) -> bool:
-        """Whether other code than torch's own loads this entry of an object."""
+    def _handed_over(self, name: str, restored: Later) -> Later:
+        """An entry of an object is copied if other code than torch's own loads it."""
         owner = next(filter(self.objects.__contains__, beginnings(name)), "")
         if module := self.held.modules.get(f"{owner}."):
-            return "_extra_state" in name or module.loads_by_itself(name.removeprefix(f"{owner}."))
-        return owner in self.objects and not is_torch_s(self.held.objects[owner].load_state_dict)
-
-    def _copy_of(self, leaf: Any) -> Any:
-        """Such code may clear or reorder its own tensors, which are filled too, while it reads the loaded ones."""
-        if isinstance(leaf, torch.Tensor):
-            if type(leaf) not in PLAIN_TYPES or not (leaf.is_cpu or has_room(leaf.device, leaf.nbytes)):
-                return leaf
-            leaf = leaf if leaf.is_leaf else leaf.detach().requires_grad_()
-        return copy.deepcopy(leaf, self._copies)
+            is_copied = "_extra_state" in name or module.loads_by_itself(name.removeprefix(f"{owner}."))
+        else:
+            is_copied = owner in self.objects and not is_torch_s(self.held.objects[owner].load_state_dict)
+        return (lambda: self._copies.of(name, restored(), owner)) if is_copied else restored
 
     def _fits(self, saved: Tensor, held: torch.Tensor, shape: Any) -> bool:
         return self.contents.fits(Tensor(saved.name, name_of(held.dtype), tuple(shape)), saved)
@@ -397,6 +398,10 @@ class TorchTemplate(Template):
         """Return the dtype from which this restore has cast the parameter."""
         saved = self.contents.get(self._name_of(parameter)) if self.options.get("cast") else None
         return dtype_named(saved.dtype, saved.name) if saved and saved.is_array else None
+
+
+def _same(value: Any) -> Any:
+    return value
 
 
 def _parameter_names(state: Any) -> list[str]:

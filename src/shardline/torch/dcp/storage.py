@@ -53,9 +53,11 @@ from shardline.torch.extra_state import (
     require_safe_extra_state,
 )
 from shardline.torch.group import identity
+from shardline.torch.loaders import let_loaders_be_asked
 from shardline.torch.modules import renames
 from shardline.torch.optimizers import refuse_fresh_optimizer, refuse_reordered_groups
 from shardline.torch.tensors import data_of, dtype_named
+from shardline.torch.tree import is_stateful
 from shardline.torch.values import from_plain, to_plain
 
 T = TypeVar("T")
@@ -205,6 +207,7 @@ class StorageReader(dcp.StorageReader):
 
     def read_metadata(self) -> dcp.Metadata:
         """Ranks may see different steps here, so this is only for planning. `read_data` picks one step for all."""
+        let_loaders_be_asked()
         found, tensors = self._list()
         self._planned_by = found
         self._planned_names = {tensor.name for tensor in tensors}
@@ -236,6 +239,8 @@ class StorageReader(dcp.StorageReader):
         return plan
 
     def prepare_global_plan(self, plans: list[dcp.LoadPlan]) -> list[dcp.LoadPlan]:
+        asked = {item.storage_index.fqn for plan in plans for item in plan.items}
+        _warn_of_unasked(self._saved.keys() - asked.union(*self._lists.values()))
         choice = self._planned_by.step, self._planned_by.serial
         return [
             replace(plan, storage_data=(plan.storage_data, choice)) for plan in _seated(plans, secrets.token_hex(8))
@@ -405,6 +410,19 @@ def _entries_to_load() -> list[tuple[str, Any]]:
         if not _is_one_value(branch)
         for key, value in (branch.items() if isinstance(branch, Mapping) else enumerate(branch))
     ]
+
+
+def _warn_of_unasked(names: Iterable[str]) -> None:
+    """A dict may ask for any subset, but an object that gets only a part of what it saved does not go on as it was."""
+    state = frame.f_locals.get("state_dict", {}) if (frame := frame_of("load")) else {}
+    objects = tuple(f"{key}." for key, value in state.items() if is_stateful(value))
+    if lost := [name for name in names if name.startswith(objects)]:
+        log.warning(
+            "%r and %d more were saved, but are not loaded, since their object's `state_dict()` lacks them on every "
+            "rank. `shardline.torch.Checkpointer` gives an object all that it has saved.",
+            min(lost),
+            len(lost) - 1,
+        )
 
 
 def _is_one_value(value: object) -> bool:

@@ -1,0 +1,161 @@
+"""A program's own `load_state_dict` gets tensors that share no memory with its own, as from `torch.load`."""
+
+import secrets
+
+import pytest
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from harness import PATIENCE
+from standin_device import OnGpu
+from torch import nn
+from torch.distributed._shard import sharded_tensor
+from torch.distributed._shard.sharding_spec import ChunkShardingSpec
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import Replicate
+from torch.distributed.tensor import Shard as Split
+from torch_ranks import Remote, mesh_of, on_ranks, spread
+
+from integration.torch import test_torch_device
+from integration.torch.oracle import resumes_as_in_torch
+from shardline import InvalidInputError, Keyed, PerRank, Shard
+from shardline.torch import Checkpointer, StorageReader
+
+cuda = test_torch_device.cuda
+ROWS = torch.arange(1.0, 16).view(5, 3)
+
+
+@pytest.fixture
+def ckpt(healthy):
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        yield ckpt
+
+
+class Tagged(torch.Tensor):
+    pass
+
+
+def tagged(tensor):
+    (tensor := tensor.as_subclass(Tagged)).tag = "kept"
+    return tensor
+
+
+class Clearing:
+    """`memory` gives the plain tensor within whatever it holds."""
+
+    def __init__(self, held, memory):
+        self.held, self.memory = held, memory
+
+    def state_dict(self):
+        return {"held": self.held}
+
+    @torch.no_grad()
+    def load_state_dict(self, state):
+        self.loaded = state["held"]
+        self.memory(self.held).zero_().add_(self.memory(self.loaded))
+
+
+def clears_and_resumes(ckpt, step, wrap, memory):
+    ckpt.commit(step, {"app": Clearing(saved := wrap(ROWS.clone()), memory)})
+    ckpt.restore({"app": (app := Clearing(wrap(-ROWS), memory))})
+    assert memory(app.held).tolist() == memory(saved).tolist()
+    assert type(app.loaded) is type(saved)
+    return app.loaded
+
+
+KINDS = {
+    "wrapper": (Remote, lambda tensor: tensor.hidden),
+    "Shard": (lambda tensor: Shard(tensor, (5, 3), (0, 0)), lambda shard: shard.data),
+    "Shards": (lambda tensor: [Shard(tensor.numpy(), (5, 3), (0, 0))], lambda own: torch.from_numpy(own[0].data)),
+    "PerRank": (PerRank, lambda wrapper: wrapper.value),
+    "Keyed": (lambda tensor: [Keyed(0, {"rows": tensor})], lambda keyed: keyed[0].value["rows"]),
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_object_may_clear_what_it_holds(ckpt, kind):
+    clears_and_resumes(ckpt, 1, *KINDS[kind])
+
+
+def test_the_copy_of_a_subclass_keeps_its_attributes(ckpt):
+    assert clears_and_resumes(ckpt, 1, tagged, lambda tensor: tensor).tag == "kept"
+
+
+def test_a_skipped_tensor_keeps_its_value(ckpt):
+    ckpt.commit(1, {"step": 1})
+    ckpt.restore({"app": (app := Clearing(ROWS.clone(), lambda tensor: tensor))}, missing="skip")
+    assert torch.equal(app.held, ROWS)
+
+
+class Resetting(nn.Linear):
+    def load_state_dict(self, state):
+        nn.init.zeros_(self.weight)
+        super().load_state_dict(state)
+
+
+class Forgetting(torch.optim.Adam):
+    def load_state_dict(self, state):
+        for entries in self.state.values():
+            entries["exp_avg"].zero_()
+        super().load_state_dict(state)
+
+
+def test_a_tied_weight_that_was_saved_under_its_other_name_is_a_copy_too(ckpt):
+    ckpt.commit(1, {"model.weight": ROWS})
+    (model := nn.Linear(3, 5, bias=False)).register_parameter("tied", model.weight)
+    model.load_state_dict = lambda state: model.weight.data.zero_().add_(state["tied"].data)
+    ckpt.restore({"model": model})
+    assert torch.equal(model.weight, ROWS)
+
+
+def sharded_job():
+    optimizer = Forgetting((model := fully_shard(Resetting(3, 5))).parameters())
+
+    def step(_):
+        optimizer.zero_grad()
+        (loss := model(ROWS).square().sum()).backward()
+        optimizer.step()
+        return loss.item()
+
+    return {"model": model, "optimizer": optimizer}, step
+
+
+def clear_sharded_tensors(store, run):
+    def in_chunks(whole):
+        made = sharded_tensor.zeros(ChunkShardingSpec(0, ["rank:0/cpu", "rank:1/cpu"]), whole.shape)
+        made.local_tensor().copy_(whole.chunk(2)[dist.get_rank()])
+        return made
+
+    def local(tensor):
+        return tensor._local_tensor
+
+    mesh = mesh_of(2)
+    with Checkpointer(store, run) as ckpt:
+        loaded = clears_and_resumes(ckpt, 1, lambda whole: nn.Parameter(spread(whole, mesh, [Split(0)])), local)
+        assert isinstance(loaded, nn.Parameter) and loaded.requires_grad and torch.equal(loaded.full_tensor(), ROWS)
+        clears_and_resumes(ckpt, 2, lambda whole: spread(whole, mesh, [Replicate()]), local)
+        clears_and_resumes(ckpt, 3, in_chunks, lambda tensor: tensor.local_tensor())
+        resumes_as_in_torch(ckpt, 4, sharded_job)
+
+
+def test_an_object_may_clear_its_sharded_tensors(healthy):
+    on_ranks(healthy, 2, clear_sharded_tensors, secrets.token_hex(8))
+
+
+def test_on_a_device_it_gets_a_copy_or_the_restore_refuses(cuda, ckpt):
+    cuda.peak = cuda.total  # A step needs all the memory, but none is running.
+    clears_and_resumes(ckpt, 1, OnGpu, lambda tensor: tensor.hidden)
+    cuda.is_fragmented, app = True, Clearing(OnGpu(-ROWS), lambda tensor: tensor.hidden)
+    with pytest.raises(InvalidInputError, match=r"no room for a copy of 'app\.held'"):
+        ckpt.restore({"app": app})
+    assert not hasattr(app, "loaded")
+    ckpt.restore({"app": (state := {"held": OnGpu(-ROWS)})})  # as the error advises
+    assert torch.equal(state["held"].hidden, ROWS)
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+def test_dcp_load_warns_of_an_object_s_entries_that_no_rank_asks_for(healthy, ckpt, caplog):
+    ckpt.commit(1, {"app": {"held": ROWS, "best": 0.5}, "other": 1})
+    for app, warnings in ({"held": -ROWS}, 0), (Clearing(-ROWS, torch.clone), 1):
+        dcp.load({"app": app}, storage_reader=StorageReader(healthy.store, ckpt.run, host=healthy.host("host-0")))
+        assert caplog.text.count("'app.best' and 0 more were saved") == warnings
