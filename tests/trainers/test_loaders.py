@@ -94,7 +94,8 @@ class App:
 
 
 def resume_within_an_object(store, run, is_by_dcp):
-    assert list(islice((old := App()).loader, 3)) == [0, 1, 2]
+    old = App()
+    assert list(islice(old.loader, 3)) == [0, 1, 2]
     with Checkpointer(store, run) as ckpt:
         ckpt.commit(1, {"app": old})
         state = {"app": (new := App())}
