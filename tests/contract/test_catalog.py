@@ -28,7 +28,8 @@ def catalog(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Catalog]
         catalog = standalone()
     else:
         catalog = EtcdCatalog([request.getfixturevalue("etcd_url")], TOKEN)
-        catalog.transact({}, dict.fromkeys(catalog.scan("")))
+        while keys := list(catalog.scan(""))[:128]:
+            catalog.transact({}, dict.fromkeys(keys))
     with closing(catalog):
         yield catalog
 
@@ -90,6 +91,49 @@ def test_a_scan_returns_exactly_the_prefix(catalog: Catalog) -> None:
     commit(catalog, {}, dict.fromkeys([*inside, "run", "run0", "RUN/a", "a/run/"], b""))
     assert list(catalog.scan("run/")) == inside
     assert catalog.scan("r%") == {}
+
+
+def fill(catalog, count):
+    values = {f"r/{number}": b"%d" % number for number in range(count)}
+    for first in range(0, count, 100):
+        commit(catalog, {}, dict(list(values.items())[first : first + 100]))
+    return values
+
+
+@pytest.mark.parametrize("catalog", ["etcd", "fake etcd"], indirect=True)
+def test_a_scan_gets_through_where_a_request_for_over_100_keys_times_out(catalog, monkeypatch):
+    values, real = fill(catalog, 700), catalog._range
+
+    def slow(request):
+        if len((reply := real(request)).get("kvs", ())) > 100:
+            raise UnavailableError("timed out")
+        return reply
+
+    monkeypatch.setattr(catalog, "_range", slow)
+    for _ in range(2):
+        with pytest.raises(UnavailableError):
+            catalog.scan("r/")
+        assert catalog.scan("other/") == {}
+    assert {key: entry.value for key, entry in catalog.scan("r/").items()} == values
+
+
+@pytest.mark.parametrize("catalog", ["etcd", "fake etcd"], indirect=True)
+@pytest.mark.parametrize("change", [{"r/0": b"new"}, {"r/0": None}, {"r/99": None}, {"r/": b"new"}, {"s": b""}])
+def test_a_scan_in_pages_never_mixes_two_instants(catalog, monkeypatch, change):
+    values, real = fill(catalog, 300), catalog._range
+
+    def overtaken(request):
+        monkeypatch.undo()
+        reply = real(request)
+        commit(catalog, {}, change)
+        return reply
+
+    monkeypatch.setattr(catalog, "_range", overtaken)
+    if "s" in change:
+        assert catalog.scan("r/").keys() == values.keys()
+    else:
+        with pytest.raises(UnavailableError, match="has changed the catalog"):
+            catalog.scan("r/")
 
 
 def test_racing_threads_lose_no_update_and_see_no_half_transaction(catalog: Catalog) -> None:

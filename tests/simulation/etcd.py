@@ -67,7 +67,14 @@ class Etcd:
         first = b64decode(request["key"])
         end = b64decode(request["range_end"]) if "range_end" in request else first + b"\0"
         found = [(key, *self.keys[key]) for key in sorted(self.keys) if first <= key < end]
-        return {"kvs": [{"key": encode(k), "value": encode(v), "mod_revision": str(r)} for k, v, r in found]}
+        listed = [each for each in found if each[2] >= int(request.get("min_mod_revision", 0))]
+        page = listed[: int(request.get("limit", len(listed)))]
+        return {
+            "header": {"revision": str(self.revision)},
+            "kvs": [{"key": encode(k), "value": encode(v), "mod_revision": str(r)} for k, v, r in page],
+            "count": str(len(found)),
+            "more": len(page) < len(listed),
+        }
 
     def _transact(self, request: Any) -> Any:
         for each in request["compare"]:

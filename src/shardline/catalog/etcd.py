@@ -19,6 +19,9 @@ RETRY_SECONDS = 3.0
 
 RETRY_PAUSE_SECONDS = 0.05
 
+_PAGE_KEYS, _PAGE_KEYS_MIN = 256, 8
+"""A scan reads this many keys in one request. If that fails, the next scan reads half as many."""
+
 _PROBE_KEY = "probe"
 """It is only ever read."""
 
@@ -42,15 +45,29 @@ class EtcdCatalog:
         self._connect = connect
         self._needs_gate = needs_gate
         self._preferred = 0  # only a hint, so threads may race on it
+        self._page_keys: dict[str, int] = {}
         self._troubles: dict[int, str] = {}
         """Each member's last error since any call succeeded. One that waits to start says for which other it does."""
 
     def get(self, key: str) -> Entry | None:
-        return self._range({"key": _encode_key(key)}).get(key)
+        return _entries(self._range({"key": _encode_key(key)})).get(key)
 
     def scan(self, prefix: str) -> dict[str, Entry]:
         end = (PREFIX + prefix).encode() + b"\xff"  # a byte that UTF-8 never uses
-        return self._range({"key": _encode_key(prefix), "range_end": encode(end)})
+        whole: dict[str, Any] = {"key": _encode_key(prefix), "range_end": encode(end)}
+        first = page = self._page(prefix, whole)
+        found = _entries(first)
+        while page.get("more"):
+            page = self._page(prefix, whole | {"key": encode(b64decode(page["kvs"][-1]["key"]) + b"\0")})
+            found |= _entries(page)
+        if page is not first:
+            # etcd forgets a revision within seconds, so the pages cannot all be read at that of the first.
+            later = str(int(first["header"]["revision"]) + 1)
+            changed = self._range(whole | {"min_mod_revision": later, "keys_only": True, "limit": "1"})
+            if changed.get("kvs") or changed.get("count") != first["count"]:
+                raise UnavailableError("Another coordinator has changed the catalog while this one was reading it.")
+        self._page_keys.pop(prefix, None)
+        return found
 
     def transact(self, expect: Mapping[str, int | Entry], write: Mapping[str, bytes | None]) -> int | None:
         request = {
@@ -67,12 +84,16 @@ class EtcdCatalog:
     def close(self) -> None:
         """Do nothing: no connection outlives its call."""
 
-    def _range(self, request: dict[str, Any]) -> dict[str, Entry]:
-        reply = self._call("kv/range", request, repeatable=True)
-        return {
-            _decode_key(item["key"]): Entry(b64decode(item.get("value", "")), int(item["mod_revision"]))
-            for item in reply.get("kvs", ())
-        }
+    def _page(self, prefix: str, request: dict[str, Any]) -> Any:
+        keys = self._page_keys.get(prefix, _PAGE_KEYS)
+        try:
+            return self._range(request | {"limit": str(keys)})
+        except UnavailableError:
+            self._page_keys[prefix] = max(keys // 2, _PAGE_KEYS_MIN)
+            raise
+
+    def _range(self, request: dict[str, Any]) -> Any:
+        return self._call("kv/range", request, repeatable=True)
 
     def _call(self, method: str, request: dict[str, Any], *, repeatable: bool) -> Any:
         deadline = clock.now() + RETRY_SECONDS
@@ -97,6 +118,13 @@ class EtcdCatalog:
                 if (sent and not repeatable) or clock.now() > deadline:
                     raise UnavailableError(". ".join(troubles[each] for each in sorted(troubles))) from error
             clock.sleep(RETRY_PAUSE_SECONDS)
+
+
+def _entries(reply: Any) -> dict[str, Entry]:
+    return {
+        _decode_key(item["key"]): Entry(b64decode(item.get("value", "")), int(item["mod_revision"]))
+        for item in reply.get("kvs", ())
+    }
 
 
 def _comparisons(key: str, expected: int | Entry) -> list[dict[str, Any]]:

@@ -25,7 +25,7 @@ class Catalog(Protocol):
     def get(self, key: str) -> Entry | None: ...
 
     def scan(self, prefix: str) -> dict[str, Entry]:
-        """Return every key that starts with `prefix`, as of one instant."""
+        """Return every key that starts with `prefix`, as of one instant. With many keys, this may take long."""
 
     def transact(self, expect: Mapping[str, int | Entry], write: Mapping[str, bytes | None]) -> int | None:
         """Durably apply `write` (None deletes) if each key of `expect` is at that revision.
