@@ -162,6 +162,12 @@ class Rank:
         self._note(record.Returned(*self._me, step, seconds, busy, status_of(save)))
         return save
 
+    def _time_staging(self, save: Save, began: float, call_seconds: float) -> float:
+        """A busy conductor may keep this rank from asking until after the limit. Only that excess is left out."""
+        excess = max(self._stopwatch.seconds - began - max(record.STALL_LIMIT, call_seconds), 0)
+        save.wait_staged()
+        return self._stopwatch.seconds - began - excess
+
     @contextlib.contextmanager
     def _refusable(self, step: int, unheard: list[Save], rollbacks: int = 0) -> Iterator[None]:
         """If `save` raises, the outcomes of the saves before it are still written down."""
@@ -214,8 +220,7 @@ class WarmRank(Rank):
             hurry = self._together.random() if step != self._launch.saves[-1] else 1
             if hurry < 0.1 and copying in ("plain", "overlapped"):
                 continue  # the next save may find this one still copying, and its `wait_staged` must cover both
-            save.wait_staged()
-            seconds = self._stopwatch.seconds - began
+            seconds = self._time_staging(save, began, seconds)
             while lent:
                 lent.pop().erase()
             self._note(record.Staged(*self._me, step, seconds, status_of(save)))

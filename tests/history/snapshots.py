@@ -148,9 +148,9 @@ class SnapshotRank(Rank):
         if copying == "plain":
             self._state.erase()
         self._note(record.Returned(*self._me, step, seconds, busy, status_of(save), rollbacks=rollbacks))
-        save.wait_staged()
+        seconds = self._time_staging(save, began, seconds)
         self._state.erase()
-        self._note(record.Staged(*self._me, step, self._stopwatch.seconds - began, rollbacks=rollbacks))
+        self._note(record.Staged(*self._me, step, seconds, rollbacks=rollbacks))
         self._unheard.append((save, call))
 
     def _hear(self, ckpt: Checkpointer) -> None:

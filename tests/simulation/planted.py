@@ -152,6 +152,8 @@ _AFTERMATHS |= dict.fromkeys(serverless.BUGS, NO_SERVERS) | dict.fromkeys(_BUGS_
 _AFTERMATHS["new-leader-awaits-no-hosts"] = DRILLS_WITH_LATE_HOSTS
 _CASES |= planted_voters.CASES | serverless.CASES
 _CASES |= {  # Random seeds take minutes to find these.
+    "stale-surveys-trusted": "test_fresh_surveys.py",
+    "stranger-elected": "test_intruder.py",
     "mirror-not-checked-on-arrival": "test_damaged_mirrors.py",
     **dict.fromkeys(["any-restore-will-do", "stale-job-takes-over", "retention-of-each-launch"], "test_first_save.py"),
 }

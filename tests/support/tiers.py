@@ -10,6 +10,14 @@ QUICK = [line for line in (TESTS / "quick.txt").read_text().splitlines() if line
 # These take minutes. One that started last would keep the run waiting while every other core was idle.
 SLOWEST_FIRST = [
     "simulation/test_seeds.py::test_a_planted_bug_is_found",
+    "history/test_history.py::test_the_promises_hold_under_random_faults",
+    "history/test_history.py::test_the_promises_hold_without_servers",
+    "history/test_history.py::test_the_promises_hold_when_whole_domains_fail",
+    "history/test_history.py::test_a_planted_bug_is_caught[staged-early]",
+    "history/test_history.py::test_a_planted_bug_is_caught[snapshot-overwrites-the-last]",
+    # These mostly wait, and so leave the cores to the runs above, which judge how long calls take.
+    "integration/leader/test_giving_way.py",
+    "integration/nodes/test_sick_disks.py",
     "history/test_history.py",
     "simulation/test_seeds.py",
     "integration/torch/test_torchrun.py",
