@@ -14,6 +14,7 @@ from shardline.format.parsing import parse
 from shardline.limits import MESSAGE_BYTES_MAX, TRANSFER_SECONDS
 from shardline.protocol.messages import Identity, Message, Payload
 from shardline.rpc.auth.handshake import require_identity
+from shardline.rpc.auth.run_tokens import scope_of
 from shardline.rpc.auth.tokens import is_job_token, job_token
 from shardline.rpc.config import Tokens, parse_address, split_named
 from shardline.rpc.connection import KEEPALIVE_SECONDS, Connection
@@ -291,6 +292,7 @@ class _Sockets:
                 pipe.post((b"known" if theirs in tokens else b"", msgspec.msgpack.encode(identity)))
                 if theirs in tokens:
                     pipe.is_operator, pipe.token = not is_job_token(theirs), theirs
+                    pipe.scope = scope_of(theirs)
                     await attend(pipe)
             except OSError:
                 pass

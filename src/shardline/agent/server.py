@@ -103,9 +103,10 @@ class Agent:
             for name, launch in self._launches.items()
             if name != own
         )
-        self._context.warm_cache.snapshots = lambda: (
+        self._context.warm_cache.snapshots = lambda run: (
             part.sealed
             for launch in self._launches.values()
+            if launch.id.run == run
             for part in launch.saves.parts()
             if part.sealed and part.is_sealed_snapshot
         )

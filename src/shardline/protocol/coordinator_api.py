@@ -28,6 +28,7 @@ from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
 from shardline.protocol.messages import Failure, Message
 from shardline.protocol.node_api import Origin
+from shardline.protocol.scope import MARK_CHARACTERS, Scope
 
 Rank = Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX)]
 WorldSize = Annotated[int, msgspec.Meta(ge=1, le=WORLD_SIZE_MAX)]
@@ -39,7 +40,7 @@ Name = Annotated[str, msgspec.Meta(max_length=NAME_LENGTH_MAX)]
 
 class LaunchId(msgspec.Struct, frozen=True, array_like=True):
     run: str
-    token: Annotated[str, msgspec.Meta(min_length=1, max_length=LAUNCH_CHARACTERS_MAX)]
+    token: Annotated[str, msgspec.Meta(min_length=1, max_length=LAUNCH_CHARACTERS_MAX + MARK_CHARACTERS)]
 
 
 class LaunchMember(msgspec.Struct, omit_defaults=True):
@@ -658,6 +659,8 @@ class Relay(Message):
     """Only one hop is allowed, or two standbys that took each other for the leader would pass it back and forth."""
     callers: Annotated[list[int], msgspec.Meta(max_length=CALLERS_MAX)] = []
     """The `process_id` of some nodes that have called the standby. They show that it is of the leader's store."""
+    scope: Scope | None = None
+    """That of the standby's client. It can only narrow what the sender's own token allows."""
 
 
 class Relayed(Message):

@@ -8,6 +8,7 @@ import msgspec
 
 from shardline import errors
 from shardline.errors import InternalError, ShardlineError
+from shardline.protocol.scope import Scope
 
 log = logging.getLogger(__name__)
 
@@ -31,6 +32,14 @@ class Identity(Message):
     """The store's or the agent's public key, and its signature of this handshake and of the other fields."""
     share: bytes = b""
     """The server's half of the key exchange. The client's half comes before its `Done`."""
+
+
+class Credential(Message):
+    """In place of that `Done`, if either end has a run token (rpc/auth/run_tokens.py)."""
+
+    scope: Scope
+    grant: bytes
+    proof: bytes
 
 
 class Queued(Message):

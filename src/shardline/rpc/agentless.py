@@ -41,7 +41,10 @@ class AgentlessLaunch:
         ]
         for member in self._members:
             member.awaits_rescue = False
-        self.news = HostStatus(LaunchId(check_run_name(run), clock.new_name(8)), 0, self._members)
+        scope, name = leader.client.scope, clock.new_name(8)
+        self.news = HostStatus(
+            LaunchId(check_run_name(run), scope.own_launch(run, name) if scope else name), 0, self._members
+        )
         self.unknown_layouts: list[bytes] = []
         self.uploaded = 0, 0
         """As in `Watch`."""

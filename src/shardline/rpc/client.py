@@ -23,7 +23,9 @@ from shardline.limits import CONTROL_SECONDS, HEARTBEAT_VALID_SECONDS_MAX, RELAY
 from shardline.protocol import archive_api, coordinator_api, copy_api, door_api, node_api, operator_api, peer_api
 from shardline.protocol.coordinator_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
 from shardline.protocol.messages import Continue, Failure, Message, Payload, Proceed, Queued, Received
+from shardline.protocol.scope import Scope
 from shardline.rpc.auth.handshake import greet_server
+from shardline.rpc.auth.run_tokens import scope_of
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import family_of, parse_address, parse_store, split_named
@@ -124,6 +126,10 @@ class Client:
             connection.close()
         else:
             idle.append((connection, clock.now(), role))
+
+    @property
+    def scope(self) -> Scope | None:
+        return scope_of(self._token)
 
     def use_token(self, token: str) -> None:
         if token != self._token:

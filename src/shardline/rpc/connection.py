@@ -24,6 +24,7 @@ from shardline.format.parsing import parse
 from shardline.limits import BULK_BYTES, KIB, MESSAGE_BYTES_MAX
 from shardline.native.openssl import Context
 from shardline.protocol.messages import Continue, Message, Payload, Proceed, Received
+from shardline.protocol.scope import Scope
 from shardline.rpc.auth.tags import TAG_BYTES, Tagger
 from shardline.rpc.streams import PlainStream, TlsStream
 from shardline.rpc.window import ReceiveWindow
@@ -83,6 +84,8 @@ class Connection:
         """On a server: whether the client has proved the operator's token."""
         self.token = ""
         """On a server: the one that the client has proved."""
+        self.scope: Scope | None = None
+        """On a server: the runs that the client's token opens, or None for all."""
 
     def use_keys(self, sending: bytes, receiving: bytes) -> None:
         """The handshake calls this before the first frame."""

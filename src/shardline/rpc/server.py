@@ -18,6 +18,7 @@ from shardline.limits import JOB_REQUEST_BYTES_MAX, MESSAGE_BYTES_MAX, QUEUED_SE
 from shardline.protocol.messages import Failure, Identity, Message, Queued, as_shardline_error
 from shardline.rpc.auth.handshake import greet_client
 from shardline.rpc.auth.names import ServerKey
+from shardline.rpc.auth.permission import require_permission
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import is_guest_token
 from shardline.rpc.config import Tokens, family_of, parse_address
@@ -159,6 +160,7 @@ async def serve(
             try:
                 if not connection.is_operator and not isinstance(request, for_jobs):
                     raise AuthenticationError(NEEDS_OPERATOR)
+                require_permission(connection.scope, request)
                 reply = await handle(request, connection)
             except Exception as error:
                 if isinstance(error, _CONNECTION_ERRORS) and not isinstance(error, ShardlineError):

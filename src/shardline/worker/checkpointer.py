@@ -29,6 +29,7 @@ from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, Steps
 from shardline.protocol.messages import Done
+from shardline.rpc.auth.run_tokens import scope_of
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.config import StoreAddress, check_store
 from shardline.rpc.host_token import host_token
@@ -171,6 +172,9 @@ class Checkpointer:
         every = 0.0 if archive_every == 0 else check_seconds("archive_every", archive_every)
         self._archive = None if archive is None or read_only else settings_of(archive, store, every, member.overwrite)
         token = host_token(store)
+        if scope := scope_of(token):
+            scope.require(run, writes=not read_only)
+            launch = scope.own_launch(run, launch)
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
         self._copy_thread = CopyThread()
         self._stager = Stager(

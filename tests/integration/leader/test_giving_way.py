@@ -19,6 +19,8 @@ from shardline import AuthenticationError, UnavailableError
 from shardline.admin.client import Admin
 from shardline.protocol.coordinator_api import Relay, Relayed
 from shardline.protocol.operator_api import GetStatus
+from shardline.protocol.scope import Scope
+from shardline.rpc.auth.run_tokens import run_token
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
 
@@ -71,6 +73,14 @@ def test_a_standby_relays_no_more_than_the_clients_token_allows(replicated: Clus
     eventually(lambda: error_of(replicated.token) is None)
     eventually(lambda: error_of(token) is AuthenticationError)
     assert error_of(replicated.token, is_passed_on=True) is UnavailableError
+
+    for run in "ours", "theirs":
+        with replicated.launch(run, 1) as job:
+            job.commit(1)
+    team = Admin(store, run_token(token, Scope(("ours",))), 120)
+    assert [each.run for each in team.checkpoints()] == ["ours"]
+    with pytest.raises(AuthenticationError, match="does not open run 'theirs'"):
+        team.find("theirs")
 
 
 def test_a_host_leaves_the_relay_once_it_reaches_the_leader_again(tmp_path: Path) -> None:

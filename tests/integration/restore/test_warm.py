@@ -189,10 +189,11 @@ def kept_save() -> tuple[WarmCache, Arena, Segment]:
 def test_a_copy_that_begins_in_the_middle_of_a_read_voids_it(monkeypatch: pytest.MonkeyPatch) -> None:
     warm_cache, arena, segment = kept_save()
     out = memoryview(bytearray(segment.size))
-    assert asyncio.run(warm_cache.read(segment, [0, 1], out))
+    assert asyncio.run(warm_cache.read(SAVE.run, segment, [0, 1], out))
+    assert asyncio.run(warm_cache.read("another run", segment, [0, 1], out)) is None
     assert out == arena.view[: segment.size]
     monkeypatch.setattr(keeper_module, "gather", lambda *_: arena.begin_overwriting())
-    assert asyncio.run(warm_cache.read(segment, [0, 1], out)) is None
+    assert asyncio.run(warm_cache.read(SAVE.run, segment, [0, 1], out)) is None
 
 
 @pytest.mark.parametrize(("seconds", "available"), [(0, 1 << 40), (PATIENCE, 300_000)], ids=["old", "short of memory"])

@@ -154,12 +154,12 @@ class PeerServer:
         (start, _), (_, stop) = request.wanted[0], request.wanted[-1]
         if request.partition.readers > FEW_READERS or start // SECTION_BYTES != (stop - 1) // SECTION_BYTES:
             return False
-        return self._warm_cache.find(request.segments.placement_at(start).segment) is not None
+        return self._warm_cache.find(request.save.run, request.segments.placement_at(start).segment) is not None
 
     async def _read_own_warm_cache(self, request: GetBlocks, out: memoryview, must_verify: bool) -> bytes | None:
         placement, blocks = request.segments.find(request.wanted)
         data = out[: placement.segment.plain_size(blocks)]
-        if checksums := await self._warm_cache.read(placement.segment, blocks, data):
+        if checksums := await self._warm_cache.read(request.save.run, placement.segment, blocks, data):
             self._traffic.bytes_warm[request.save.run] = self._traffic.bytes_warm.get(request.save.run, 0) + len(data)
             if must_verify:
                 await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)

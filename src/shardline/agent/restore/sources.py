@@ -251,7 +251,7 @@ class BlockFetcher:
 
     def _is_here(self, fetch: Fetch) -> bool:
         segment = self._segments.placement_at(fetch.runs[0][0]).segment
-        return not self._is_for_many(fetch) and self._context.warm_cache.find(segment) is not None
+        return not self._is_for_many(fetch) and self._context.warm_cache.find(self._save.run, segment) is not None
 
     def _holders_of(self, fetch: Fetch) -> list[str]:
         """Return the other hosts whose memory to ask."""

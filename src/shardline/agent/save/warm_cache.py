@@ -34,8 +34,8 @@ class WarmCache:
     """Holds a save from its upload on. The previous save stays until the new one commits, since restores want it."""
 
     def __init__(self) -> None:
-        self.snapshots: Callable[[], Iterable[SealedPart]] = tuple
-        """Lists the parts and mirrors that the host's launches hold. They are served in the same way."""
+        self.snapshots: Callable[[str], Iterable[SealedPart]] = lambda _: ()
+        """Lists the parts and mirrors that a run's launches hold here. They are served in the same way."""
         self._kept: dict[SaveId, _Kept] = {}
 
     def keep(self, launch: LaunchId, save: SaveId, part: SealedPart) -> None:
@@ -56,17 +56,17 @@ class WarmCache:
     def has(self, save: SaveId) -> bool:
         return save in self._kept and self._kept[save].is_unchanged
 
-    def find(self, segment: Segment) -> SealedPart | None:
-        """Return the part that the segment is cut from. A peer may have made the segment up."""
-        for part in chain(self.snapshots(), *(kept.parts for kept in self._kept.values())):
+    def find(self, run: str, segment: Segment) -> SealedPart | None:
+        """Return the part that the segment is cut from. A peer may have made it up, or have it from another run."""
+        for part in chain(self.snapshots(run), *(kept.parts for save, kept in self._kept.items() if save.run == run)):
             fits = not segment.address % BLOCK_BYTES and segment.address + segment.size <= part.seal.size
             if part.seal.id == segment.seal and fits and not part.content.is_overwritten:
                 return part
         return None
 
-    async def read(self, segment: Segment, blocks: Blocks, out: memoryview) -> bytes | None:
+    async def read(self, run: str, segment: Segment, blocks: Blocks, out: memoryview) -> bytes | None:
         """Fill `out` with the blocks and return their checksums, if they are still here."""
-        if (part := self.find(segment)) is None or part.checksums is None:
+        if (part := self.find(run, segment)) is None or part.checksums is None:
             return None
         start, content = segment.address + blocks[0] * BLOCK_BYTES, part.content
         span = Segment(0, segment.plain_size(range(blocks[0], blocks[-1] + 1)), 1, 1)

@@ -10,12 +10,16 @@ first frame says who it is, so the client sends no request to another server tha
 Another job has the token, and so those keys too. The server therefore signs its first frame, which also begins a key
 exchange (X25519). All later frames have keys that depend on that exchange, so a job can neither pass for a server, nor
 pass a real server's signature on and then change frames.
+
+If either end has a run token, both use the secret that all such tokens share, and the client's last frame proves which
+runs it may ask about.
 """
 
 import hmac
 import os
 import struct
 import zlib
+from collections.abc import Collection
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -24,30 +28,35 @@ from shardline.errors import AuthenticationError, VersionError
 from shardline.limits import KIB
 from shardline.native.openssl import CertificateRefusedError
 from shardline.protocol import PROTOCOL_VERSION
-from shardline.protocol.messages import Done, Identity
+from shardline.protocol.messages import Credential, Done, Identity
 from shardline.rpc.auth.names import ServerKey, agent_name, signer_of
+from shardline.rpc.auth.run_tokens import check_credential, credential, is_run_token, scope_of, shared_secret
 from shardline.rpc.auth.tls import TLS_VARIABLE, Tls
-from shardline.rpc.auth.tokens import is_job_token, is_store_key, job_token, store_key
+from shardline.rpc.auth.tokens import is_guest_token, is_job_token, is_store_key, job_token, store_key
 from shardline.rpc.config import Tokens, split_named
 from shardline.rpc.connection import Connection
 
 _MAGIC = b"shardline"
-_GREETING = struct.Struct(f"<{len(_MAGIC)}sH?11s")  # magic, version, what the sender says of itself, nonce
+_GREETING = struct.Struct(f"<{len(_MAGIC)}sHB11s")  # magic, version, what the sender says of itself, nonce
 _CHECKED_BYTES = _GREETING.size + 4
 """A CRC-32 follows each greeting. Without it, a damaged bit would look like another token or release, and end a job."""
+_FLAG, _FOR_RUNS = 1, 2
+"""The bits of what a sender says. The first is that a server uses TLS, or that a client is a job."""
 _PROOF_BYTES = _SHARE_BYTES = 32
 _DAMAGED = "the handshake was damaged on its way"
 _IDENTITY_DECODER, _DONE_DECODER = msgspec.msgpack.Decoder(Identity), msgspec.msgpack.Decoder(Done)
+_CREDENTIAL_DECODER = msgspec.msgpack.Decoder(Credential)
 
 
 async def greet_server(connection: Connection, token: str, tls: Tls | None, address: str, role: str = "") -> None:
     """The server must have this role, and the name that is in the address, if any."""
     wanted, address = Identity(role, split_named(address)[0]), split_named(address)[1]
     heard, certificate = bytes(await connection.read(_CHECKED_BYTES)), b""
-    magic, version, uses_tls, nonce = _GREETING.unpack_from(heard)
+    magic, version, says, nonce = _GREETING.unpack_from(heard)
+    uses_tls = says & _FLAG
     if magic != _MAGIC:
         raise ConnectionError("that is not a Shardline server")
-    is_ours = heard.endswith(_checksum(_GREETING.pack(magic, PROTOCOL_VERSION, uses_tls, nonce)))
+    is_ours = heard.endswith(_checksum(_GREETING.pack(magic, PROTOCOL_VERSION, says, nonce)))
     if is_ours != (version == PROTOCOL_VERSION):
         raise ConnectionError(_DAMAGED)
     if not is_ours:
@@ -63,7 +72,9 @@ async def greet_server(connection: Connection, token: str, tls: Tls | None, addr
             heard = bytes(await connection.read(_CHECKED_BYTES))
         except CertificateRefusedError as error:
             raise AuthenticationError(f"TLS with {address} failed over a certificate: {error}") from error
-    answer, said = _answer(token, heard, certificate)
+    own, is_for_runs = token, is_run_token(token) or bool(says & _FOR_RUNS and not is_guest_token(token))
+    token = shared_secret(own) if is_for_runs else own
+    answer, said = _answer(token, heard, certificate, is_for_runs)
     await connection.write(memoryview(answer))
     if not hmac.compare_digest(proof := await connection.read(_PROOF_BYTES), _derive(token, b"server", said)):
         if any(proof):  # a server that refuses sends zeros
@@ -71,12 +82,12 @@ async def greet_server(connection: Connection, token: str, tls: Tls | None, addr
         raise AuthenticationError(f"{address} has another token than the one in SHARDLINE_TOKEN.")
     connection.use_keys(_derive(token, b"to server", said), _derive(token, b"to client", said))
     require_identity(found := await connection.receive(_IDENTITY_DECODER, 4 * KIB), wanted)
-    _require_signer(signer_of(found.proof, said := _with_identity(said, found)), wanted, token)
+    _require_signer(signer_of(found.proof, said := _with_identity(said, found)), wanted, own)
     secret = X25519PrivateKey.generate()
     said += (share := secret.public_key().public_bytes_raw()) + _exchange(secret, found.share)
     await connection.write(memoryview(share))
     connection.use_keys(_derive(token, b"on to server", said), _derive(token, b"on to client", said))
-    await connection.send(Done())
+    await connection.send(credential(own, said) if is_for_runs else Done())
 
 
 def _require_signer(signer: bytes | None, wanted: Identity, token: str) -> None:
@@ -99,7 +110,7 @@ async def greet_client(
 ) -> None:
     """A server with the operator's token signs with the store's key."""
     key = key or (store_key(tokens) if isinstance(tokens, str) and not is_job_token(tokens) else None)
-    ours = _greeting(tls is not None)
+    ours = _greeting((tls is not None) | _FOR_RUNS * any(map(is_run_token, _listed(tokens))))
     ours += _checksum(ours)
     await connection.write(memoryview(ours))
     if tls:
@@ -109,10 +120,14 @@ async def greet_client(
     theirs, proof = answer[: _GREETING.size], answer[_CHECKED_BYTES:]
     if answer[_GREETING.size : _CHECKED_BYTES] != _checksum(theirs + proof):
         raise ConnectionError(_DAMAGED)
-    _, _, is_job, _ = _GREETING.unpack(theirs)
+    _, _, says, _ = _GREETING.unpack(theirs)
     # With our certificate in it, a proof is no use to a man in the middle who has another from the same authority.
     said = ours + theirs + (tls.certificate if tls else b"")
-    known = [job_token(tokens) if is_job else tokens] if isinstance(tokens, str) else tokens()
+    listed = [job_token(tokens)] if isinstance(tokens, str) and says else _listed(tokens)
+    if says & _FOR_RUNS:
+        known = {shared_secret(each): each for each in listed if not is_guest_token(each)}
+    else:
+        known = {each: each for each in listed}
     token = next((each for each in known if hmac.compare_digest(proof, _derive(each, b"client", said))), "")
     # A client with a wrong proof gets nothing derived from the token, so it cannot test guesses offline.
     await connection.write(memoryview(_derive(token, b"server", said) if token else bytes(_PROOF_BYTES)))
@@ -126,8 +141,17 @@ async def greet_client(
     await connection.send(identity)
     said += (share := bytes(await connection.read(_SHARE_BYTES))) + _exchange(secret, share)
     connection.use_keys(_derive(token, b"on to client", said), _derive(token, b"on to server", said))
-    await connection.receive(_DONE_DECODER, KIB)  # until this comes, the proof may be one that a stranger has borrowed
-    connection.is_operator, connection.token = not is_job_token(token), token
+    # Until the client's last frame comes, the proof may be one that a stranger has borrowed.
+    if says & _FOR_RUNS:
+        connection.scope = check_credential(await connection.receive(_CREDENTIAL_DECODER, 2 * KIB), said, known[token])
+    else:
+        await connection.receive(_DONE_DECODER, KIB)
+        connection.scope, connection.is_operator = scope_of(token), not is_job_token(token)
+    connection.token = known[token]
+
+
+def _listed(tokens: Tokens) -> Collection[str]:
+    return [tokens] if isinstance(tokens, str) else tokens()
 
 
 def _with_identity(said: bytes, identity: Identity) -> bytes:
@@ -142,13 +166,13 @@ def _exchange(secret: X25519PrivateKey, share: bytes) -> bytes:
         raise ConnectionError(_DAMAGED) from error
 
 
-def _greeting(flag: bool) -> bytes:
-    return _GREETING.pack(_MAGIC, PROTOCOL_VERSION, flag, os.urandom(11))
+def _greeting(says: int) -> bytes:
+    return _GREETING.pack(_MAGIC, PROTOCOL_VERSION, says, os.urandom(11))
 
 
-def _answer(token: str, heard: bytes, certificate: bytes) -> tuple[bytes, bytes]:
+def _answer(token: str, heard: bytes, certificate: bytes, is_for_runs: bool = False) -> tuple[bytes, bytes]:
     """Return the client's greeting with its proof, and all that the proof covers."""
-    ours = _greeting(is_job_token(token))
+    ours = _greeting(_FOR_RUNS if is_for_runs else is_job_token(token))
     proof = _derive(token, b"client", said := heard + ours + certificate)
     return ours + _checksum(ours + proof) + proof, said
 
