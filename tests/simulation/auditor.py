@@ -156,8 +156,14 @@ class Auditor:
         for node in nodes:
             files = Mount(self._cluster.drives[node])
             for save in sorted(self.durability.dead - self.durability.in_doubt, key=str):
-                if files.exists(path := Path(ROOT, "saves", save.run, str(save.serial))):
+                is_there = files.exists(path := Path(ROOT, "saves", save.run, str(save.serial)))
+                if is_there and not self._cluster.excuses("checkpoint set aside", save in self._set_aside_on(node)):
                     yield f"{path} on {node}"
+
+    def _set_aside_on(self, node: str) -> set[SaveId]:
+        files = self._cluster.drives[node].root.durable_files()
+        notes = (note_in(file.data) for path, file in files if path.startswith(f"{ROOT}/aside/") and not file.is_rotten)
+        return {SaveId(note.run, serial) for note in notes for serial in note.committed_serials}
 
     def whereabouts(self, segment: Segment) -> str:
         return _describe(segment, (each for each in self.copies() if each.segment == segment))

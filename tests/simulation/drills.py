@@ -111,6 +111,7 @@ class Drill:
 
     async def run(self, plots: list[Plot]) -> None:
         try:
+            await self._see_off_stopping_agents()
             for plot in plots:
                 with among(self._cluster.taps, self._note_partner):
                     await self._play(plot)
@@ -126,8 +127,8 @@ class Drill:
             if isinstance(message, PutFragment) and message.fragment.save.run == self._model.run:
                 puts.append(message)
 
-        try:  # an agent that the storm has told to stop is a fault that is still in force
-            await self._until("agents' exit", CALL_SECONDS, lambda: not any(p.is_alive for p in cluster.told_to_stop))
+        try:
+            await self._see_off_stopping_agents()
         except _FailedError:
             return
         for commit_every in (1200, 0.01):
@@ -167,6 +168,19 @@ class Drill:
             job.kill()
             await self._fail_leader(plot)
             await self._restart(plot, cluster.loop.now)
+
+    async def _see_off_stopping_agents(self) -> None:
+        """An agent that the storm has told to stop is a fault that is still in force, since it skips snapshots."""
+        cluster = self._cluster
+
+        def have_exited() -> bool:
+            living = sorted((each for each in cluster.told_to_stop if each.is_alive), key=lambda each: each.name)
+            for agent in living:
+                if cluster.excuses("stopping agent keeps a last copy", keeps_a_last_copy(cluster, agent.machine)):
+                    cluster.kill(agent.name)
+            return not living
+
+        await self._until("agents' exit", CALL_SECONDS, have_exited)
 
     async def _play(self, plot: Plot) -> None:
         cluster, random = self._cluster, self._random
@@ -460,6 +474,22 @@ class Drill:
     def _fail(self, what: str, detail: str) -> None:
         self._cluster.violate("progress", what, detail)
         raise _FailedError
+
+
+def keeps_a_last_copy(cluster: Cluster, host: str) -> bool:
+    """Whether only stopping agents have a part that this host has, of a held snapshot that waits for a lost host."""
+    stopping = {each.machine for each in cluster.told_to_stop if each.is_alive}
+    parts = [
+        (at, each, part) for at in cluster.hosts for each in launches_on(cluster, at) for part in each.saves.parts()
+    ]
+    for _, launch, own in (each for each in parts if each[0] == host):
+        copies = [(at, part) for at, each, part in parts if (each.id, part.attempt) == (launch.id, own.attempt)]
+        elsewhere = {rank for at, part in copies if at not in stopping for rank in part.ranks}
+        member = [*(each.member for each in launch.workers.values()), *launch.saves.keeper._absent()][0]
+        is_stranded = len({rank for _, part in copies for rank in part.ranks}) < member.world_size
+        if own.status and own.status.outcome == "held" and is_stranded and not elsewhere >= set(own.ranks):
+            return True
+    return False
 
 
 def _is_damaged(part: HostSaveState) -> bool:

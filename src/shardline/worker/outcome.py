@@ -1,17 +1,15 @@
 """What became of a save."""
 
 import os
-import re
 from typing import NamedTuple
 
 from shardline.errors import InvalidInputError
 from shardline.format.records import SaveOutcome, Status
-from shardline.runtime import clock
+from shardline.runtime.quiet import QUIET_SECONDS, Quiet
 from shardline.worker.copy_thread import Latch
 from shardline.worker.logs import log
 
 _PAST = {"skipped": "was skipped", "failed": "failed"}
-_QUIET_SECONDS = 300.0
 
 
 class Outcome:
@@ -115,27 +113,20 @@ def require_process(pid: int) -> None:
 class TroubleLog:
     """Logs a rank's skips, failures and warnings, since a training loop seldom waits for its outcomes.
 
-    A job may skip a snapshot at every step, so each cause of that is logged only once in a while.
+    A snapshot may be skipped or fail at every step, so each cause of that is logged only once in a while.
     """
 
     def __init__(self) -> None:
-        self._quiet_until: dict[str, float] = {}
-        """By the reason for a skip, without its numbers. Several threads log, so it is replaced and never changed."""
+        self._quiet = Quiet()
 
     def write(self, outcome: SaveOutcome, kind: str = "") -> None:
         step = outcome.attempt.step
-        if outcome.status == "skipped" and outcome.attempt.is_snapshot:
-            self._write_skip(step, outcome.reason)
+        if outcome.status in _PAST and outcome.attempt.is_snapshot and not kind:
+            if self._quiet.is_news(outcome.reason):
+                such = "skips" if outcome.status == "skipped" else "failures"
+                more = f"More such {such} are not logged for {QUIET_SECONDS:g} s."
+                log.warning("The snapshot of step %d %s: %s %s", step, _PAST[outcome.status], outcome.reason, more)
         elif outcome.status in _PAST:
-            kind = kind or ("snapshot" if outcome.attempt.is_snapshot else "save")
-            log.warning("The %s of step %d %s: %s", kind, step, _PAST[outcome.status], outcome.reason)
+            log.warning("The %s of step %d %s: %s", kind or "save", step, _PAST[outcome.status], outcome.reason)
         for warning in outcome.warnings:
             log.warning("In the save of step %d, %s", step, warning)
-
-    def _write_skip(self, step: int, reason: str) -> None:
-        now, cause = clock.now(), re.sub(r"\d+", "", reason)
-        quiet = {each: until for each, until in self._quiet_until.items() if now < until}
-        if cause not in quiet:
-            self._quiet_until = quiet | {cause: now + _QUIET_SECONDS}
-            more = f"More such skips are not logged for {_QUIET_SECONDS:g} s."
-            log.warning("The snapshot of step %d was skipped: %s %s", step, reason, more)

@@ -3,16 +3,20 @@
 import asyncio
 import contextlib
 from itertools import count
+from pathlib import Path
 
 import msgspec
 import pytest
 
 from shardline.errors import RefusedError, UnavailableError
+from shardline.format.records import STORE_KEY
 from shardline.format.store import Store
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import PutRecordCopies, TakeTerm
 from shardline.protocol.operator_api import Drain
-from simulation.cluster import Shape
+from simulation.cluster import ROOT, Shape
+from simulation.copies import COPY, rehearsed
+from simulation.disk import Drive, Folder, Mount
 from simulation.etcd import MEMBERS
 from simulation.majorities import note_in
 from simulation.stories import Story, nodes, tell
@@ -86,6 +90,23 @@ def test_it_can_be_run_again_if_the_leader_dies_in_it(messages: int, is_catalog_
         assert await story.restore(1) == 1
 
     tell(script, Shape(domains=4))
+
+
+@pytest.mark.parametrize("name", ["node0", "spare"])
+def test_a_node_of_a_clone_that_has_lost_the_store_s_record_gets_no_vote(name: str) -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        cluster, clone = story.cluster, Drive()
+        clone.root = rehearsed(cluster.drives["node0"].root, cluster.random) or Folder()
+        Mount(clone).remove_file(Path(ROOT, "notes", STORE_KEY))
+        story.kill("node0", "node1")
+        story.restart("coordinator0")
+        cluster.start_node(COPY, name, "stray:7100", clone, cluster.store)
+        await asyncio.sleep(10)
+        assert (await story.recover(force=True)).left_out == [f"{name} at stray:7100"]
+        assert await story.voters() == ["node2"] and await story.steps() == [1]
+
+    tell(script, Shape(domains=3), is_audited=False)
 
 
 async def leave_step_2_with_node1(story: Story) -> None:

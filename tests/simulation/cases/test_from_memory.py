@@ -241,6 +241,22 @@ def test_a_crash_loop_keeps_few_snapshots_and_still_commits(upload_seconds):
     play(script, SHAPE)
 
 
+def test_an_adopted_snapshot_is_not_dropped_for_a_newer_one_that_needs_a_lost_host(upload_seconds):
+    async def script(cluster, history):
+        await crash_after_step_3(cluster, history)
+        unmirrored = start(cluster, history, OLD, [HELD, Action("snapshot"), FOR_GOOD], mirror=False)
+        assert await outcomes(unmirrored, 1) == ["staged"]
+        unmirrored.kill()
+        newest = start(cluster, history, SPARES, [HELD, Action("snapshot", 2), FOR_GOOD])
+        assert await restored(newest, history, 1) == [4, 4]
+        cut_from_peers(cluster, SPARES[0])
+        await asyncio.sleep(3)
+        cluster.power_off(SPARES[0]), newest.kill()
+        assert await restored(start(cluster, history, OLD, [Action("restore")]), history, 150) == [4] * 4
+
+    play(script, SHAPE)
+
+
 def test_the_held_snapshot_stands_in_for_an_adopted_one_that_has_no_mirror(upload_seconds):
     async def script(cluster, history):
         old = start(cluster, history, OLD, [Action("save"), Action("snapshot"), Action("snapshot", 5), FOR_GOOD])

@@ -145,7 +145,6 @@ def test_a_restart_that_leaves_it_out_does_not_wait_for_it(seconds_before: float
     play(script, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new leader does not know that the host is slow.")
 def test_nor_does_it_wait_under_a_new_leader_for_a_commit_that_needs_the_host() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         job = await train(cluster, history, commit_every=1)

@@ -35,6 +35,7 @@ from shardline.protocol.coordinator_api import (
     Withdrawal,
 )
 from shardline.protocol.messages import as_shardline_error
+from shardline.runtime.quiet import Quiet
 from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
@@ -76,6 +77,7 @@ class HostSaves:
         self._uploader = Uploader(context, launch, lambda: self._view.nodes if self._view else NodeSet({}, 0), standing)
         self._background = TaskScope()
         self._layout: HostLayout | None = None
+        self._quiet = Quiet()
         self._share_with_room = 0
         self._making_room: asyncio.Future[str] | None = None
 
@@ -426,7 +428,8 @@ class HostSaves:
         if report and outcome.status == "failed":
             self._context.warm_cache.settle(SaveId(self._launch.run, report.upload.serial), outcome)
         part.tell_workers(Decided(outcome))
-        if outcome.status not in ("held", "staged"):
+        is_whole = outcome.status in ("held", "staged")
+        if not attempt.is_snapshot or (not is_whole and self._quiet.is_news(outcome.reason)):
             log.info("Step %d of %r: %s. %s", attempt.step, self._launch.run, outcome.status, outcome.reason)
         if outcome.status == "failed" and (host_trace := self._host_trace(part)):
             operation = OperationId(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)

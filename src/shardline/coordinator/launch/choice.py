@@ -7,10 +7,12 @@ from typing import NamedTuple
 from shardline.coordinator.launch.rescue import LAST_WORD_SECONDS, Launches, Rescue
 from shardline.coordinator.launch.save import LeaderSave
 from shardline.coordinator.launch.saves import Saves
+from shardline.coordinator.launch.snapshots import is_at_hand
 from shardline.coordinator.records import rules
 from shardline.format.records import Checkpoint, Want
 from shardline.limits import LOST_HOST_SECONDS, SILENT_MIRROR_SECONDS
 from shardline.protocol.coordinator_api import HeldListing
+from shardline.runtime import clock
 
 _TURN_SECONDS = 60.0
 """How long a reader waits for the readers of an older snapshot, before it has that one taken from them."""
@@ -148,5 +150,6 @@ def is_passed_by(adopted: Saves, launches: Iterable[Saves]) -> bool:
     others = [(saves, rules.seniority(saves.ledger.record)) for saves in launches]
     newer = _snapshots_of(saves for saves, seniority in others if seniority > own)
     is_held = any(each.outcome == "held" for each in adopted.ledger.uncommitted_snapshots())
-    has_better = any(each.is_sound and (each.outcome == "held" or (each.outcome and not is_held)) for each in newer)
+    as_safe = (each for each in newer if each.outcome == "held" or (each.outcome and not is_held))
+    has_better = any(each.is_sound and is_at_hand(each, clock.now()) for each in as_safe)
     return has_better and bool(_snapshots_of(saves for saves, seniority in others if seniority < own))

@@ -30,6 +30,7 @@ from shardline.protocol.coordinator_api import (
     SnapshotStatus,
 )
 from shardline.runtime import clock
+from shardline.runtime.quiet import Quiet
 
 log = logging.getLogger(__name__)
 
@@ -52,6 +53,7 @@ class Saves:
         self.uploads = Uploads(ledger, self.timekeeper, membership, schedule, planner, context, wake)
         self.lending = Lending(ledger, membership, planner)
         self._context = context
+        self._quiet = Quiet()
         self._keeps_all_snapshots = False
         self._advancing: LeaderSave | None = None
         """The save that `advance` is at. `hold_snapshots` leaves it alone."""
@@ -90,7 +92,11 @@ class Saves:
         Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost. That costs
         the steps of two mirrors at most, unless mirrors have been failing.
         """
-        is_committed = 0 < self.mirroring.newest_held <= self.ledger.record.committed_sequence
+        committed = self.ledger.record.committed_sequence
+        # A new leader has not seen the held one. But a newer one with an outcome would still be on the hosts.
+        are_all_pending = not (any(each.outcome for each in wanted) or self.missing.may_hide_work(clock.now()))
+        is_committed = 0 < self.mirroring.newest_held <= committed
+        is_committed |= committed > 0 and are_all_pending and self.membership.wants_mirror
         if not (hosts and is_committed) or self.mirroring.has_failed:
             return ""
         names, why = self.membership.hosts, ""
@@ -282,7 +288,9 @@ class Saves:
 
     def _note_failure(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         attempt = save.attempt
-        log.warning("Run %r aborted step %d: %s", self.ledger.launch.run, attempt.step, outcome.reason)
+        is_routine = save.is_snapshot and save.state is StateOnLeader.COLLECTING
+        if not is_routine or self._quiet.is_news(outcome.reason):
+            log.warning("Run %r aborted step %d: %s", self.ledger.launch.run, attempt.step, outcome.reason)
         save.barrier.trace_builder.fail(outcome.reason, self.membership.hosts, clock.now())
         operation = OperationId(self.ledger.launch, "failed save", attempt.step, attempt.number, attempt.restores)
         self._context.recent_traces.keep(operation, save.barrier.trace_builder)

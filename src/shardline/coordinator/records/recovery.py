@@ -58,7 +58,7 @@ def plan(catalog: Copies, holders: Holders, force: bool) -> RecoveryPlan:
     newest = next((each for each in histories if not _was_never_durable(each, holders)), histories[0])
     terms = newest[STORE_KEY].lineage
     newest |= {key: _blank_run(key, newest[STORE_KEY]) for key in catalog if key not in newest}
-    left_out = [name for name, each in holders.items() if STORE_KEY in each and not _has(terms, each[STORE_KEY])]
+    left_out = [name for name, each in holders.items() if _has_another_history(each, terms)]
     believed = [each for name, each in holders.items() if name not in left_out]
 
     deletions = set[Deletion]()
@@ -84,6 +84,11 @@ def from_elsewhere(catalog: Copies, holders: Holders, addresses: dict[str, str])
     foreign = [each for each in found if local and not any(_has(ours.lineage, each) for ours in local)]
     names = [name for name, each in holders.items() if each.get(STORE_KEY) in foreign]
     return names if len(names) < majority.majority_of(len(holders)) else []  # otherwise that store has moved here
+
+
+def _has_another_history(copies: Copies, terms: Sequence[Term]) -> bool:
+    """If a node has lost the store's record, its other copies still show where it comes from."""
+    return not all(_has(terms, each) for each in ([copies[STORE_KEY]] if STORE_KEY in copies else copies.values()))
 
 
 def _newest_first(sources: Sequence[Copies]) -> list[RecordCopy]:
