@@ -136,6 +136,20 @@ def test_a_restart_does_not_wait_for_the_lost_host_of_the_coordinator(
     tell(script, hosts=5)
 
 
+def test_nor_does_a_restore_of_the_held_snapshot_if_that_is_committed_before_it_asks():
+    async def script(story):
+        cluster, job, lost = story.cluster, await hold_two_steps(story, 7), leading_host(story)
+        cluster.power_off(lost)
+        job.kill()
+        cluster.network.slow_senders.clear()
+        await story.until(story.steps, 15, "the rescue")
+        hosts = [each for each in cluster.training_hosts if each != lost]
+        new = story.job(Action("restore", is_held=True), ranks=4, hosts=hosts)
+        await story.until(lambda: story.restored(new) == [2] * 4, 3, "the restore")
+
+    tell(script, hosts=5)
+
+
 def test_a_restart_still_waits_for_a_late_host_that_has_the_rest_of_a_newer_snapshot():
     async def script(story):
         cluster, job, leader = story.cluster, await hold_two_steps(story, 7), leading_host(story)

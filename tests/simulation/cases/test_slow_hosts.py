@@ -4,14 +4,16 @@ import asyncio
 
 import pytest
 
+from shardline.agent.save.upload import Uploader
 from shardline.protocol.operator_api import GetStatus, Status
+from shardline.protocol.peer_api import GetBlocks
 from simulation.cases.test_kept import call
 from simulation.cases.test_outages import restart, step_of, warnings_of
-from simulation.cases.test_snapshots import outcomes, start
+from simulation.cases.test_snapshots import MODEL, outcomes, start
 from simulation.cluster import Cluster, Shape
 from simulation.faults import slow_down
 from simulation.history import History
-from simulation.programs import Action, Job
+from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 
 SHAPE = Shape(domains=3, hosts=6, coordinators=2)
@@ -155,3 +157,45 @@ def test_nor_does_it_wait_under_a_new_leader_for_a_commit_that_needs_the_host() 
         assert await step_of(restart_without(SICK, cluster, history), history, 45) >= 2
 
     play(script, SHAPE)
+
+
+def test_a_host_that_must_stop_is_not_taken_for_sick_and_its_notice_is_not_spent_on_two_commits(monkeypatch) -> None:
+    async def upload_slowly(*arguments):
+        await asyncio.sleep(30)
+        return await upload(*arguments)
+
+    upload = Uploader.upload
+    monkeypatch.setattr(Uploader, "upload", upload_slowly)
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await train(cluster, history)
+        slow_down(cluster, SICK, "sending", 8)  # its mirror shares the link with the restart's reads
+        await asyncio.sleep(10.5)
+        job.kill()
+        cluster.stop_agent(SICK)
+        new = restart_without(SICK, cluster, history)
+        await asyncio.sleep(3)
+        slow_down(cluster, SICK, "sending", 0)
+        assert await step_of(new, history, 30) == 3
+        assert [each.attempt.step for each in history.commits] == [3]
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_restart_that_leaves_it_out_reads_its_part_from_the_mirror(seed: int) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job, asked = await train(cluster, history), []
+        slow_down(cluster, SICK, "both ways", 140)
+        await asyncio.sleep(14)
+        job.kill()
+        for drive in cluster.drives.values():
+            drive.sync_seconds = 0.1
+        cluster.taps.append(lambda _, host, message: isinstance(message, GetBlocks) and asked.append(host))
+        cluster.hosts.remove(SICK)
+        new = Job(cluster, history, MODEL, Program([Action("restore", is_held=True)], 3, uses_all_hosts=True))
+        cluster.hosts.append(SICK)
+        assert await step_of(new, history, 10) == 2
+        assert asked and SICK not in asked
+
+    play(script, Shape(domains=3, hosts=4, racks=("a", "b", "a", "b")), seed)

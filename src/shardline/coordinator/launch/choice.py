@@ -10,7 +10,7 @@ from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import is_at_hand
 from shardline.coordinator.records import rules
 from shardline.format.records import Checkpoint, Want
-from shardline.limits import LOST_HOST_SECONDS, SILENT_MIRROR_SECONDS
+from shardline.limits import FALLBACK_SECONDS, LOST_HOST_SECONDS, SILENT_MIRROR_SECONDS
 from shardline.protocol.coordinator_api import HeldListing
 from shardline.runtime import clock
 
@@ -45,10 +45,10 @@ class Choice:
 
     @property
     def warning(self) -> str:
-        return " ".join(self.rescue.warnings[-2:]) or self._warning
+        return " ".join(list(self.rescue.warnings.values())[-2:]) or self._warning
 
     def look(self, now: float) -> Offer | Otherwise:
-        is_over = self.rescue.is_over(self._own.membership.reaches_the_store(now), now)
+        is_over = self.rescue.is_over(self._own.membership.reaches_the_store(now), now, self._want == "held")
         if self._want == "commit" or (self._want == "early" and is_over):
             return Otherwise.COMMIT if is_over else Otherwise.WAIT
         found = self._newest(now)
@@ -106,7 +106,10 @@ class Choice:
 
     def _gives_up(self, saves: Saves, snapshot: LeaderSave, now: float) -> bool:
         """The hosts of a snapshot get as much time to call as they get for its rescue."""
-        if self.rescue.awaits(token := saves.ledger.record.token) or now - self._began < LOST_HOST_SECONDS:
+        token = saves.ledger.record.token
+        if token in self.rescue.warnings and snapshot.lost_ranks(now, FALLBACK_SECONDS):
+            return True
+        if self.rescue.awaits(token) or now - self._began < LOST_HOST_SECONDS:
             return False
         self._warning = (
             f"A restore did not wait for the snapshot of step {snapshot.attempt.step} that launch {token!r} has left. "

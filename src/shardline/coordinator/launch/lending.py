@@ -9,11 +9,12 @@ import asyncio
 import contextlib
 import hashlib
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 
 from shardline.coordinator.launch.barrier import PartHolder
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.mirroring import Mirroring
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave
 from shardline.coordinator.records import rules
@@ -30,8 +31,11 @@ from shardline.runtime import clock
 class Loan:
     """A snapshot as a restore sees it: a manifest whose segments are in the memory of their parts' holders."""
 
-    def __init__(self, snapshot: LeaderSave, plan: CachedPlan, membership: Membership, since: float) -> None:
-        """The holders were summoned at the time `since`."""
+    def __init__(
+        self, snapshot: LeaderSave, plan: CachedPlan, membership: Membership, since: float, sick: Set[int]
+    ) -> None:
+        """The holders were summoned at the time `since`. The `sick` agents are asked only for what no other has."""
+        self._sick = sick
         self.snapshot, self.plan, self._membership, self._since = snapshot, plan, membership, since
         segments, self._part_of = list[Segment](), list[bytes]()
         for digest, share in plan.assignments.items():
@@ -55,6 +59,7 @@ class Loan:
 
         able = sorted(barrier.able_holders(part), key=lambda each: (each.agent in membership.slow_agents, each))
         holders = list(filter(is_alive, able)) or able
+        holders = [each for each in holders if each.agent not in self._sick] or holders
         seal = next((part.seals[each] for each in holders if part.sealed_for[each] == self.plan.digest), 0)
         # An owner says that it has sealed its part only with its next status.
         addresses = [membership.address(each.agent) for each in holders if part.seals[each] in (seal, 0)]
@@ -64,7 +69,8 @@ class Loan:
 
 
 class Lending:
-    def __init__(self, ledger: Ledger, membership: Membership, planner: Planner) -> None:
+    def __init__(self, ledger: Ledger, membership: Membership, planner: Planner, mirroring: Mirroring) -> None:
+        self._mirroring = mirroring
         self._ledger = ledger
         self._membership = membership
         self._planner = planner
@@ -133,5 +139,6 @@ class Lending:
             if not (snapshot and plan and plan.digest == held.plan_digest):
                 raise UnavailableError(f"Some host that holds the snapshot of step {held.step} does not answer.")
             if not (self._loan and self._loan.snapshot is snapshot and self._loan.plan is plan):
-                self._loan = Loan(snapshot, plan, self._membership, self._offered_since)
+                sick = self._mirroring.shunned() & self._membership.slow_agents
+                self._loan = Loan(snapshot, plan, self._membership, self._offered_since, sick)
             return self._loan

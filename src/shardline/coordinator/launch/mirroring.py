@@ -156,26 +156,27 @@ class Mirroring:
         if not self._pace and done and 2 * len(done) >= len(self._transfers):
             self._pace = Pace(now - self._began, max(done))
         if pace := self._pace or (self._usual_pace if len(self._transfers) < _HOSTS_FOR_A_MAJORITY else None):
-            self._find_late(pace, now)
+            self._find_late(pace, bool(snapshot.stopping_agents), now)
 
-    def _find_late(self, pace: Pace, now: float) -> None:
-        arriving, shunned = defaultdict[int, list[_Transfer]](list), self._shunned()
+    def _find_late(self, pace: Pace, is_urgent: bool, now: float) -> None:
+        arriving, shunned = defaultdict[int, list[_Transfer]](list), self.shunned()
         for each in filter(lambda each: each.partners, self._transfers):
             arriving[each.partners[0].agent].append(each)
         for each in [each for each in self._transfers if each.partners and not (each.is_done or each.is_late)]:
             load = sum(other.size for other in arriving[each.partners[0].agent] if other.done_at > each.began)
-            # A doubt is enough for a rescue to turn to the held snapshot, which costs time at worst.
-            if now - each.began > pace.seconds_allowed(load, 0 if each.sender.name in shunned else load):
-                self._membership.slow_agents.add(each.sender.agent)
+            is_doubtful = now - each.began > pace.seconds_allowed(load, 0 if each.sender.agent in shunned else load)
             if now - each.began > pace.seconds_allowed(load, load):
                 if each.passed_over or each.sender in self._late_senders or len(each.partners) == 1:
                     each.is_late = True
                 else:
                     each.pass_over("takes mirrors too slowly", now)
+            # A doubt is enough for a rescue to begin anew with the held snapshot, unless some hosts lack the time.
+            if each.is_late or (is_doubtful and not is_urgent):
+                self._membership.slow_agents.add(each.sender.agent)
 
-    def _shunned(self) -> set[str]:
-        """The hosts that a restart leaves out, though it keeps most. Somebody may know that they are sick."""
-        left_out = {each.sender.name for each in self._transfers} - self.restart_hosts
+    def shunned(self) -> set[int]:
+        """The agents of the hosts that a restart leaves out, though it keeps most. They may be known to be sick."""
+        left_out = {each.sender.agent for each in self._transfers if each.sender.name not in self.restart_hosts}
         return left_out if 2 * len(left_out) < len(self._transfers) else set()
 
     def _finish(self) -> None:

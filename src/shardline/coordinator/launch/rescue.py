@@ -17,7 +17,7 @@ from shardline.coordinator.launch.snapshots import is_lost
 from shardline.coordinator.records import rules
 from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import Run, Unsaved
-from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, RETRY_SECONDS
+from shardline.limits import CONTROL_SECONDS, FALLBACK_SECONDS, LOST_HOST_SECONDS, RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
 from shardline.protocol.operator_api import Flush, Flushed
 from shardline.runtime import clock
@@ -41,7 +41,7 @@ _FITFUL = "The store keeps going out of reach, so the hosts have not had the tim
 class Rescue:
     def __init__(self, launches: Launches, own: str, step: int | None, is_read_only: bool, now: float) -> None:
         """`own` is the token of the launch that restores, and `step` is the one that it names, if any."""
-        self.warnings: list[str] = []
+        self.warnings: dict[str, str] = {}
         """One for each launch whose snapshot the restore goes on without."""
         self._launches, self._own = launches, own
         others = {
@@ -73,7 +73,7 @@ class Rescue:
                 return True
         return False
 
-    def is_over(self, is_heard: bool, now: float) -> bool:
+    def is_over(self, is_heard: bool, now: float, wants_held: bool = False) -> bool:
         """`is_heard` says whether all the hosts that wait reach the store."""
         launches = self._launches()
         own = launches.get(self._own)
@@ -82,12 +82,13 @@ class Rescue:
             if launches.get(token, wait.saves) is not wait.saves:  # its hosts must report everything again
                 self._waits[token] = wait = _Wait(launches[token], wait.step, wait.is_read_only, now)
             wait.own_agents = own.membership.addresses if own else frozenset
+            wait.wants_held = wants_held
             if not wait.goes_on(is_heard, hosts, now):
                 del self._waits[token]
                 if warning := wait.warning():
                     log.warning("%s", warning)
                     wait.saves.missing.note_warning(warning)
-                    self.warnings.append(warning)
+                    self.warnings[token] = warning
         return not self._waits
 
 
@@ -104,7 +105,7 @@ class _Wait:
 
         They are copied, since an import extends its own.
         """
-        self.has_requested = False
+        self.has_requested = self.wants_held = False
         self.own_agents: Callable[[], Set[str]] = frozenset
         """Gives the addresses of the restore's own agents."""
         self._given_up: Unsaved | None = None
@@ -212,6 +213,12 @@ class _Wait:
             saves.wake()  # Abort it now. By the next tick its host may be back, and commit behind the restart.
         return not silent
 
+    def _has_the_held_one(self, wanted: Collection[LeaderSave], now: float) -> bool:
+        """A restore of "held" passes over a newer snapshot that needs a silent host, also once its own is committed."""
+        if not (self.wants_held and self.deadlines is not None and self.saves.is_recent_held_committed()):
+            return False
+        return all(each.lost_ranks(now, FALLBACK_SECONDS) for each in wanted)
+
     def _awaits_snapshot(self, is_heard: bool, hosts: Collection[str], now: float) -> bool:
         """Whether to wait on for a snapshot.
 
@@ -235,6 +242,8 @@ class _Wait:
             why = saves.search.why_given_up(now) or _SILENT
         elif why := saves.why_too_slow(wanted, hosts):
             is_gone = True
+        elif hosts and is_heard and self._has_the_held_one(wanted, now):
+            why = "It is not held, and needs a host that is silent."
         elif not is_heard or not (why := saves.timekeeper.why_hopeless("reader" if self.is_read_only else "writer")):
             return True
         self._given_up = Unsaved(newest.attempt.step, newest.sequence, why)

@@ -51,7 +51,7 @@ class Saves:
         self.timekeeper = Timekeeper(ledger, self.missing, membership, schedule, context)
         self.intake = Intake(ledger, self.missing, membership, schedule, planner)
         self.uploads = Uploads(ledger, self.timekeeper, membership, schedule, planner, context, wake)
-        self.lending = Lending(ledger, membership, planner)
+        self.lending = Lending(ledger, membership, planner, self.mirroring)
         self._context = context
         self._quiet = Quiet()
         self._keeps_all_snapshots = False
@@ -86,18 +86,23 @@ class Saves:
         is_running = not (membership.departed or rules.why_fenced(self.ledger.run, record))
         return self.mirroring.laggards(now) if record.takes_snapshots and is_running else {}
 
+    def is_recent_held_committed(self) -> bool:
+        """Whether doing without the uncommitted snapshots costs no held one, and the steps of two mirrors at most."""
+        committed, mirroring = self.ledger.record.committed_sequence, self.mirroring
+        if mirroring.has_failed or not (committed and self.membership.wants_mirror):
+            return False
+        if mirroring.newest_held:
+            return mirroring.newest_held <= committed
+        # A new leader has not seen the held one. But any newer one that has an outcome would still be on the hosts.
+        is_decided = any(each.outcome for each in self.ledger.uncommitted_snapshots())
+        return not (is_decided or self.missing.may_hide_work(clock.now()))
+
     def why_too_slow(self, wanted: Sequence[LeaderSave], hosts: Collection[str]) -> str:
         """Say why a restart on these hosts should not wait for those snapshots, if so.
 
-        Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost. That costs
-        the steps of two mirrors at most, unless mirrors have been failing.
+        Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost.
         """
-        committed = self.ledger.record.committed_sequence
-        # A new leader has not seen the held one. But a newer one with an outcome would still be on the hosts.
-        are_all_pending = not (any(each.outcome for each in wanted) or self.missing.may_hide_work(clock.now()))
-        is_committed = 0 < self.mirroring.newest_held <= committed
-        is_committed |= committed > 0 and are_all_pending and self.membership.wants_mirror
-        if not (hosts and is_committed) or self.mirroring.has_failed:
+        if not (hosts and self.is_recent_held_committed()):
             return ""
         names, why = self.membership.hosts, ""
         for snapshot in wanted:
