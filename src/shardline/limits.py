@@ -33,6 +33,9 @@ BULK_BYTES = 512 * KIB
 
 DIMENSIONS_MAX = 32
 WORLD_SIZE_MAX = 1 << 20
+GROUP_RANKS = 256
+"""In a larger launch, the hosts of each so many ranks call the coordinator through one of them."""
+BATCH_REQUESTS_MAX = 256
 LAUNCH_CHARACTERS_MAX = 256
 MESSAGE_BYTES_MAX = 256 * MIB
 JOB_REQUEST_BYTES_MAX = 32 * MIB

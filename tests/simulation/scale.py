@@ -11,11 +11,16 @@ from collections.abc import Iterator
 from unittest.mock import patch
 
 from shardline.format.segments import Segment
-from shardline.limits import BLOCK_BYTES
+from shardline.limits import BLOCK_BYTES, GROUP_RANKS
 
 CALM_SECONDS = 3.0
 """In place of the ten minutes for which the collector leaves surplus copies alone."""
 RESERVED_BYTES = RECORD_ROOM_BYTES = BLOCK_BYTES
+
+
+def group_ranks_of(seed: int) -> int:
+    """In one seed of five, the hosts of a job with more than two or three ranks call the leader through combiners."""
+    return 2 + seed // 20 % 2 if seed % 5 == 2 else GROUP_RANKS
 
 
 def _units(section_blocks: int) -> dict[str, float]:

@@ -24,7 +24,7 @@ from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program, Scheduler
 from simulation.progress import AFTERMATHS, Aftermath
 from simulation.rivals import RIVALS, SHAPES, Rivals
-from simulation.scale import RESERVED_BYTES
+from simulation.scale import RESERVED_BYTES, group_ranks_of
 from simulation.serverless import scenario as serverless
 from simulation.serverless.cluster import BucketCluster
 from simulation.serverless.scenario import NO_SERVERS
@@ -67,7 +67,7 @@ class Result:
 def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> Result:
     """`aftermath` overrides the one that the seed would choose."""
     if aftermath == NO_SERVERS:
-        cluster = serverless.draw_cluster(Loop(seed))
+        cluster = serverless.draw_cluster(Loop(seed), group_ranks_of(seed))
         with traced(cluster, traces_messages):
             return cluster.loop.run(_around_a_bucket(cluster, seed))
     if aftermath == RIVALS or (not aftermath and seed % _RIVALS_EVERY == _RIVALS_EVERY - 1):
@@ -87,7 +87,9 @@ def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> R
         shape = replace(shape, hosts=loop.random.randint(2, 5))
     if has_snapshots and loop.random.random() < _RACKS_SHARE:
         shape = replace(shape, racks=tuple(loop.random.choices(["rack0", "rack1", "rack2"], k=shape.hosts)))
-    cluster = Cluster(loop, replace(shape, keeps_files=has_snapshots and seed % 4 < 2))
+    cluster = Cluster(
+        loop, replace(shape, keeps_files=has_snapshots and seed % 4 < 2, group_ranks=group_ranks_of(seed))
+    )
     with traced(cluster, traces_messages):
         return loop.run(_storm_and_check(cluster, history, seed, aftermath, foreign_disk, has_snapshots))
 

@@ -24,6 +24,7 @@ def traced(cluster: Cluster, with_messages: bool = False) -> Iterator[None]:
         undo.callback(logger.removeHandler, handler := TraceHandler(cluster))
         undo.callback(gc.enable)
         undo.enter_context(scaled_down(cluster.shape.section_blocks))
+        undo.enter_context(patch("shardline.agent.group.member.GROUP_RANKS", cluster.shape.group_ranks))
         undo.enter_context(patch("shardline.hosting.door.new_secret", lambda: clock.random().randbytes(32)))
         logger.propagate = False
         logger.setLevel(logging.INFO)

@@ -1,6 +1,7 @@
 """What the launches on a host share."""
 
 import contextlib
+import copy
 import os
 import socket
 from collections.abc import Callable
@@ -67,6 +68,12 @@ class AgentContext:
     @classmethod
     def of_servers(cls, store: str, shared: HostContext) -> Self:
         return cls(shared, LeaderClient(shared.client, store))
+
+    def through(self, leader: LeaderClient) -> Self:
+        """Return the same context, with another way to the same leader."""
+        context = copy.copy(self)
+        context.leader = leader
+        return context
 
     @property
     def peer_address(self) -> str:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from shardline.agent.archiver import Archiver
 from shardline.agent.context import AgentContext
+from shardline.agent.group.member import GroupMember
 from shardline.agent.reach import NodeReach
 from shardline.agent.save.keeping import FoundPart
 from shardline.agent.save.saves import HostSaves
@@ -85,9 +86,10 @@ class HostLaunch:
         """What the checkpoint that was last listed holds, under its serial. `listing` is held while that is fetched."""
         self.listing = asyncio.Lock()
         self.archiver: Archiver | None = None
-        self._context = context
         self.agent_id = clock.new_id()
-        self.saves = HostSaves(launch, context, self._admitted, self.report_status)
+        self.group = GroupMember(launch, self.agent_id, context.leader, lambda: context.peer_address, self._members)
+        self.context = context.through(self.group)
+        self.saves = HostSaves(launch, self.context, self._admitted, self.report_status)
         self._background = TaskScope()
         self._reach = NodeReach(context.client)
         self._partners: list[str] = []
@@ -122,7 +124,7 @@ class HostLaunch:
         self._background.keep_running(self._report_status_forever)
         self._background.keep_running(self._keep_watching)
         self._background.keep_running(lambda: self._reach.run(self._nodes_in_doubt))
-        self._background.keep_running(lambda: self._context.leader.send_heartbeats(self._hold_seconds))
+        self._background.keep_running(lambda: self.group.send_heartbeats(self._hold_seconds, self.group.count_hosts))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
             self._fail_stranded_saves()
             if self.saves.keeper.notice_deaths():
@@ -136,7 +138,7 @@ class HostLaunch:
         await self.saves.close(keeps_files=not self._has_finished)
 
     def begin_archiving(self, settings: ArchiveSettings) -> None:
-        self.archiver = self.archiver or Archiver(self.id, self.agent_id, settings, self._context)
+        self.archiver = self.archiver or Archiver(self.id, self.agent_id, settings, self.context)
 
     def add_found(self, found: FoundPart) -> None:
         self.saves.keeper.found.append(found)
@@ -148,7 +150,7 @@ class HostLaunch:
         other = next((each for each in others if each.rack != member.rack), None)
         if member.rack and other and not member.epoch:
             ranks = f"Rank {member.rank} is in rack {member.rack!r}, and rank {other.rank} in {other.rack!r}"
-            worker.refusal = Failure.of(LaunchError(f"{ranks}, but both are on host {self._context.host!r}."))
+            worker.refusal = Failure.of(LaunchError(f"{ranks}, but both are on host {self.context.host!r}."))
         self.report_status(urgently=len(self.workers) == member.world_size)
         return worker
 
@@ -214,7 +216,7 @@ class HostLaunch:
         self._statuses_sent += 1
         host_status, refusals = self._describe(), len(self.saves.refusals)
         self._asks_who_is_absent = False
-        before, status_reply = self._told, await self._context.leader.call(host_status, HostStatusReply)
+        before, status_reply = self._told, await self.context.leader.call(host_status, HostStatusReply)
         self._told, self.trouble, self.absent = status_reply, None, status_reply.absent or self.absent
         self.run_has_checkpoints = status_reply.run_has_checkpoints
         # A new session has heard none of the earlier refusals.
@@ -258,15 +260,18 @@ class HostLaunch:
             cursors={number: each.cursor for number, each in restores.items() if each.cursor},
             layouts=layouts,
             asks_who_is_absent=self._asks_who_is_absent,
-            host=self._context.host[:NAME_LENGTH_MAX],
+            host=self.context.host[:NAME_LENGTH_MAX],
             agent=self.agent_id,
-            address=self._context.peer_address,
+            address=self.context.peer_address,
             seconds_since_commit=clock.now() - self._last_commit_at,
             released=self.saves.released,
             number=self._statuses_sent,
             has_archive=self.archiver is not None,
             awaits_archive=self.archiver is not None and self.archiver.is_awaited,
         )
+
+    def _members(self) -> list[LaunchMember]:
+        return [*(each.member for each in self.workers.values()), *self.saves.keeper.departed()]
 
     def _admitted(self) -> list[LaunchMember]:
         return [worker.member for worker in self.workers.values() if worker.member.epoch]
@@ -288,7 +293,7 @@ class HostLaunch:
                 watch.uploaded = old.upload.serial, self.saves.bytes_uploaded(old.upload)
             asked_at, time_counts = clock.now(), False
             try:
-                watched = await self._context.leader.call(watch, Watched, held_seconds=hold)
+                watched = await self.context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partners, self.trouble = watched.view or old, watched.partners, None
                 answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
                 received_at = clock.now()
@@ -321,7 +326,7 @@ class HostLaunch:
 
     def _hold_seconds(self) -> float:
         """Large jobs use longer polls, so that the coordinator's idle load stays the same."""
-        return _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
+        return _HOLD_SECONDS * max([1, *(each.member.world_size / 8192 for each in self.workers.values())])
 
     def _pause(self, seconds: float) -> float:
         """A lost catalog waits for an operator, whose commands must get through among the calls of all hosts."""
@@ -347,9 +352,7 @@ class HostLaunch:
                 continue
             if outcome.point:
                 self._last_commit_at = clock.now()
-                self._context.warm_cache.settle(
-                    SaveId(self.id.run, outcome.point.serial), outcome, bool(view.successor)
-                )
+                self.context.warm_cache.settle(SaveId(self.id.run, outcome.point.serial), outcome, bool(view.successor))
             elif outcome.overdue:  # the ranks that missed this attempt must not use its number
                 part = self.saves.own.get(outcome.attempt)
                 for worker in self.present():
@@ -365,7 +368,7 @@ class HostLaunch:
                 worker.fenced = view.fenced
                 worker.channel.send(Fenced(view.fenced))
         self.saves.conclude_saves(view)
-        successor = view.successor if self._context.warm_address else None
+        successor = view.successor if self.context.warm_address else None
         news = LaunchNews(view.snapshot_commit, view.commit_failure, successor, str(self.trouble or view.hindrance))
         news.held_back, news.archive_trouble = view.held_back, view.archive.trouble if view.archive else ""
         if self.archiver:
@@ -391,8 +394,7 @@ class HostLaunch:
         return bool(self.saves.keeper.found) or any(part.attempt.is_snapshot for part in self.saves.parts())
 
     def _seconds_to_keep(self) -> float:
-        members = [*(each.member for each in self.workers.values()), *self.saves.keeper.departed()]
-        return max([SNAPSHOT_KEPT_SECONDS, *(each.save_deadline for each in members)])
+        return max([SNAPSHOT_KEPT_SECONDS, *(each.save_deadline for each in self._members())])
 
     def _is_finished(self) -> bool:
         if self.present():

@@ -23,8 +23,6 @@ class Leaders(Protocol):
 
     def end(self, name: LaunchId) -> None: ...
 
-    def context_of(self, name: LaunchId) -> AgentContext: ...
-
     def contexts(self) -> Collection[AgentContext]: ...
 
     def peer_tokens(self) -> Collection[str]: ...
@@ -51,9 +49,6 @@ class StoresLeader:
 
     def end(self, name: LaunchId) -> None:
         pass
-
-    def context_of(self, name: LaunchId) -> AgentContext:
-        return self._context
 
     def contexts(self) -> Collection[AgentContext]:
         return [self._context]
@@ -102,9 +97,6 @@ class HostedLeaders:
     def end(self, name: LaunchId) -> None:
         self._following[name].stop()
         self._following[name].ended_at = clock.now()
-
-    def context_of(self, name: LaunchId) -> AgentContext:
-        return self._following[name].context
 
     def contexts(self) -> Collection[AgentContext]:
         return [each.context for each in self._following.values()]

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 
 from shardline.agent import calls, handover
 from shardline.agent.context import AgentContext, HostContext
+from shardline.agent.group.groups import Groups
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.leaders import HostedLeaders, Leaders, StoresLeader
 from shardline.agent.restore.host_restore import Reader
@@ -27,6 +28,7 @@ from shardline.hosting.offices import Offices
 from shardline.limits import ARENAS, KIB, RETRY_SECONDS
 from shardline.plan.restore.fetches import size_of
 from shardline.protocol import agent_api as api
+from shardline.protocol import combiner_api
 from shardline.protocol.coordinator_api import KeepStep, LaunchId, RestoreId, StartFrom
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
 from shardline.protocol.peer_api import BeginMirror, GetBlocks, HasWork, IsWarm, PutMirror, Warm, Work
@@ -45,7 +47,7 @@ from shardline.runtime.tasks import Notifier, TaskScope
 log = logging.getLogger(__name__)
 
 _OfPeer = GetBlocks | IsWarm | BeginMirror | PutMirror
-Request = _OfPeer | HasWork
+Request = _OfPeer | HasWork | combiner_api.Request
 
 _SAME_BYTES = 128 * KIB
 """Arenas whose sizes differ by less are for one state, whose plain values have changed."""
@@ -94,6 +96,7 @@ class Agent:
         self._leaders: Leaders = HostedLeaders(offices, context) if offices else StoresLeader(store, token, context)
         self._batches: dict[LaunchId, calls.Batches] = {}
         self._launches: dict[LaunchId, HostLaunch] = {}
+        self._groups = Groups()
         self._background = TaskScope()
         self._last_busy = clock.now()
         self._stop_by: float | None = None
@@ -135,6 +138,7 @@ class Agent:
                 break
             await self._tidy(idle_seconds)
         await self._background.close()
+        await self._groups.close()
         await self._leaders.close()
         await self._context.room.close()
 
@@ -174,6 +178,7 @@ class Agent:
                 each.peer_server.forget_idle()
                 each.client.close_unused()
             self._leaders.forget_idle(idle_seconds)
+            await self._groups.tidy(self._launches)
             context.warm_cache.forget_spent(idle_seconds)
             workers = ((name.run, each) for name, launch in self._launches.items() for each in launch.present())
             await context.room.tidy({run for run, worker in workers if not worker.member.read_only})
@@ -246,6 +251,9 @@ class Agent:
             return Work()
         if is_guest_token(connection.token):
             raise AuthenticationError("The caller has not joined that run.")
+        if isinstance(request, combiner_api.Request):
+            self._leaders.context_for_peer(connection.token, request.launch.run, request.launch)
+            return await self._groups.serve(request, connection)
         context = self._leaders.context_for_peer(connection.token, *_subject_of(request))
         if isinstance(request, IsWarm):
             return Warm(self._context.warm_cache.has(request.save))
@@ -291,7 +299,7 @@ class Agent:
             launch.begin_archiving(hello.archive)
         worker = launch.add(hello.member, channel)
         worker.clock_offset = hello.clock_offset
-        conversation = Conversation(self._leaders.context_of(launch.id), self._batches[hello.launch], launch, worker)
+        conversation = Conversation(launch.context, self._batches[hello.launch], launch, worker)
         with contextlib.closing(conversation):
             async for message, memory in messages:
                 conversation.hear(message, memory)
@@ -303,14 +311,16 @@ class Agent:
             finally:
                 del self._launches[name], self._batches[name]
                 self._leaders.end(name)
+                launch.group.end()
                 self._context.warm_cache.mark_launch_ended(name)
                 self._last_busy = clock.now()
                 await launch.close()
 
         if name not in self._launches:
-            self._launches[name] = self._leaders.begin(name)
-            self._batches[name] = calls.Batches(self._leaders.context_of(name))
-            self._background.spawn(run(self._launches[name]))
+            self._launches[name] = launch = self._leaders.begin(name)
+            self._batches[name] = calls.Batches(launch.context)
+            self._groups.add(name, launch.group)
+            self._background.spawn(run(launch))
             self._drain_if_leaving()
         return self._launches[name]
 

@@ -13,6 +13,7 @@ import numpy as np
 
 from shardline.coordinator import branches
 from shardline.coordinator.arrivals import Arrivals
+from shardline.coordinator.batches import serve_each, with_one_view
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.choice import list_newest
 from shardline.coordinator.launch.keeping import Keeping
@@ -38,7 +39,7 @@ from shardline.format.records import (
 )
 from shardline.format.timeline import pack_timeline
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
-from shardline.protocol import archive_api, copy_api, operator_api
+from shardline.protocol import archive_api, copy_api, group_api, operator_api
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
 from shardline.rpc.connection import Connection
@@ -62,8 +63,9 @@ _OfOperator = (
 
 _JobsChange = api.KeepStep | api.StartFrom
 _OfCopy = copy_api.GetHistory | copy_api.LocateManifest | copy_api.ToTarget
+_OfGroup = group_api.Batch | group_api.FindCombiner
 
-JobRequest = _OfLaunch | _JobsChange | _OfManifest | _Listing | _OfCopy | archive_api.Request
+JobRequest = _OfLaunch | _OfGroup | _JobsChange | _OfManifest | _Listing | _OfCopy | archive_api.Request
 Request = JobRequest | _OfOperator
 
 PIN_SECONDS = 600.0
@@ -124,6 +126,8 @@ class Handlers(abc.ABC):
     async def serve(self, request: Request) -> Message:
         if isinstance(request, _OfLaunch):
             return await self._serve_launch(request)
+        if isinstance(request, _OfGroup):
+            return await self._serve_group(request)
         if isinstance(request, archive_api.Request):
             return await self._launch_state(request.launch).archiving.serve(request)
         if isinstance(request, _OfManifest):
@@ -145,6 +149,13 @@ class Handlers(abc.ABC):
         """Without this, a deposed leader would answer from outdated records."""
         await self._records.fence.confirm()
 
+    async def _serve_group(self, request: _OfGroup) -> Message:
+        if isinstance(request, group_api.FindCombiner):
+            return self._launch_state(request.launch).find_combiner(request)
+        if watches := [each for each in request.requests if isinstance(each, api.Watch)]:
+            return with_one_view(await self._launch_state(watches[0].launch).watch(watches))
+        return await serve_each(request.requests, self.serve)
+
     async def _serve_launch(self, request: _OfLaunch) -> Message:
         match request:
             case api.HostStatus(launch, epoch):
@@ -154,7 +165,7 @@ class Handlers(abc.ABC):
                     await self._confirm()
                 return await self._launch_state(launch).report_status(request)
             case api.Watch():
-                return await self._launch_state(request.launch).watch(request)
+                return (await self._launch_state(request.launch).watch([request]))[0]
             case api.GetUploadAssignment():
                 return self._launch_state(request.launch).saves.uploads.upload_assignment(request)
             case api.Demand(restore):

@@ -26,6 +26,7 @@ from shardline.format.store import Store
 from shardline.limits import CONTROL_SECONDS, LEADER_CUT_OFF_SECONDS, SILENT_NODE_SECONDS
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api
+from shardline.protocol.group_api import FindCombiner, first_in
 from shardline.protocol.messages import Done, Message
 from shardline.rpc.client import Client
 from shardline.rpc.metrics import Metric
@@ -98,7 +99,9 @@ class Leader:
         if self._ended.is_set() or not self._opening:
             raise UnavailableError("this coordinator is not leading yet")
         # A running launch needs neither the catalog nor a node to hold its snapshots.
-        is_for_a_job = isinstance(request, api.HostStatus | api.Watch | api.GetUploadAssignment)
+        is_for_a_job = isinstance(
+            first_in(request), api.HostStatus | api.Watch | api.GetUploadAssignment | FindCombiner
+        )
         if self._leadership.is_cut_off and not (is_for_a_job or isinstance(request, api.NodeHeartbeat)):
             raise UnavailableError("the leader does not reach the catalog")
         match request:

@@ -116,8 +116,15 @@ class Follower(LeaderClient):
         await self._changed.until(lambda: self._seat != seat, None)
         raise UnavailableError(seat.address)
 
-    async def send_heartbeats(self, pause_seconds: Callable[[], float]) -> None:
+    async def send_heartbeats(self, pause_seconds: Callable[[], float], count_hosts: Callable[[], int]) -> None:
         """There are no standbys to count this host."""
+
+    def doubt(self) -> None:
+        self._doubt.set()
+
+    def hang_up(self) -> None:
+        if self._seat:
+            self.client.hang_up(self._seat.address)
 
     async def run(self) -> None:
         chosen: Seat | None = None

@@ -641,6 +641,8 @@ class Heartbeat(Message):
     host: int
     """A random number, since hosts' names need not differ."""
     valid_seconds: Annotated[float, msgspec.Meta(ge=0, le=HEARTBEAT_VALID_SECONDS_MAX)]
+    hosts: WorldSize = 1
+    """A combiner speaks for its whole group."""
 
 
 class Heard(Message):

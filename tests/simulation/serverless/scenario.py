@@ -17,9 +17,10 @@ _LATE_SECONDS = 35.0
 """By then all late writes have landed."""
 
 
-def draw_cluster(loop):
+def draw_cluster(loop, group_ranks):
     random = loop.random
     shape = {"latency": random.choice([0.0002, 0.002, 0.01]), "is_warm": random.random() < 0.4}
+    shape["group_ranks"] = group_ranks
     cluster = BucketCluster(loop, random.randint(2, 4), keeps_files=random.random() < 0.2, **shape)
     cluster.bucket.weather = Weather(random.choice([(0.0002, 0.002), (0.001, 0.02)]))
     return cluster

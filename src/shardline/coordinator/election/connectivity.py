@@ -38,7 +38,8 @@ class Connectivity:
         """By the node's name and address."""
         self._answered_at: dict[tuple[str, str], float] = {}
         self._unanswered: set[tuple[str, str]] = set()
-        self._host_expires_at: dict[int, float] = {}
+        self._hosts: dict[int, tuple[float, int]] = {}
+        """Until when each counts, and for how many hosts."""
         self._callers: dict[int, None] = {}
         """The `process_id` of each node that has called, in the order of their last calls."""
 
@@ -52,7 +53,7 @@ class Connectivity:
 
     def count_hosts(self) -> int:
         now = clock.now()
-        return sum(expires_at > now for expires_at in self._host_expires_at.copy().values())
+        return sum(count for expires_at, count in self._hosts.copy().values() if expires_at > now)
 
     def was_called_by(self, process_id: int) -> bool:
         return process_id in self._callers
@@ -71,15 +72,15 @@ class Connectivity:
         self._announced_at[name, address] = clock.now()
 
     def hear_host(self, heartbeat: Heartbeat) -> None:
-        if heartbeat.host in self._host_expires_at or len(self._host_expires_at) < _HOSTS_MAX:
-            self._host_expires_at[heartbeat.host] = clock.now() + heartbeat.valid_seconds
+        if heartbeat.host in self._hosts or len(self._hosts) < _HOSTS_MAX:
+            self._hosts[heartbeat.host] = clock.now() + heartbeat.valid_seconds, heartbeat.hosts
 
     async def run(self) -> None:
         try:
             while True:
                 await asyncio.sleep(SILENT_NODE_SECONDS)
                 now = clock.now()
-                self._host_expires_at = {host: at for host, at in self._host_expires_at.items() if at > now}
+                self._hosts = {host: each for host, each in self._hosts.items() if each[0] > now}
         finally:
             await self._background.close()
 

@@ -27,6 +27,7 @@ from shardline.objects.interface import Objects
 from shardline.objects.opening import make_store, require_conditional_creation
 from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, Watch
+from shardline.protocol.group_api import first_in
 from shardline.protocol.messages import Done, Message
 from shardline.rpc import server
 from shardline.rpc.client import Client
@@ -114,7 +115,7 @@ class RunCoordinator:
             if isinstance(request, AwaitEnd):
                 return await self._await_end(request)
             require_waiting(request, connection)
-            if isinstance(request, Watch):
+            if isinstance(first_in(request), Watch):
                 return await self.handle(request)
             # Slow storage can take longer over every try than a host waits in silence.
             async with server.sending_keepalives(connection, _KEEPALIVE_SECONDS, self._is_overdue):

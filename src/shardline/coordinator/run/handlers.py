@@ -19,6 +19,7 @@ from shardline.format.records import Checkpoint, Launch, Run, SaveId
 from shardline.format.run_log import Entry
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api
+from shardline.protocol.group_api import Batch, FindCombiner
 from shardline.protocol.messages import Message
 from shardline.tiers.checking import read_through
 
@@ -45,7 +46,7 @@ class RunHandlers(handlers.Handlers):
 
     async def serve(self, request: Request) -> Message:
         match request:
-            case api.HostStatus(launch) | api.Watch(launch):
+            case api.HostStatus(launch) | api.Watch(launch) | FindCombiner(launch) | Batch([api.Watch(launch), *_]):
                 await self._take_on(launch, request.members if isinstance(request, api.HostStatus) else [])
             case operator_api.GetStatus():
                 await self._confirm()

@@ -4,15 +4,15 @@ Every run that a request names counts, however deep, since a server may act on a
 A request takes the right to write unless it is listed here, and one that names no run is refused unless it is.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cache
 
 import msgspec
 
 from shardline.errors import AuthenticationError
 from shardline.format.records import SaveId
+from shardline.protocol import combiner_api, copy_api, group_api, node_api, operator_api, peer_api
 from shardline.protocol import coordinator_api as api
-from shardline.protocol import copy_api, node_api, operator_api, peer_api
 from shardline.protocol.messages import Message
 from shardline.protocol.scope import Scope
 
@@ -24,12 +24,15 @@ _OF_MANIFESTS = (
 )
 _OF_RESTORES = api.Watch | api.Demand | api.Progress | api.PutTrace
 _OF_BYTES = node_api.GetRecords | node_api.Inspect | peer_api.GetBlocks | peer_api.IsWarm
-_READS = _LISTINGS | _OF_MANIFESTS | _OF_RESTORES | _OF_BYTES
+_OF_GROUPS = group_api.Batch | group_api.FindCombiner | combiner_api.Request
+_READS = _OF_GROUPS | _LISTINGS | _OF_MANIFESTS | _OF_RESTORES | _OF_BYTES
 
 
 def require_permission(scope: Scope | None, request: Message) -> None:
     if scope is None or isinstance(request, _OF_NO_RUN):
         return
+    for carried in _carried_by(request):
+        require_permission(scope, carried)
     if not (named := list(_named_in(request))):
         raise AuthenticationError("This takes a token for all runs.")
     if isinstance(request, api.StartFrom):
@@ -49,6 +52,12 @@ def visible(scope: Scope | None, reply: Message) -> Message:
     for each in listed:
         each.branches = list(filter(scope.may_read, each.branches))
     return api.Checkpoints(listed)
+
+
+def _carried_by(request: Message) -> Sequence[Message]:
+    if isinstance(request, combiner_api.PassOn):
+        return [request.request]
+    return request.requests if isinstance(request, group_api.Batch) else []
 
 
 def _only_reads(request: Message) -> bool:

@@ -1,0 +1,58 @@
+"""Asks the coordinator what several hosts want to know, in as few bytes as that takes."""
+
+from itertools import accumulate
+
+import msgspec
+
+from shardline.errors import ShardlineError
+from shardline.format.records import SaveId
+from shardline.limits import BATCH_REQUESTS_MAX, MIB
+from shardline.protocol.combiner_api import Passed
+from shardline.protocol.coordinator_api import GetPages, Pages, Watch
+from shardline.protocol.group_api import Batch, Batched, Carried
+from shardline.protocol.messages import Failure
+from shardline.rpc.client import LeaderClient
+
+_REQUEST_BYTES = MIB
+"""A batch has more only if it is one request. The coordinator serves nobody else while it decodes one."""
+_PAGES_AT_ONCE = 256
+
+
+async def ask_together(leader: LeaderClient, requests: list[Carried], held_seconds: float) -> list[Passed]:
+    """Return an answer to each of these requests of one type. Raise if the coordinator serves none of them."""
+    if isinstance(requests[0], GetPages):
+        return await _get_pages(leader, [each for each in requests if isinstance(each, GetPages)])
+    keys = list(map(msgspec.msgpack.encode, requests))
+    left, answers = dict(zip(keys, requests, strict=True)), dict[bytes, Passed]()
+    while left:
+        chosen = _first_few(list(left))
+        batched = await leader.call(Batch([left[key] for key in chosen]), Batched, held_seconds)
+        for key, reply in zip(chosen, batched.replies, strict=False):
+            request = left.pop(key)
+            has_view = isinstance(request, Watch) and (request.session, request.version) == batched.view_id
+            answers[key] = Passed(reply, b"" if has_view else batched.view)
+    return [answers[key] for key in keys]
+
+
+def _first_few(encoded: list[bytes]) -> list[bytes]:
+    sizes = accumulate(map(len, encoded[:BATCH_REQUESTS_MAX]))
+    return encoded[: max(1, sum(size <= _REQUEST_BYTES for size in sizes))]
+
+
+async def _get_pages(leader: LeaderClient, requests: list[GetPages]) -> list[Passed]:
+    """Each page crosses the coordinator's link once, however many hosts want it."""
+    pages: dict[SaveId, dict[int, bytes]] = {each.save: {} for each in requests}
+    failures: dict[SaveId, Failure] = {}
+    for save, found in pages.items():
+        wanted = sorted({number for each in requests if each.save == save for number in each.numbers})
+        try:
+            for first in range(0, len(wanted), _PAGES_AT_ONCE):
+                numbers = wanted[first : first + _PAGES_AT_ONCE]
+                found.update(zip(numbers, (await leader.call(GetPages(save, numbers), Pages)).pages, strict=True))
+        except ShardlineError as error:
+            failures[save] = Failure.of(error)
+
+    def reply_to(request: GetPages) -> bytes:
+        return msgspec.msgpack.encode(Pages([pages[request.save][number] for number in request.numbers]))
+
+    return [Passed(failures.get(each.save) or reply_to(each)) for each in requests]

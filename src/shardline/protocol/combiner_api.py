@@ -1,0 +1,35 @@
+"""What the agents of a group ask each other."""
+
+from shardline.protocol.coordinator_api import LaunchId, PeerAddress, Seconds
+from shardline.protocol.group_api import Carried, GroupNumber
+from shardline.protocol.messages import Failure, Message
+
+
+class PassOn(Message):
+    """From a host to its combiner. Answered by `Passed`."""
+
+    launch: LaunchId
+    agent: int
+    address: PeerAddress
+    request: Carried
+    held_seconds: Seconds = 0
+
+
+class Passed(Message):
+    reply: bytes | Failure = b""
+    view: bytes = b""
+    """That of a `Watched`, if it has changed."""
+    moved: PeerAddress = ""
+    """The combiner to ask in place of this agent. There is no reply then."""
+
+
+class WhoCombines(Message):
+    """Answered by `Combining`, once the agent has a combiner for that launch and is in that group."""
+
+    launch: LaunchId
+    group: GroupNumber
+    lost: PeerAddress = ""
+    """From a combiner that does not reach the coordinator, its own address. The agent must then find another."""
+
+
+Request = PassOn | WhoCombines

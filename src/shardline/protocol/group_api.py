@@ -1,0 +1,68 @@
+"""How the hosts of a large launch reach the coordinator in groups. agent/group/ has the rules."""
+
+from typing import Annotated
+
+import msgspec
+
+from shardline.limits import BATCH_REQUESTS_MAX, GROUP_RANKS, WORLD_SIZE_MAX
+from shardline.protocol import coordinator_api as api
+from shardline.protocol.archive_api import TakeShare
+from shardline.protocol.messages import Failure, Message
+
+Carried = (
+    api.HostStatus
+    | api.Watch
+    | api.GetUploadAssignment
+    | api.GetManifestHeader
+    | api.GetPages
+    | api.GetListings
+    | api.Locate
+    | api.Demand
+    | api.Progress
+    | api.PutTrace
+    | api.ListSteps
+    | api.KeepStep
+    | api.StartFrom
+    | TakeShare
+)
+"""What every host asks. The rest goes straight to the coordinator."""
+
+GroupNumber = Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX // GROUP_RANKS)]
+
+
+class FindCombiner(Message):
+    """Answered by `Combining`. The caller is appointed if its group has no combiner, or the one that it has lost."""
+
+    launch: api.LaunchId
+    group: GroupNumber
+    agent: int
+    address: api.PeerAddress
+    lost: api.PeerAddress = ""
+
+
+class Combining(Message):
+    address: api.PeerAddress
+
+
+class Batch(Message):
+    """Requests of one type, from the hosts of a group. Answered by `Batched`."""
+
+    requests: Annotated[list[Carried], msgspec.Meta(min_length=1, max_length=BATCH_REQUESTS_MAX)]
+
+    def __post_init__(self) -> None:
+        if len({(type(each), getattr(each, "launch", None)) for each in self.requests}) > 1:
+            raise ValueError("The requests of a batch must be of one type and one launch")
+
+
+class Batched(Message):
+    replies: list[bytes | Failure]
+    """In the order of the requests. If they are large there may be fewer, and the rest must be asked for again."""
+    view: bytes = b""
+    """It stands for the `view` of each `Watched`, unless that host has it already."""
+    view_id: tuple[int, int] = (0, 0)
+    """Its session and version."""
+
+
+def first_in(request: Message) -> Message:
+    """What decides whether a coordinator may serve this request. For a batch, any one of it does."""
+    return request.requests[0] if isinstance(request, Batch) else request
