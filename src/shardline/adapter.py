@@ -11,6 +11,7 @@ from shardline.limits import MIB
 from shardline.native.library import pointer_to
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import PER_RANK, Tensor
+from shardline.plan.ranges import boxes_of_range
 from shardline.rpc.config import StoreAddress, check_store, parse_store
 from shardline.state.names import (
     beginnings,
@@ -25,7 +26,7 @@ from shardline.state.names import (
 from shardline.state.rebuilding import Later, Mode, Rebuilder, warn_of_passed_over
 from shardline.state.recording import PLAIN_MAPPINGS, Recorder
 from shardline.state.tree import ARRAY, ITSELF, OBJECT, PLACED, Branch, Note, Tree, is_hidden
-from shardline.worker.aliases import Filled, one_object_error
+from shardline.worker.aliases import Filled, Span, sharing_memory
 from shardline.worker.continuity import ProcessMemory, memory_of
 from shardline.worker.devices import Index, PageLocker, Read
 from shardline.worker.filling import keep_from_saves
@@ -59,7 +60,6 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "is_outline",
     "keep_from_saves",
     "numpy_dtype",
-    "one_object_error",
     "outline_key",
     "require_saved_keys",
     "same_name_error",
@@ -100,7 +100,10 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "FlatState",
     "LocatedState",
     "Sources",
+    "Span",
     "WATCHED_BYTES_MIN",
+    "boxes_of_range",
+    "sharing_memory",
     # Implementing a `DeviceArray`
     "Index",
     "MIB",

@@ -89,6 +89,7 @@ class Checkpointer(shardline.torch.Checkpointer):
         return super().adapt(flat, overlap)
 
     # `rewind` and `cast` are off for the reasons that `shardline.Checkpointer.restore` and `RestoreOptions` give.
+    # `broadcast` is off for those that `shardline.torch.Checkpointer.restore` gives. See journal/broadcast.md.
     def load(
         self,
         state: Mapping[str, Any],
@@ -96,15 +97,17 @@ class Checkpointer(shardline.torch.Checkpointer):
         *,
         rewind: bool = False,
         cast: bool = False,
+        broadcast: bool = False,
     ) -> dict[str, Any] | None:
         """Fill the state's tensors in place, and return the loaded state dict, or None if the run has no checkpoint.
 
         All ranks call this, and then give the result's entries to the `load_state_dict` of the model and the optimizer.
         The result also has all that was saved and is not sharded, so `load({})` reads just that part.
-        `step`, `rewind` and `cast` are as in `shardline.Checkpointer.restore`.
+        `step`, `rewind`, `cast` and `broadcast` are as in `shardline.torch.Checkpointer.restore`.
         """
         loaded = list[dict[str, Any]]()
-        self.restore_with(lambda pinned: loaded.append(self._load(pinned, state, cast)), step, rewind=rewind)
+        with self.broadcasting(broadcast):
+            self.restore_with(lambda pinned: loaded.append(self._load(pinned, state, cast)), step, rewind=rewind)
         return loaded[-1] if loaded else None
 
     def restore(self, *_: Any, **__: Any) -> NoReturn:

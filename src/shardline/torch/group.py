@@ -29,9 +29,17 @@ def from_rank_0(numbers: Sequence[int], group: dist.ProcessGroup | None) -> list
 
 
 def _device_of(group: dist.ProcessGroup | None) -> str:
-    """A backend's configuration reads like "cpu:gloo,cuda:nccl"."""
-    devices = [pair.split(":")[0] for pair in dist.get_backend_config(group).split(",")]
-    return "cpu" if "cpu" in devices else devices[0]
+    return "cpu" if "cpu" in (backends := _backends(group)) else next(iter(backends))
+
+
+def fastest_device(group: dist.ProcessGroup) -> str:
+    """Gloo takes an accelerator's tensors only for collectives, and moves them through the host."""
+    return next((device for device, backend in _backends(group).items() if backend != "gloo"), "cpu")
+
+
+def _backends(group: dist.ProcessGroup | None) -> dict[str, str]:
+    """The configuration reads like "cpu:gloo,cuda:nccl"."""
+    return dict(pair.split(":") for pair in dist.get_backend_config(group).split(","))
 
 
 def has_ranks(group: dist.ProcessGroup | None, count: int) -> bool:

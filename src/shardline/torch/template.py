@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
-from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, Shard, State
+from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, RestoreReport, Shard, State
 from shardline.adapter import (
     ARRAY,
     ITSELF,
@@ -27,6 +27,7 @@ from shardline.adapter import (
     shards_in,
 )
 from shardline.torch.blanks import LOW_BIT, Blanks, order_of
+from shardline.torch.broadcast.reading import Broadcast
 from shardline.torch.copies import Copies, is_wrapper
 from shardline.torch.extra_state import is_extra_state, is_no_pickle, names_of_other_modules, require_safe_extra_state
 from shardline.torch.loaders import let_loaders_be_asked
@@ -129,7 +130,10 @@ class _Owner(NamedTuple):
 
 
 class TorchTemplate(Template):
-    def __init__(self, pinned: Pinned, state: State, options: RestoreOptions, sharder: Sharder) -> None:
+    def __init__(
+        self, pinned: Pinned, state: State, options: RestoreOptions, sharder: Sharder, broadcast: Broadcast | None
+    ) -> None:
+        self._broadcast = broadcast
         self.held = held = Held(state, contents := pinned.contents(**options))
         names = [*held.tensors, *held.other_names]
         if unwrapping := renames(names, contents.names_under("")):
@@ -150,6 +154,11 @@ class TorchTemplate(Template):
             self.plan(state)()
         finally:
             self._copies.release()
+
+    def read(self) -> RestoreReport:
+        if not self._broadcast:
+            return super().read()
+        return self._broadcast.read(self.pinned, self.flat, self.contents, self.arrays_saved_as_values, self.options)
 
     def entry(self, name: str, held: Any, mode: Mode) -> Later:
         was_no_object = name in self.saved.leaves and f"{name}.{ITSELF}" not in self.saved.notes

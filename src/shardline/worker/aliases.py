@@ -116,7 +116,7 @@ class Aliases:
     def __init__(self, flat: FlatState) -> None:
         spans = {number: Span.of(array) for number, array in enumerate(flat.arrays) if _has_bytes(array)}
         self._checked: list[_Checked] = []
-        for number in sorted(_sharing(spans)):
+        for number in sorted(sharing_memory(spans)):
             box = flat.boxes[number]
             flat.arrays[number] = checked = _Checked(box.name, box.dtype, flat.arrays[number], spans[number])
             self._checked.append(checked)
@@ -180,7 +180,7 @@ def one_object_error(first: str, other: str) -> InvalidInputError:
     )
 
 
-def _sharing(spans: dict[int, Span]) -> set[int]:
+def sharing_memory(spans: dict[int, Span]) -> set[int]:
     """Return the numbers of those that may overlap themselves or another."""
     found = {number for number, span in spans.items() if span.may_overlap_itself()}
     for numbers in _clusters(spans):

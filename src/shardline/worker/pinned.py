@@ -24,7 +24,7 @@ from shardline.worker.agent_client import AgentClient
 from shardline.worker.filling import Arrays, being_filled
 from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
 from shardline.worker.restore import RestoreTarget
-from shardline.worker.state import FlatState, PerRank, State, require_saved_keys
+from shardline.worker.state import FlatState, PerRank, State, layout_of, require_saved_keys
 from shardline.worker.wholes import WholeArrays
 
 log = logging.getLogger("shardline")
@@ -129,6 +129,11 @@ class Pinned:
         self._fill_aside(values)
         return values
 
+    def expect(self, flat: FlatState) -> None:
+        """Get the memory ready for saving this state, of which `fill` will be given only a part."""
+        self._expect(layout_of(flat.boxes, self._link.protocol.member.rank, is_restore=True)[0])
+        self._expect = lambda _: None
+
     def fill(self, state: State, **options: Unpack[RestoreOptions]) -> RestoreReport:
         """Fill the state in place. Hosts share the reading only in the first call, so make that the large one."""
         return self._fill(FlatState(state), **options)
@@ -205,7 +210,7 @@ class Pinned:
     @cached_property
     def listed(self) -> list[Tensor]:
         """All entries, with those that Shardline has saved for itself."""
-        ask = partial(api.AskContents, serial=self._serial, number=self.number, round=self.pin.round)
+        ask = partial(api.AskContents, serial=self.serial, number=self.number, round=self.pin.round)
         return next(each for each, _ in self._ask(ask) if isinstance(each, api.Contents)).tensors
 
     def settle(self) -> None:
@@ -227,7 +232,7 @@ class Pinned:
         self.pin = pin
         self.step: int = source.step
         self.world_size: int = source.world_size
-        self._serial = source.serial
+        self.serial = source.serial
         self.report = RestoreReport(self.step)
         """What the last `fill` has passed over."""
 
@@ -253,7 +258,7 @@ class Pinned:
 
     def _read(self, target: RestoreTarget, is_aside: bool = False) -> None:
         layout = pack_layout(target.layout)
-        read = partial(api.Read, number=self.number, serial=self._serial, layout=layout, timeout=self._timeout)
+        read = partial(api.Read, number=self.number, serial=self.serial, layout=layout, timeout=self._timeout)
         for content, window in self._ask(partial(read, copied=target.copied, is_aside=is_aside, round=self.pin.round)):
             match content:
                 case api.RestorePlan():

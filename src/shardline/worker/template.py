@@ -15,7 +15,7 @@ from shardline.state.names import beginnings, is_outline
 from shardline.state.rebuilding import Later, Mode, Rebuilder, warn_of_passed_over
 from shardline.state.tree import ARRAY, PLACED, Branch, Note
 from shardline.worker.aliases import Filled, Span, one_object_error
-from shardline.worker.fitting import RestoreOptions, numpy_dtype
+from shardline.worker.fitting import RestoreOptions, RestoreReport, numpy_dtype
 from shardline.worker.pinned import Pinned
 from shardline.worker.state import (
     AnyCopy,
@@ -73,13 +73,15 @@ class Template(Rebuilder):
 
         def restore() -> None:
             with self.pinned.filling():
-                report = self.pinned.fill_from_values_too(self.flat, self.arrays_saved_as_values, **self.options)
-                self.missing = set(report.missing)
+                self.missing = set(self.read().missing)
                 self._refuse_two_values_for_one_object()
                 finish()
             warn_of_passed_over(lost)
 
         return restore
+
+    def read(self) -> RestoreReport:
+        return self.pinned.fill_from_values_too(self.flat, self.arrays_saved_as_values, **self.options)
 
     def entry(self, name: str, held: Any, mode: Mode) -> Later:
         if isinstance(held, PerRank):
