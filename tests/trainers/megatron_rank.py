@@ -10,6 +10,7 @@ from datetime import timedelta
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from trainers.megatron_gpt import Gpt, Options
 
@@ -69,6 +70,12 @@ class Rank:
         assert self.ckpt.load({}, step)["args"] == loaded["args"]  # type: ignore[index]
         self.gpt.take({key: value for key, value in loaded.items() if key not in without})
         return int(loaded["iteration"])
+
+    def load_with_broadcast(self) -> int:
+        """Return the bytes that have come from other ranks."""
+        with mock.patch.object(dist, "batch_isend_irecv", wraps=dist.batch_isend_irecv) as exchange:
+            self.gpt.take(self.ckpt.load(self._state(0, is_loading=True), broadcast=True) or {})
+        return sum(each.tensor.nbytes for call in exchange.mock_calls for each in call.args[0] if each.op is dist.irecv)
 
     def load_with_cast(self) -> None:
         self.gpt.take(self.ckpt.load(self._state(0, is_loading=True), cast=True) or {})

@@ -118,6 +118,14 @@ def test_a_job_goes_back_to_its_held_snapshot_without_a_commit(healthy, four):
     assert four.train(*LATER_STEPS) == losses
 
 
+def test_data_parallel_ranks_pass_the_weights_on(healthy, four):
+    start(four, healthy, "broadcast", tp=2, bf16=True).train(1, 2, 3)
+    four.call("commit", 3)
+    digests, losses = four.call("digest"), four.train(*LATER_STEPS)
+    assert all(start(four, healthy, "broadcast", seed=2, tp=2, bf16=True).call("load_with_broadcast"))
+    assert (four.call("digest"), four.train(*LATER_STEPS)) == (digests, losses)
+
+
 def test_a_job_resumes_from_a_folder(hosted_folder, four):
     start(four, hosted_folder, "run", **SPLIT).train(1, 2, 3)
     four.call("commit", 3)

@@ -214,6 +214,22 @@ def vary_the_model_and_forbid_gathers() -> None:
     setattr(CheckpointManager, "_save", forbidding(CheckpointManager._save))  # noqa: B010
 
 
+def test_replicas_pass_their_state_on(healthy, start):
+    layout = *TP_2, "--parallelism.data_parallel_replicate_degree", 2
+    chosen = *TEXT, *layout, "--training.steps", 2, *use(healthy, "broadcast", broadcast=True)
+    saved, resumed = start(4, *chosen).finish(), start(4, *chosen, *OTHER_WEIGHTS, setup=tell_of_exchanges).finish()
+    assert resumed.digests == {2: saved.digests[2]}
+    assert all(f"Rank {rank} exchanges." in resumed.log for rank in range(4))
+
+
+def tell_of_exchanges():
+    def tell(transfers, exchange=torch.distributed.batch_isend_irecv):
+        print(f"Rank {torch.distributed.get_rank()} exchanges.", flush=True)
+        return exchange(transfers)
+
+    torch.distributed.batch_isend_irecv = tell
+
+
 def test_another_data_parallel_size_never_repeats_data_in_silence(healthy: Cluster, start: Start, stock: Job) -> None:
     shardline(healthy, "import", stock.checkpoint_folder / "step-3", "resized", "--step", 3, "--trust-pickle")
     for ranks in (1, 3):

@@ -65,6 +65,12 @@ class CheckpointManager(stock.CheckpointManager):
         resume_from_held: bool = False
         """Resume from the snapshot in the hosts' memory without waiting for its commit."""
 
+        # Each host then takes in only its share of what the replicas have in common. It is off because without a replicate
+        # degree there is little to share, and all ranks wait for each other. Turn it on if that degree is above 1 and
+        # the accelerators have a faster network than the hosts. See journal/broadcast.md.
+        broadcast: bool = False
+        """Have one rank fetch each replicated byte of a restore, and the process group pass it on."""
+
         # This lets a job resume although its loader cannot be resharded. It is off because the job then trains on data
         # that it has seen. Turn it on if that is better than not resuming. Its gain was not measured. See
         # journal/torchtitan.md.
@@ -160,7 +166,7 @@ class CheckpointManager(stock.CheckpointManager):
         if OPTIMIZER in state:  # Given the object itself, a restore would warn of other pipeline stages' entries.
             state[OPTIMIZER] = self.states[OPTIMIZER].state_dict()
         # The restore lasts until the objects have their state, so that a signal handler cannot save them before.
-        with source.pin(saved.step, rewind=rewind) as pinned:
+        with source.broadcasting(self._config.broadcast), source.pin(saved.step, rewind=rewind) as pinned:
             assert pinned, "A step that is named is found, or `pin` raises."
             with pinned.filling():
                 source.fill(pinned, state, cast=True)
@@ -268,7 +274,7 @@ def _check(config: CheckpointManager.Config, store: str) -> None:
         raise InvalidInputError("Shardline needs a `run`, and either a `store` or the variable SHARDLINE_STORE.")
     if type(config.snapshot_interval) is not int or config.snapshot_interval < 0:
         raise InvalidInputError(f"`snapshot_interval` must be a number of steps, and is {config.snapshot_interval!r}.")
-    for switch in ("restart_data_on_resize", "resume_from_held"):
+    for switch in ("broadcast", "restart_data_on_resize", "resume_from_held"):
         if type(getattr(config, switch)) is not bool:  # The string "false" would count as consent.
             raise InvalidInputError(f"`{switch}` must be true or false.")
     for ours, theirs in _SET_ELSEWHERE.items():

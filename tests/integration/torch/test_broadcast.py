@@ -176,9 +176,10 @@ def fail_in_each_way(ckpt, _):
         assert ckpt.restore({"w": torch.zeros(50, 40)}) == 1
     else:
         all_raise(InvalidInputError, "On rank 1: The restore lacks `broadcast=True`")
+    step = next(ckpt.follow({"w": (found := torch.zeros(50, 40))}, broadcast=True))
+    assert step == 1 and torch.equal(found, right)
     all_raise(InvalidInputError, "must be True or False", broadcast="no")
-    assert ckpt.restore({"w": (found := torch.zeros(50, 40))}, broadcast=True) == 1  # noqa: RUF018
-    assert torch.equal(found, right)
+    assert ckpt.restore({"w": found.zero_()}, broadcast=True) == 1 and torch.equal(found, right)
     if not is_odd:
         with pytest.raises(UnavailableError, match="has not kept up"):
             Votes(dist.group.WORLD, "late", 0.01).agree()

@@ -28,7 +28,12 @@ class Broadcast:
         self._census = Census(group, self._device)
 
     def read(
-        self, pinned: Pinned, state: dict[str, Any], contents: Contents, of_values: Container[str], options: RestoreOptions
+        self,
+        pinned: Pinned,
+        state: dict[str, Any],
+        contents: Contents,
+        of_values: Container[str],
+        options: RestoreOptions,
     ) -> RestoreReport:
         """Do what `Pinned.fill_from_values_too` does."""
         pinned.expect(flat := FlatState(state))
