@@ -216,7 +216,7 @@ def vary_the_model_and_forbid_gathers() -> None:
 
 def test_replicas_pass_their_state_on(healthy, start):
     layout = *TP_2, "--parallelism.data_parallel_replicate_degree", 2
-    chosen = *TEXT, *layout, "--training.steps", 2, *use(healthy, "broadcast", broadcast=True)
+    chosen = *TEXT, *layout, "--training.steps", 2, *use(healthy, "passed-on", broadcast=True)
     saved, resumed = start(4, *chosen).finish(), start(4, *chosen, *OTHER_WEIGHTS, setup=tell_of_exchanges).finish()
     assert resumed.digests == {2: saved.digests[2]}
     assert all(f"Rank {rank} exchanges." in resumed.log for rank in range(4))

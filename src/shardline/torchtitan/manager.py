@@ -65,9 +65,9 @@ class CheckpointManager(stock.CheckpointManager):
         resume_from_held: bool = False
         """Resume from the snapshot in the hosts' memory without waiting for its commit."""
 
-        # Each host then takes in only its share of what the replicas have in common. It is off because without a replicate
-        # degree there is little to share, and all ranks wait for each other. Turn it on if that degree is above 1 and
-        # the accelerators have a faster network than the hosts. See journal/broadcast.md.
+        # Each host then takes in only its share of what the replicas have in common. It is off because without a
+        # replicate degree there is little to share, and all ranks wait for each other. Turn it on if that degree is
+        # above 1 and the accelerators have a faster network than the hosts. See journal/broadcast.md.
         broadcast: bool = False
         """Have one rank fetch each replicated byte of a restore, and the process group pass it on."""
 

@@ -61,7 +61,7 @@ class Broadcast:
                 digest(self._host), pinned.pin.round, pinned.number, pinned.serial, tensors
             )
             if pinned.pin.round < rounds.max():
-                pinned.settle()  # A late rank has heard first that the snapshot is lost. This makes the others fall back.
+                pinned.settle()  # A later rank has heard that the snapshot is lost. This raises, to fall back too.
             elif pinned.pin.round > rounds.min():
                 continue
             # Within one restore, some may read a snapshot and others its commit, which has another serial.
