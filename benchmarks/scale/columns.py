@@ -10,7 +10,7 @@ Prints a line of JSON for each count of readers.
 import json
 import multiprocessing
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from functools import partial
@@ -23,7 +23,7 @@ from numpy.lib.stride_tricks import as_strided
 
 from shardline import Shard
 from shardline.bench.figures import Figures
-from shardline.bench.workload import Model, Workload, WorkloadLayout
+from shardline.bench.workload import Model, WeightPiece, Workload, WorkloadLayout
 from shardline.cli.options import parse_size
 from shardline.coordinator.launch import owners
 from shardline.format.lookup import Lookup
@@ -43,20 +43,19 @@ from shardline.worker.restore import RestoreTarget
 WORKERS_PER_HOST = 8
 
 
-def fillings_of(workload: Workload, layout: WorkloadLayout, host: int) -> list[RestoreTarget]:
+def filling_of(pieces: Iterable[WeightPiece], rank: int) -> RestoreTarget:
     """The arrays have their real shapes, but all items of one are the same item."""
+    state: dict[str, list[Shard]] = {}
+    for each in pieces:
+        array = as_strided(np.zeros(1, f"u{each.item_bytes}"), each.shape, [0] * len(each.shape))
+        shard = Shard(array, each.global_shape, each.offset, each.replica, each.replicas)
+        state.setdefault(each.name, []).append(shard)
+    return RestoreTarget(state, rank, 0, 0)  # Only a PerRank cares for the world sizes.
 
-    def state_of(rank: int) -> dict[str, Shard]:
-        return {
-            each.name: Shard(
-                as_strided(np.zeros(1, f"u{each.item_bytes}"), each.shape, [0] * len(each.shape)),
-                *(each.global_shape, each.offset, each.replica, each.replicas),
-            )
-            for each in workload.pieces(layout, rank)
-        }
 
+def fillings_of(workload: Workload, layout: WorkloadLayout, host: int) -> list[RestoreTarget]:
     ranks = range(host * WORKERS_PER_HOST, (host + 1) * WORKERS_PER_HOST)
-    return [RestoreTarget(state_of(rank), rank, layout.workers, workload.writers) for rank in ranks]
+    return [filling_of(workload.pieces(layout, rank), rank) for rank in ranks]
 
 
 def index_of(workload: Workload) -> Index:

@@ -21,7 +21,7 @@ from shardline.admin.client import Admin
 
 _INSIDE = "SHARDLINE_OWN_NETWORK"
 _ROUTER = ip_address("198.18.0.1")  # in the range that is set aside for benchmarks
-_STORE = f"shardline://{_ROUTER}:7000"
+STORE = f"shardline://{_ROUTER}:7000"
 _UNSHARE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 
 
@@ -89,14 +89,14 @@ class Network:
         arguments = f"coordinator --dir {folder}/catalog --listen {_ROUTER}:7000 --nodes {len(nodes)}"
         self._start("", arguments, folder / "coordinator")
         for name in nodes:
-            arguments = f"node --dir {folder}/{name} --listen {self.addresses[name]}:7100 --store {_STORE}"
+            arguments = f"node --dir {folder}/{name} --listen {self.addresses[name]}:7100 --store {STORE}"
             self._start(name, f"{arguments} --name {name} --domain {name}", folder / name)
-        while sum(node.up for node in Admin(_STORE, timeout=60).status().nodes) < len(nodes):
+        while sum(node.up for node in Admin(STORE, timeout=60).status().nodes) < len(nodes):
             time.sleep(0.2)
 
     def bench(self, folder: Path, machines: Sequence[str], options: str) -> dict[str, Any]:
         """Run `shardline bench` on these machines together, and return its figures."""
-        options += f" --store {_STORE} --json --threads --machines {len(machines)}"
+        options += f" --store {STORE} --json --threads --machines {len(machines)}"
         options += f" --rendezvous {self.addresses[machines[0]]}:7400"
         benches = [
             self._start(name, f"bench {options} --machine {n}", folder / name) for n, name in enumerate(machines)

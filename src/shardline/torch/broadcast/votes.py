@@ -28,7 +28,7 @@ class Votes:
         store, key = self._store, self._key()
         if store.add(f"{key}/count", 1) == self._size:
             store.compare_set(key, "", _PASSED)
-        patience = min(timedelta(seconds=self._timeout), store.timeout or timedelta.max)
+        patience = min(timedelta(seconds=self._timeout), store.timeout or timedelta.max)  # type: ignore[attr-defined]
         with contextlib.suppress(RuntimeError):  # which is how each kind of store times out
             store.wait([key], patience)
         late = f":Some rank has not kept up with this restore for {patience.total_seconds():g} s."
