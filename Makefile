@@ -82,13 +82,15 @@ faults: .venv/installed-dev
 slurm: .venv/installed-dev
 	tests/slurm/with-slurm $(BIN)/pytest tests/slurm/preemption.py
 
-# The wheel is built from the sdist, and tried where the checkout cannot make up for a file that either lacks.
+# The wheel is built from the sdist. auditwheel checks which C libraries it needs, and gives it its manylinux tag.
+# It is also tried on each Python whose absolute path is in WHEEL_PYTHONS.
 wheel: | $(BIN)/pip
-	$(PIP) build
+	$(PIP) auditwheel build patchelf
 	rm -rf build/package
 	$(BIN)/python -m build --quiet --outdir build/package
-	away=$$(mktemp -d) && trap 'rm -rf "$$away"' EXIT && unset PYTHONPATH && $(BIN)/python -m venv "$$away/.venv" \
-		&& cd "$$away" && $(PIP) "$(CURDIR)"/build/package/*.whl && $(BIN)/shardline demo
+	PATH="$(CURDIR)/$(BIN):$$PATH" $(BIN)/auditwheel repair --wheel-dir build/package build/package/*.whl
+	rm build/package/*-linux_*.whl
+	.ci/try-installs build/package/*-py3-none-manylinux*.whl "$(CURDIR)/$(BIN)/python" $(WHEEL_PYTHONS)
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11 or later is needed: set PYTHON.")'

@@ -8,6 +8,7 @@ import re
 import sys
 from collections.abc import Callable
 from pathlib import Path
+from typing import Annotated
 
 import typer
 
@@ -57,7 +58,7 @@ def main() -> None:
     exits = (
         f"Exit codes: 0 done, 1 failed, {', '.join(f'{code} {meaning}' for _, code, meaning in _EXITS)}, 9 no saves."
     )
-    app.callback(help="A checkpoint store for very long training runs.", epilog=exits)(lambda: None)
+    app.callback(help="A checkpoint store for very long training runs.", epilog=exits)(_before_any_verb)
     # A host starts its agent while a job waits, so load only the verb that is asked for.
     for verb in [verb for verb in _VERBS if verb in sys.argv[1:2]] or _VERBS:
         name = verb.replace("-", "_") + "_" * keyword.iskeyword(verb)
@@ -74,6 +75,20 @@ def main() -> None:
         if error.name != "torch":
             raise
         sys.exit("shardline: This needs PyTorch. Install it with `pip install 'shardline[torch]'`.")
+
+
+def _show_version(is_asked: bool) -> None:
+    if is_asked:
+        from importlib.metadata import version
+
+        typer.echo(f"shardline {version('shardline')}")
+        raise typer.Exit
+
+
+def _before_any_verb(
+    version: Annotated[bool, typer.Option("--version", help="Print the version.", callback=_show_version)] = False,
+) -> None:
+    pass
 
 
 def _refusing_urls(verb: Callable[..., None]) -> Callable[..., None]:

@@ -13,10 +13,10 @@ import torch.distributed as dist
 import torch.distributed.tensor
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.tensor import DTensor, Placement, Replicate, Shard
-from torch.distributed.tensor.placement_types import _StridedShard
 
 from shardline import InvalidInputError
 from shardline.adapter import PLACED, Contents, Note, Tensor
+from shardline.torch.insides import StridedShard
 from shardline.torch.low_bit import is_low_bit
 from shardline.torch.protocols import says_where_it_lies
 from shardline.torch.tensors import PLAIN_TYPES, dtype_named, parts_of
@@ -154,7 +154,7 @@ def _on_mesh(saved: Tensor, note: TensorNote, mesh: DeviceMesh) -> torch.Tensor:
     if note.mesh and (len(note.mesh[0]), note.mesh[1]) == (mesh.ndim, mesh.mesh_dim_names):
         for number, (dim, factor) in ((number, each) for number, each in enumerate(note.placements) if each):
             is_strided = factor > 1 and note.mesh[0] == mesh.shape
-            placements[number] = _StridedShard(dim, split_factor=factor) if is_strided else Shard(dim)
+            placements[number] = StridedShard(dim, split_factor=factor) if is_strided else Shard(dim)
     dtype = dtype_named(saved.dtype, saved.name)
     made = torch.distributed.tensor.zeros(saved.shape, dtype=dtype, device_mesh=mesh, placements=placements)
     return _with_local(made, zeros(made._local_tensor.shape, dtype, note.order, device_named(note.device)))

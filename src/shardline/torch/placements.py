@@ -5,16 +5,20 @@ many equal parts. For `redistribute` it is a plain cut that comes after some lat
 comes after all others. A rank takes the meaning that its local shape and FSDP's own records leave, and never chooses.
 """
 
+from __future__ import annotations
+
 import math
 import operator
 from collections.abc import Iterator, Sequence
 from itertools import accumulate, product
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
-from torch.distributed._composable_state import _module_state_mapping
-from torch.distributed.fsdp._fully_shard._fully_shard import get_cls_to_fsdp_cls
-from torch.distributed.tensor._dtensor_spec import DTensorSpec
-from torch.distributed.tensor.placement_types import Replicate, Shard, _StridedShard
+from torch.distributed.tensor import Replicate, Shard
+
+from shardline.torch.insides import StridedShard, private
+
+if TYPE_CHECKING:
+    from torch.distributed.tensor._dtensor_spec import DTensorSpec
 
 Runs = list[range]
 """The global indexes along one dimension that a rank holds, in the order in which it holds them."""
@@ -46,7 +50,7 @@ def place(spec: DTensorSpec, coordinate: Sequence[int], held: Sequence[int]) -> 
     for placement, count, position in zip(spec.placements, spec.mesh.shape, coordinate, strict=True):
         if type(placement) is Replicate:
             replica, replicas = replica * count + position, replicas * count
-        elif type(placement) not in (Shard, _StridedShard):  # A subclass may cut in a way of its own.
+        elif type(placement) not in (Shard, StridedShard):  # A subclass may cut in a way of its own.
             kind = type(placement).__name__
             raise ValueError(f"its placement is {kind}. Redistribute it to Shard or Replicate first")
     choices = [_choices(spec, dimension, coordinate, held) for dimension in range(spec.ndim)]
@@ -71,7 +75,8 @@ def place(spec: DTensorSpec, coordinate: Sequence[int], held: Sequence[int]) -> 
 
 def may_be_of_fsdp(spec: DTensorSpec) -> bool:
     """FSDP needs a mesh with names, and derives another from it. That shows even in another process's tensor."""
-    return bool(spec.mesh.mesh_dim_names and (get_cls_to_fsdp_cls() or spec.mesh._root_mesh is not None))
+    fsdp_classes = private("torch.distributed.fsdp._fully_shard._fully_shard", "get_cls_to_fsdp_cls")
+    return bool(spec.mesh.mesh_dim_names and (fsdp_classes() or spec.mesh._root_mesh is not None))
 
 
 def _choices(spec: DTensorSpec, dimension: int, coordinate: Sequence[int], held: Sequence[int]) -> list[Runs]:
@@ -97,7 +102,7 @@ def _cuts_of(spec: DTensorSpec, dimension: int) -> Cuts:
     cuts = {
         axis: _Cut(axis, spec.mesh.size(axis), int(getattr(placement, "split_factor", 1)))
         for axis, placement in enumerate(spec.placements)
-        if isinstance(placement, Shard | _StridedShard) and placement.dim % spec.ndim == dimension
+        if isinstance(placement, Shard | StridedShard) and placement.dim % spec.ndim == dimension
     }
     return tuple(cuts[axis] for axis in dict(spec.shard_order or ()).get(dimension, cuts))
 
@@ -118,7 +123,7 @@ def _dimensions_of_fsdp() -> Iterator[tuple[object, int, Cuts, int]]:
 
     PyTorch pairs the items of tensors that agree in these, so the same holds for gradients, moments and copies.
     """
-    for reference in list(_module_state_mapping.values()):
+    for reference in list(private("torch.distributed._composable_state", "_module_state_mapping").values()):
         for group in getattr(reference(), "_fsdp_param_groups", ()):
             for parameter in group.fsdp_params:
                 spec, dimension = parameter._sharding_spec, parameter.fsdp_placement.dim

@@ -8,12 +8,12 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.distributed._shard.sharded_tensor import ShardedTensor
 from torch.distributed.tensor import DTensor
 
 from shardline import InvalidInputError, Keyed, PerRank, Shard, register_type
 from shardline.adapter import Filled, pack_value
 from shardline.torch.blanks import Order, device_named, order_of, zeros
+from shardline.torch.insides import ShardedTensor
 from shardline.torch.tensors import bytes_of, data_of, dtype_named, name_of, require_dense
 
 _TAG = "\0shardline.torch"
