@@ -7,15 +7,22 @@ import torch
 
 from shardline import VersionError
 
-__all__ = ["ShardedTensor", "StridedShard", "private"]
+__all__ = ["ShardedTensor", "StridedShard", "find", "lacking", "private"]
+
+
+def find(module: str, name: str) -> Any:
+    """Return None if it is missing."""
+    try:
+        return getattr(importlib.import_module(module), name, None)
+    except ImportError:
+        return None
 
 
 def private(module: str, name: str) -> Any:
     """Call this where the name is needed, and not on import."""
-    try:
-        return getattr(importlib.import_module(module), name)
-    except (ImportError, AttributeError) as error:
-        raise lacking(f"{module}.{name}") from error
+    if (found := find(module, name)) is None:
+        raise lacking(f"{module}.{name}")
+    return found
 
 
 def lacking(name: str) -> VersionError:
@@ -28,10 +35,7 @@ def _private_class(module: str, name: str) -> Any:
     def refuse(*_: object, **__: object) -> NoReturn:
         raise lacking(f"{module}.{name}")
 
-    try:
-        return private(module, name)
-    except VersionError:
-        return type(name, (), {"__init__": refuse})
+    return find(module, name) or type(name, (), {"__init__": refuse})
 
 
 if TYPE_CHECKING:

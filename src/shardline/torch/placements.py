@@ -15,10 +15,12 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from torch.distributed.tensor import Replicate, Shard
 
-from shardline.torch.insides import StridedShard, private
+from shardline.torch.insides import StridedShard, find, private
 
 if TYPE_CHECKING:
     from torch.distributed.tensor._dtensor_spec import DTensorSpec
+
+_fsdp_classes = find("torch.distributed.fsdp._fully_shard._fully_shard", "get_cls_to_fsdp_cls")
 
 Runs = list[range]
 """The global indexes along one dimension that a rank holds, in the order in which it holds them."""
@@ -75,8 +77,7 @@ def place(spec: DTensorSpec, coordinate: Sequence[int], held: Sequence[int]) -> 
 
 def may_be_of_fsdp(spec: DTensorSpec) -> bool:
     """FSDP needs a mesh with names, and derives another from it. That shows even in another process's tensor."""
-    fsdp_classes = private("torch.distributed.fsdp._fully_shard._fully_shard", "get_cls_to_fsdp_cls")
-    return bool(spec.mesh.mesh_dim_names and (fsdp_classes() or spec.mesh._root_mesh is not None))
+    return bool(spec.mesh.mesh_dim_names and (not _fsdp_classes or _fsdp_classes() or spec.mesh._root_mesh is not None))
 
 
 def _choices(spec: DTensorSpec, dimension: int, coordinate: Sequence[int], held: Sequence[int]) -> list[Runs]:

@@ -1,5 +1,6 @@
 """A release of PyTorch that has moved a private name loses only what needs that name."""
 
+import secrets
 import subprocess
 import sys
 
@@ -37,5 +38,6 @@ with pytest.raises(VersionError, match="private name"):
 """
 
 
-def test_a_model_is_saved_and_restored_without_them(healthy, run):
+def test_a_model_is_saved_and_restored_without_them(healthy):
+    run = secrets.token_hex(8)
     subprocess.run([sys.executable, "-c", PROGRAM, healthy.store, run], check=True, timeout=4 * PATIENCE)
