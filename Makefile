@@ -90,7 +90,8 @@ wheel: | $(BIN)/pip
 	$(BIN)/python -m build --quiet --outdir build/package
 	PATH="$(CURDIR)/$(BIN):$$PATH" $(BIN)/auditwheel repair --wheel-dir build/package build/package/*.whl
 	rm build/package/*-linux_*.whl
-	.ci/try-installs build/package/*-py3-none-manylinux*.whl "$(CURDIR)/$(BIN)/python" $(WHEEL_PYTHONS)
+	.ci/try-installs build/package/*.tar.gz build/package/*-py3-none-manylinux*.whl \
+		"$(CURDIR)/$(BIN)/python" $(WHEEL_PYTHONS)
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11 or later is needed: set PYTHON.")'

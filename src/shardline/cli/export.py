@@ -1,26 +1,36 @@
 """`shardline export`"""
 
 import contextlib
-from collections.abc import Iterator
+import tempfile
+from collections.abc import Iterator, Sequence
 from enum import StrEnum
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from shardline.admin.client import Admin
-from shardline.admin.transfer import safetensors
-from shardline.admin.transfer.exporting import exporting
+from shardline.admin.transfer import hugging_face, safetensors
+from shardline.admin.transfer.exporting import Exporter, exporting
 from shardline.admin.transfer.side_files import CLAIM_NAME, write_label, write_side_files
 from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches, parse_size
 from shardline.cli.output import naming_left_out, progress_bar, say
 from shardline.errors import InvalidInputError, NotFoundError
+from shardline.plan.boxes import Tensor
 from shardline.runtime.files import make_durable_directory, sync_directory
 
 
 class Format(StrEnum):
     SAFETENSORS = "safetensors"
+    HF = "hf"
     DCP = "dcp"
+
+
+class Dtype(StrEnum):
+    BFLOAT16 = "bfloat16"
+    FLOAT16 = "float16"
+    FLOAT32 = "float32"
 
 
 def export(
@@ -28,39 +38,94 @@ def export(
     folder: Annotated[Path, typer.Argument(file_okay=False, help="Must be new or empty.")],
     store: Store,
     step: Step = None,
-    format: Annotated[Format, typer.Option(help="DCP needs PyTorch, and takes plain values too.")] = Format.SAFETENSORS,
+    format: Annotated[
+        Format, typer.Option(help="`from_pretrained` opens hf. DCP needs PyTorch, and takes plain values too.")
+    ] = Format.SAFETENSORS,
+    like: Annotated[
+        Path | None, typer.Option(help="For hf: the model's folder, with its config. By default the run's import.")
+    ] = None,
+    dtype: Annotated[Dtype | None, typer.Option(help="Not for DCP: convert floats of 16 bits or more.")] = None,
     match: Match = None,
-    strip_prefix: Annotated[str, typer.Option(help="Safetensors: is taken off the names, such as 'model.'.")] = "",
-    file_size: Annotated[str, typer.Option(help="Safetensors: the most in a file of several tensors.")] = "5GB",
+    strip_prefix: Annotated[
+        str | None, typer.Option(help="Not for DCP: is taken off the names, such as 'model.'.")
+    ] = None,
+    file_size: Annotated[str, typer.Option(help="Not for DCP: the most in a file of several tensors.")] = "5GB",
     json: Json = False,
     timeout: Timeout = 30,
 ) -> None:
-    """Write a checkpoint as sharded safetensors with an index, or as a DCP folder."""
-    file_bytes_max = parse_size(file_size)
+    """Write a checkpoint as sharded safetensors with an index, as a Hugging Face model, or as a DCP folder."""
+    file_bytes_max, folder = parse_size(file_size), folder.expanduser()
     _require_empty(folder)
-    if strip_prefix and format is Format.DCP:
-        raise InvalidInputError("--strip-prefix is for safetensors only.")
+    if (strip_prefix or dtype) and format is Format.DCP:
+        raise InvalidInputError(f"{'--dtype' if dtype else '--strip-prefix'} is for safetensors only.")
+    if like and format is not Format.HF:
+        raise InvalidInputError("--like needs --format hf.")
     Admin(store, timeout=timeout).find(run, step)  # so that a mistyped name begins no run
-    with progress_bar("Exporting") as bar, exporting(store, run, step, timeout, bar.show) as exporter:
-        chosen = [each for each in exporter.tensors if matches(each.name, match)]
-        names = {tensor: tensor.name.removeprefix(strip_prefix) for tensor in chosen}
-        if not chosen:
+    with contextlib.ExitStack() as stack:
+        template = stack.enter_context(_template(like, store, run, step, timeout)) if format is Format.HF else None
+        if template and dtype and template.config.get("quantization_config"):
+            raise InvalidInputError("The model is quantized, and --dtype would also convert its scales. Leave it out.")
+        bar = stack.enter_context(progress_bar("Exporting"))
+        exporter = stack.enter_context(exporting(store, run, step, timeout, bar.show))
+        if not (chosen := [each for each in exporter.tensors if matches(each.name, match)]):
             raise NotFoundError(f"Nothing in step {exporter.step} matches. `shardline show` lists the names.")
-        if len(set(names.values())) < len(names):
-            raise InvalidInputError(f"Without {strip_prefix!r}, two tensors have the same name. Narrow --match.")
+        names, head_rows = _named(exporter, chosen, template, strip_prefix)
         with _claiming(folder):
+            left_out = [each.name for each in chosen if each not in names]
             if format is Format.DCP:
                 from shardline.torch.dcp.folder_writing import write_folder
 
-                left_out = write_folder(exporter, chosen, folder) + safetensors.kept_metadata(exporter)
+                left_out += write_folder(exporter, chosen, folder) + safetensors.kept_metadata(exporter)
             else:
-                left_out = safetensors.write_files(exporter, names, folder, file_bytes_max)
+                new_dtype = dtype.value if dtype else None
+                left_out += safetensors.write_files(
+                    exporter, names, folder, file_bytes_max, new_dtype, head_rows, as_imported=not template
+                )
             count = len({each.name for each in chosen}.difference(left_out))
-            left_out += write_side_files(exporter, folder)
-            write_label(exporter, folder, is_whole=count == len(exporter.tensors) and not strip_prefix)
+            if template:
+                template.write(folder, dtype or safetensors.main_dtype(names))
+                left_out = template.left_out + left_out
+            else:
+                left_out += write_side_files(exporter, folder)
+            is_as_saved = not (strip_prefix or dtype or template)
+            write_label(exporter, folder, is_whole=count == len(exporter.tensors) and is_as_saved)
     sync_directory(folder)  # whoever exports a step may remove it next
     result = {"run": run, "step": exporter.step, "tensors": count, "left_out": left_out}
-    say(json, result, f"Wrote {count} entries of step {exporter.step} to {folder}.{naming_left_out(left_out)}")
+    where = f"{folder}, with the side files of {template.origin}" if template else folder
+    say(json, result, f"Wrote {count} entries of step {exporter.step} to {where}.{naming_left_out(left_out)}")
+
+
+@contextlib.contextmanager
+def _template(
+    like: Path | None, store: str, run: str, step: int | None, timeout: float
+) -> Iterator[hugging_face.Template]:
+    """Only an import has side files. That is this step, or the one with which the run began."""
+    if like:
+        yield hugging_face.template_in(like.expanduser())
+        return
+    admin = Admin(store, timeout=timeout)
+    for each in (step, min(each.step for each in admin.checkpoints(run))):
+        with tempfile.TemporaryDirectory() as scratch:
+            with exporting(store, run, each, timeout, lambda *_: None) as exporter:
+                template = hugging_face.template_kept_by(exporter, Path(scratch))
+            if template:
+                yield template
+                return
+    raise InvalidInputError(
+        f"Neither this step nor the oldest of run {run!r} has a config.json. Name the model's folder with --like."
+    )
+
+
+def _named(
+    exporter: Exporter, tensors: Sequence[Tensor], template: hugging_face.Template | None, prefix: str | None
+) -> tuple[dict[Tensor, str], dict[Tensor, int]]:
+    """Return the tensors to write with their new names, and the size of a head for those whose rows change places."""
+    if template:
+        return hugging_face.find_weights(tensors, template, prefix, partial(safetensors.are_equal, exporter))
+    names = {tensor: tensor.name.removeprefix(prefix or "") for tensor in tensors}
+    if len(set(names.values())) < len(names):
+        raise InvalidInputError(f"Without {prefix!r}, two tensors have the same name. Narrow --match.")
+    return names, {}
 
 
 def _require_empty(folder: Path, but_for: Path | None = None) -> None:
@@ -81,7 +146,10 @@ def _claiming(folder: Path) -> Iterator[None]:
         _require_empty(folder, but_for=claim)
         try:
             yield
-        except BaseException:
+        except BaseException as error:
+            if isinstance(error, InvalidInputError):  # Only the values show that a --dtype is too narrow.
+                for each in folder.glob("*.safetensors"):
+                    each.unlink()
             is_half_written = any(each != claim for each in folder.iterdir())
             raise
     finally:

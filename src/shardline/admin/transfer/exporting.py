@@ -68,17 +68,33 @@ class Exporter:
     def plan(self, itemsizes: Mapping[Tensor, int]) -> list[list[Slab]]:
         """Cut these tensors, in their order, into the batches to `read`."""
         slabs = [slab for tensor, size in itemsizes.items() for slab in cut_into_slabs(tensor, size, BATCH_BYTES)]
-        self._total += sum(slab.size for slab in slabs)
+        self.expect(slabs)
         return list(batched_by_size(slabs, lambda slab: slab.size, BATCH_BYTES))
 
-    def read(self, batch: Sequence[Slab]) -> list[NDArray[np.uint8]]:
-        buffers, state = [np.empty(slab.size, np.uint8) for slab in batch], defaultdict(list)
+    def expect(self, slabs: Iterable[Slab]) -> None:
+        """Count these in the total of the progress."""
+        self._total += sum(slab.size for slab in slabs)
+
+    def read(self, batch: Sequence[Slab], into: Sequence[NDArray[np.uint8]] = ()) -> Sequence[NDArray[np.uint8]]:
+        buffers = self._fill(batch, into)
+        self._done += sum(map(len, buffers))
+        self._progress(self._done, self._total)
+        return buffers
+
+    def are_equal(self, first: Tensor, second: Tensor, itemsize: int) -> bool:
+        """Compare the bytes of two tensors of one dtype and shape."""
+        for slab in cut_into_slabs(first, itemsize, BATCH_BYTES // 2):
+            ours, theirs = self._fill([slab, slab._replace(tensor=second)])
+            if np.bitwise_xor(ours, theirs, out=ours).max(initial=0):
+                return False
+        return True
+
+    def _fill(self, batch: Sequence[Slab], into: Sequence[NDArray[np.uint8]] = ()) -> Sequence[NDArray[np.uint8]]:
+        buffers, state = into or [np.empty(slab.size, np.uint8) for slab in batch], defaultdict(list)
         for slab, buffer in zip(batch, buffers, strict=True):
             data = Typed(buffer.view(f"V{slab.itemsize}").reshape(slab.shape), slab.tensor.dtype)
             state[slab.tensor.name].append(Shard(data, slab.tensor.shape, slab.offset))
         self._pinned.fill(state)
-        self._done += sum(map(len, buffers))
-        self._progress(self._done, self._total)
         return buffers
 
     def stream(self, batches: Iterable[Sequence[Slab]]) -> Iterator[memoryview]:

@@ -6,7 +6,7 @@ A checkpoint keeps each side file as a tensor of bytes, under a name that restor
 import contextlib
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -49,11 +49,15 @@ def write_side_files(exporter: Exporter, folder: Path) -> list[str]:
         if not (can_be_side_file(name := tensor.name.removeprefix(SIDE_FILES)) and tensor.dtype == "uint8"):
             left_out.append(tensor.name)
             continue
-        make_durable_directory((path := folder / name).parent)
-        with durable_file(path) as file:
-            file.writelines(exporter.stream(exporter.plan({tensor: 1})))
-        sync_directory(path.parent)
+        write_side_file(folder / name, exporter.stream(exporter.plan({tensor: 1})))
     return left_out
+
+
+def write_side_file(path: Path, data: Iterable[bytes | memoryview]) -> None:
+    make_durable_directory(path.parent)
+    with durable_file(path) as file:
+        file.writelines(data)
+    sync_directory(path.parent)
 
 
 def write_label(exporter: Exporter, folder: Path, is_whole: bool) -> None:

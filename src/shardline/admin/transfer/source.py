@@ -74,7 +74,7 @@ class Source:
         if not entries:
             raise InvalidInputError(f"{self.path} has no tensor and no value.")
         renamed = [each._replace(box=each.box._replace(name=self.prefix + each.box.name)) for each in entries]
-        return [*renamed, *self._trees(entries), *self.hidden, *self._side_files()]
+        return [*renamed, *self._trees(entries), *self.hidden, *self.side_files()]
 
     @property
     def step(self) -> int:
@@ -111,7 +111,7 @@ class Source:
         if len(tree.branches) > 1:
             yield from (incoming_value(name, data) for name, data in tree.entries().items())
 
-    def _side_files(self) -> Iterator[Incoming]:
+    def side_files(self) -> Iterator[Incoming]:
         excluded = Patterns("--exclude", self._exclude)
         for name in (each for each in self._files if each not in self._used and each not in excluded):
             if not self._is_within(name):

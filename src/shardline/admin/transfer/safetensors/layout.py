@@ -7,7 +7,7 @@ import msgspec
 
 from shardline.state.tree import SOURCE
 
-INDEX_NAME = "model.safetensors.index.json"
+WHOLE_NAME, INDEX_NAME = "model.safetensors", "model.safetensors.index.json"
 HEADER_SIZE = struct.Struct("<Q")
 HEADERS = f"{SOURCE}headers"
 
@@ -28,6 +28,8 @@ TYPES = {
     **{f"uint{bits}": (f"U{bits}", bits // 8) for bits in (8, 16, 32, 64)},
 }
 """Our names of types, with theirs and the item's size."""
+FLOATS = "bfloat16", "float16", "float32", "float64"
+"""An export can convert these. Narrower ones mean nothing without their scales."""
 
 
 class Entry(msgspec.Struct):
@@ -49,3 +51,5 @@ class KeptHeaders(msgspec.Struct):
     files: list[File] = []
     index_name: Annotated[str, msgspec.Meta(pattern=r"\A[^/\0]+\.safetensors\.index\.json\Z")] = INDEX_NAME
     index_metadata: dict[str, Any] = {}
+    prefix: str | None = None
+    """What the import has put before the source's names. Earlier releases did not record it."""

@@ -19,6 +19,7 @@ from shardline.admin.transfer.safetensors.layout import (
     INDEX_NAME,
     PAIRS,
     TYPES,
+    WHOLE_NAME,
     Entry,
     File,
     KeptHeaders,
@@ -59,7 +60,7 @@ def read_source(source: Source, ranks: int | None = None) -> list[Incoming]:
 
     `ranks` is the number of ranks that wrote the files, as the user gives it.
     """
-    file_names, listed = _find_files(source, kept := KeptHeaders())
+    file_names, listed = _find_files(source, kept := KeptHeaders(prefix=source.prefix))
     holders, of_ranks = defaultdict[str, list[_Header]](list), list[str]()
     dcp_bytes = 0
     for file_name in file_names:
@@ -89,6 +90,17 @@ def read_source(source: Source, ranks: int | None = None) -> list[Incoming]:
     return [piece for name, headers in holders.items() if name in chosen for piece in _pieces(name, headers)]
 
 
+def listed_shapes(source: Source) -> dict[str, tuple[int, ...] | None]:
+    """Return the tensors that a model's folder names. Its weights may be absent, and an index gives no shapes."""
+    names: list[str] = [WHOLE_NAME]
+    listed = set[str]()
+    if (source.folder / INDEX_NAME).exists() and not (source.folder / WHOLE_NAME).exists():
+        names, listed = _read_index(source, INDEX_NAME, KeptHeaders())
+    headers = (_read_header(source.file(name)) for name in names if (source.folder / name).exists())
+    entries = (pair for header in headers for pair in header.entries.items())
+    return dict.fromkeys(sorted(listed)) | {name: None if each.dtype == "F4" else each.shape for name, each in entries}
+
+
 def read_piece(path: Path, start: int, box: Box) -> Iterable[bytes]:
     """Read a box from safetensors that begin within a file, as they do in a DCP folder that uses this format."""
     found, read = _incoming(box.name, _remembered_header(path, start))
@@ -106,8 +118,7 @@ def _find_files(source: Source, kept: KeptHeaders) -> tuple[list[str], set[str]]
     if not (indexes := sorted(each.name for each in path.glob("*.safetensors.index.json"))):
         return _whole_set(path), set()
     names, listed = _read_index(source, indexes[0], kept)
-    unsharded = INDEX_NAME.removesuffix(".index.json")
-    if others := indexes[1:] + [unsharded] * ((path / unsharded).exists() and unsharded not in names):
+    if others := indexes[1:] + [WHOLE_NAME] * ((path / WHOLE_NAME).exists() and WHOLE_NAME not in names):
         raise InvalidInputError(f"{path} has both {indexes[0]} and {others[0]}. Name the one to import.")
     return names, listed
 

@@ -1,0 +1,106 @@
+"""What `export --format hf` writes and refuses. tests/trainers/test_hugging_face.py opens it with Transformers."""
+
+import json
+import secrets
+from pathlib import Path
+
+import pytest
+import torch
+from commands import shardline_json
+from hosted import Hosted
+from safetensors.torch import load_file, save_file
+
+from shardline import InvalidInputError
+from shardline.admin.transfer import streaming
+from shardline.cli.export import Dtype, Format, export
+from shardline.torch import Checkpointer
+
+EMBEDDING, HEAD, NORM = "model.embed_tokens.weight", "lm_head.weight", "model.norm.weight"
+MODEL = {EMBEDDING: torch.arange(5005.0).view(1001, 5) / 7, NORM: torch.ones(5)}
+TIED = MODEL | {HEAD: MODEL[EMBEDDING].clone()}
+ONLY_FILE = "model-00001-of-00001.safetensors"
+
+
+def committed(store, state):
+    with Checkpointer(store, run := secrets.token_hex(8)) as ckpt:
+        ckpt.commit(1, state)
+    return run
+
+
+def template(folder, weights=MODEL, **config):
+    folder.mkdir()
+    (folder / "config.json").write_text(json.dumps({"tie_word_embeddings": True, "dtype": "float16"} | config))
+    if weights:
+        save_file(weights, folder / "model.safetensors")
+    return folder
+
+
+def test_a_model_gets_its_side_files_and_its_tied_weights_once(place, tmp_path):
+    like = template(tmp_path / "like", MODEL | {"model.rotary_emb.inv_freq": torch.ones(2)})
+    for name in ("tokenizer.json", "templates/chat.jinja", "pytorch_model.bin", "onnx/model.onnx", "onnx/config.json"):
+        (like / name).parent.mkdir(exist_ok=True)
+        (like / name).write_text(name)
+    with Hosted(place, tmp_path / "logs") as store:
+        run = committed(store.store, {"net": {"_orig_mod": TIED}, "moment": torch.ones(3), "lr": 0.5})
+        words = "--format", "hf", "--like", f"{like}/", "--dtype", "bfloat16"
+        said = shardline_json(store, "export", run, out := tmp_path / "out", *words)
+    assert {"lr", "moment", f"net._orig_mod.{HEAD}", "onnx", "pytorch_model.bin"} == set(said["left_out"])
+    expected = {name: each.bfloat16() for name, each in MODEL.items()}
+    torch.testing.assert_close(load_file(out / ONLY_FILE), expected, rtol=0, atol=0)
+    index = json.loads((out / "model.safetensors.index.json").read_text())
+    assert index == {"metadata": {"total_size": 2 * 5010}, "weight_map": dict.fromkeys(MODEL, ONLY_FILE)}
+    assert json.loads((out / "config.json").read_text()) == {"tie_word_embeddings": True, "dtype": "bfloat16"}
+    assert all((out / name).read_text() == name for name in ("tokenizer.json", "templates/chat.jinja"))
+    assert not (out / "onnx").exists() and not (out / "pytorch_model.bin").exists()
+
+
+@pytest.mark.parametrize("dtype", Dtype)
+def test_floats_are_rounded_as_torch_rounds_them_across_batches(healthy, tmp_path, monkeypatch, dtype):
+    monkeypatch.setattr(streaming, "BATCH_BYTES", 30001)
+    values = torch.randn(20011, generator=torch.Generator().manual_seed(0))
+    values[:5] = torch.tensor([torch.inf, torch.nan, 1e-40, 1 + 2**-8, 1 + 3 * 2**-8])
+    floats = {"single": values, "half": values.half(), "brain": values.bfloat16(), "one": torch.tensor(0.1)}
+    floats["none"] = torch.ones(0, 3)
+    others = {"count": torch.arange(7), "mask": torch.ones(3, dtype=torch.bool)}
+    export(committed(healthy.store, floats | others), tmp_path / "out", healthy.store, dtype=dtype)
+    expected = {name: each.to(getattr(torch, dtype)) for name, each in floats.items()} | others
+    torch.testing.assert_close(load_file(tmp_path / "out" / ONLY_FILE), expected, rtol=0, atol=0, equal_nan=True)
+
+
+def test_what_would_open_as_another_model_is_refused_and_leaves_nothing(healthy, tmp_path):
+    titan = {"tok_embeddings.weight": torch.ones(4, 4), "layers.0.attention.qkv_linear.wq.weight": torch.ones(4, 4)}
+    models = {
+        "whole": TIED,
+        "short": {EMBEDDING: MODEL[EMBEDDING]},
+        "wide": MODEL | {NORM: torch.ones(6)},
+        "deep": MODEL | {"model.layers.9.weight": torch.ones(2)},
+        "untied": MODEL | {HEAD: MODEL[EMBEDDING] + 1},
+        "huge": MODEL | {NORM: torch.full((5,), 1e6).bfloat16()},
+        "titan": titan,
+    }
+    run, out, like = committed(healthy.store, models), tmp_path / "out", template(tmp_path / "like")
+    (template(damaged := tmp_path / "damaged") / "config.json").write_text("{")
+    for options, words in [
+        ({"strip_prefix": None}, "under each of 'deep.'"),
+        ({"strip_prefix": "other."}, "begins with 'other.'"),
+        ({"strip_prefix": "short"}, f"lacks 'short.{NORM}'"),
+        ({"strip_prefix": "wide."}, "has the shape"),
+        ({"strip_prefix": "deep."}, "no place for 'deep.model.layers.9.weight'"),
+        ({"strip_prefix": "untied."}, f"no place for 'untied.{HEAD}'"),
+        ({"strip_prefix": "untied.", "like": template(tmp_path / "config", None)}, "different values"),
+        ({"strip_prefix": "huge.", "dtype": Dtype.FLOAT16}, "too large for float16"),
+        ({"strip_prefix": "titan.", "like": template(tmp_path / "qwen", model_type="qwen3")}, "only Llama"),
+        ({"like": template(tmp_path / "q", quantization_config={"bits": 4}), "dtype": Dtype.FLOAT16}, "quantized"),
+        ({"like": None}, "with --like"),
+        ({"like": Path("someone/model")}, "not a folder"),
+        ({"like": tmp_path}, "has no config.json"),
+        ({"like": damaged}, "damaged"),
+        ({"format": Format.SAFETENSORS}, "needs --format hf"),
+        ({"format": Format.DCP, "dtype": Dtype.FLOAT16}, "--dtype is for"),
+    ]:
+        with pytest.raises(InvalidInputError, match=words):
+            export(run, out, healthy.store, **{"format": Format.HF, "like": like, "strip_prefix": "whole."} | options)
+        assert not list(out.glob("*")), words
+    export(run, out, healthy.store, format=Format.HF, like=like, strip_prefix="whole.")
+    torch.testing.assert_close(load_file(out / ONLY_FILE), MODEL, rtol=0, atol=0)
+    assert json.loads((out / "config.json").read_text())["dtype"] == "float32"
