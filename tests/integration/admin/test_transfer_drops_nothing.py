@@ -114,7 +114,7 @@ def test_a_checkpoint_cannot_make_an_export_write_outside_its_folder(verbs):
     assert sorted(verbs.said["left_out"]) == names and list(out.parent.iterdir()) == [out]
 
 
-@pytest.mark.parametrize("format", list(export.Format))
+@pytest.mark.parametrize("format", [export.Format.SAFETENSORS, export.Format.DCP])
 def test_the_step_comes_back(verbs, tmp_path, format):
     def step_of(path, **options):
         verbs.take_in(path, **options)

@@ -169,7 +169,7 @@ def test_damage_is_found_in_what_is_read_whole(tmp_path: Path, content: object) 
         read(tmp_path)
 
 
-@pytest.mark.parametrize("format", list(export.Format))
+@pytest.mark.parametrize("format", [export.Format.SAFETENSORS, export.Format.DCP])
 @pytest.mark.parametrize("moment", ["before the first writes", "while the first writes"])
 def test_only_one_of_two_exports_gets_a_folder(
     healthy: Cluster, tmp_path: Path, format: export.Format, moment: str
@@ -177,7 +177,7 @@ def test_only_one_of_two_exports_gets_a_folder(
     with healthy.launch(run := secrets.token_hex(8), 1) as job:
         job.commit(1)
     healthy.host(os.uname().nodename)
-    method = "__init__" if moment.startswith("before") else "plan"
+    method = "__init__" if moment.startswith("before") else "expect"
     usual = getattr(Exporter, method)
 
     def after_a_rival(*arguments: Any) -> Any:

@@ -33,7 +33,7 @@ class _Config(msgspec.Struct):
 
 
 def is_of_torchtitan(names: Container[str]) -> bool:
-    return EMBEDDING in names and "layers.0.attention.qkv_linear.wq.weight" in names
+    return EMBEDDING in names
 
 
 def weights_of(template: Template) -> dict[str, Weight]:
