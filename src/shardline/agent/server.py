@@ -27,11 +27,12 @@ from shardline.hosting.offices import Offices
 from shardline.limits import ARENAS, KIB, RETRY_SECONDS
 from shardline.plan.restore.fetches import size_of
 from shardline.protocol import agent_api as api
-from shardline.protocol.coordinator_api import LaunchId, RestoreId
+from shardline.protocol.coordinator_api import KeepStep, LaunchId, RestoreId, StartFrom
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
-from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsWarm, PutMirror, Warm
+from shardline.protocol.peer_api import BeginMirror, GetBlocks, HasWork, IsWarm, PutMirror, Warm, Work
 from shardline.rpc import host_proof
 from shardline.rpc.auth.names import AgentKey
+from shardline.rpc.auth.tokens import is_guest_token, roster_token
 from shardline.rpc.config import address_of, named
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_address import service_address
@@ -43,7 +44,8 @@ from shardline.runtime.tasks import Notifier, TaskScope
 
 log = logging.getLogger(__name__)
 
-Request = GetBlocks | IsWarm | BeginMirror | PutMirror
+_OfPeer = GetBlocks | IsWarm | BeginMirror | PutMirror
+Request = _OfPeer | HasWork
 
 _SAME_BYTES = 128 * KIB
 """Arenas whose sizes differ by less are for one state, whose plain values have changed."""
@@ -101,9 +103,10 @@ class Agent:
             for name, launch in self._launches.items()
             if name != own
         )
-        self._context.warm_cache.snapshots = lambda: (
+        self._context.warm_cache.snapshots = lambda run: (
             part.sealed
             for launch in self._launches.values()
+            if launch.id.run == run
             for part in launch.saves.parts()
             if part.sealed and part.is_sealed_snapshot
         )
@@ -229,10 +232,20 @@ class Agent:
         return named(self._key.name, address_of(peer_listener)) if peer_listener else ""
 
     async def _serve_peers(self, listener: socket.socket) -> None:
-        key, tokens = self._key, self._leaders.peer_tokens
+        def tokens() -> list[str]:
+            of_rosters = (token for each in self._launches.values() for token in _roster_tokens(each))
+            return [*self._leaders.peer_tokens(), *of_rosters]
+
+        key = self._key
         await serve(listener, tokens, Request, self._serve_peer, Request, role="agent", name=key.name, key=key)
 
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
+        if isinstance(request, HasWork):
+            if (asked := self._launches.get(request.launch)) and connection.token in _roster_tokens(asked):
+                return Work(bool(asked.saves.parts() or asked.saves.keeper.found), asked.agent_id)
+            return Work()
+        if is_guest_token(connection.token):
+            raise AuthenticationError("The caller has not joined that run.")
         context = self._leaders.context_for_peer(connection.token, *_subject_of(request))
         if isinstance(request, IsWarm):
             return Warm(self._context.warm_cache.has(request.save))
@@ -302,7 +315,12 @@ class Agent:
         return self._launches[name]
 
 
-def _subject_of(request: Request) -> tuple[str, LaunchId | None]:
+def _roster_tokens(launch: HostLaunch) -> list[str]:
+    found = (each.description.standing.roster for each in launch.saves.keeper.found)
+    return [roster_token(each) for each in (launch.view.roster if launch.view else None, *found) if each is not None]
+
+
+def _subject_of(request: _OfPeer) -> tuple[str, LaunchId | None]:
     if isinstance(request, BeginMirror | PutMirror):
         return request.launch.run, request.launch
     restore = request.partition.restore if isinstance(request, GetBlocks) else None
@@ -353,6 +371,9 @@ class Conversation:
                 worker.member.has_closed = True
             case api.Copied(number) if self._reader and self._reader.call.number == number:
                 self._reader.copied()
+            case api.Follows(follows):
+                worker.member.follows = follows
+                launch.report_status(urgently=not any(each.member.follows for each in launch.present()))
             case api.RestoreDone(count):
                 self._stop_answering()
                 worker.member.restores_done = count
@@ -389,6 +410,10 @@ class Conversation:
                     await calls.unless_pinned_anew(launch, self._worker, call, ask, reading)
                 case api.AskSteps():
                     await calls.list_steps(self._context, launch.id.run, call)
+                case api.AskToKeep():
+                    await calls.change(self._context, KeepStep(launch.id, ask.step, clock.new_id()), call)
+                case api.AskToStartFrom():
+                    await calls.change(self._context, StartFrom(launch.id, ask.parent), call)
                 case api.AskContents():
                     reading = calls.list_contents(self._context, launch, ask.serial, call)
                     await calls.unless_pinned_anew(launch, self._worker, call, ask, reading)

@@ -9,11 +9,13 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from shardline.format.following import Cursor
 from shardline.format.manifest import ManifestHeader
 from shardline.format.records import (
     Attempt,
     Checkpoint,
     Natural,
+    Parent,
     Pin,
     ResumePoint,
     SaveId,
@@ -26,6 +28,7 @@ from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
 from shardline.protocol.messages import Failure, Message
 from shardline.protocol.node_api import Origin
+from shardline.protocol.scope import MARK_CHARACTERS, Scope
 
 Rank = Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX)]
 WorldSize = Annotated[int, msgspec.Meta(ge=1, le=WORLD_SIZE_MAX)]
@@ -37,7 +40,7 @@ Name = Annotated[str, msgspec.Meta(max_length=NAME_LENGTH_MAX)]
 
 class LaunchId(msgspec.Struct, frozen=True, array_like=True):
     run: str
-    token: Annotated[str, msgspec.Meta(min_length=1, max_length=LAUNCH_CHARACTERS_MAX)]
+    token: Annotated[str, msgspec.Meta(min_length=1, max_length=LAUNCH_CHARACTERS_MAX + MARK_CHARACTERS)]
 
 
 class LaunchMember(msgspec.Struct, omit_defaults=True):
@@ -77,6 +80,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """As the worker names it, or else its agent."""
     switch: Name = ""
     """From the scheduler. It stands in for a rack that nobody has named."""
+    follows: bool = False
+    """Whether the worker is in a loop over `follow`."""
 
 
 class UploadGrant(msgspec.Struct, frozen=True):
@@ -209,6 +214,8 @@ class HostStatus(Message):
     has_archive: bool = False
     awaits_archive: bool = False
     """A worker is closing, so the latest commit should be archived now."""
+    cursors: dict[Natural, Cursor] = {}
+    """Those of `restores` that ask for a follower's next step."""
 
     def __post_init__(self) -> None:
         outcomes = [*self.refusals, *(save.failure.outcome for save in self.saves if save.failure)]
@@ -367,6 +374,8 @@ class LaunchView(msgspec.Struct):
     held_back: str = ""
     """A sentence that names the hosts which hold the launch's snapshots back, if any do."""
     archive: ArchiveView | None = None
+    awaited: Cursor | None = None
+    """A follower with this cursor need not ask yet."""
 
 
 class Watched(Message):
@@ -517,6 +526,22 @@ class AwaitEnd(Message):
     hold_seconds: Seconds
 
 
+class KeepStep(Message):
+    """A launch's own `shardline keep`. Answered by `Done`."""
+
+    launch: LaunchId
+    step: Step
+    id: Natural
+    """A random number, the same in all tries."""
+
+
+class StartFrom(Message):
+    """Keep that step until the launch's run has a commit. Answered by `Done`."""
+
+    launch: LaunchId
+    parent: Parent
+
+
 class ListSteps(Message):
     run: str
 
@@ -586,6 +611,7 @@ class Described(Message):
     codes: dict[str, int]
     """How many segments there are of each, such as "4+2"."""
     timeline: bytes
+    parent: Parent | None = None
 
 
 class NodeHeartbeat(Message):
@@ -633,6 +659,8 @@ class Relay(Message):
     """Only one hop is allowed, or two standbys that took each other for the leader would pass it back and forth."""
     callers: Annotated[list[int], msgspec.Meta(max_length=CALLERS_MAX)] = []
     """The `process_id` of some nodes that have called the standby. They show that it is of the leader's store."""
+    scope: Scope | None = None
+    """That of the standby's client. It can only narrow what the sender's own token allows."""
 
 
 class Relayed(Message):
@@ -685,6 +713,10 @@ class CheckpointInfo(msgspec.Struct, omit_defaults=True):
     """Why retention keeps it, or None if only `keep_last` does. With an empty list, a job's next commit retires it."""
     committed_at: float = 0
     """In seconds since 1970, by the leader's clock. It is 0 for a checkpoint that is older than this field."""
+    parent: Parent | None = None
+    """What its run has started from."""
+    branches: list[str] = []
+    """The runs that start from it, and have no commit of their own yet."""
 
 
 class Checkpoints(Message):

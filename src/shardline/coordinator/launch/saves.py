@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Collection, Sequence
+from functools import partial
 
 import msgspec
 
@@ -16,12 +17,12 @@ from shardline.coordinator.launch.mirroring import Mirroring
 from shardline.coordinator.launch.missing import Missing
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader, failure_of
+from shardline.coordinator.launch.search import Search
 from shardline.coordinator.launch.timekeeper import Timekeeper
 from shardline.coordinator.launch.uploads import Uploads
-from shardline.coordinator.records import rules
+from shardline.coordinator.records import hosts, rules
 from shardline.errors import UnavailableError
-from shardline.format.records import SaveOutcome
-from shardline.limits import LOST_HOST_SECONDS
+from shardline.format.records import Run, SaveOutcome
 from shardline.protocol.coordinator_api import (
     CommitFailure,
     LaunchId,
@@ -29,6 +30,7 @@ from shardline.protocol.coordinator_api import (
     SnapshotStatus,
 )
 from shardline.runtime import clock
+from shardline.runtime.quiet import Quiet
 
 log = logging.getLogger(__name__)
 
@@ -45,11 +47,13 @@ class Saves:
         self._planner = planner = Planner()
         self.ledger = ledger = Ledger(launch, membership, context)
         self.missing = Missing(ledger, membership, wake)
+        self.search = Search(ledger, membership, context.background)
         self.timekeeper = Timekeeper(ledger, self.missing, membership, schedule, context)
         self.intake = Intake(ledger, self.missing, membership, schedule, planner)
         self.uploads = Uploads(ledger, self.timekeeper, membership, schedule, planner, context, wake)
-        self.lending = Lending(ledger, membership, planner)
+        self.lending = Lending(ledger, membership, planner, self.mirroring)
         self._context = context
+        self._quiet = Quiet()
         self._keeps_all_snapshots = False
         self._advancing: LeaderSave | None = None
         """The save that `advance` is at. `hold_snapshots` leaves it alone."""
@@ -82,19 +86,23 @@ class Saves:
         is_running = not (membership.departed or rules.why_fenced(self.ledger.run, record))
         return self.mirroring.laggards(now) if record.takes_snapshots and is_running else {}
 
-    def may_yet_hear_the_rest(self, snapshot: LeaderSave, now: float) -> bool:
-        """Whether it is held, and lacks a part whose two hosts may still be looking for this leader."""
-        barrier, seconds = snapshot.barrier, LOST_HOST_SECONDS + self._context.finding_seconds
-        return snapshot.outcome == "held" and not barrier.is_complete and barrier.seconds_awaited(now) <= seconds
+    def is_recent_held_committed(self) -> bool:
+        """Whether doing without the uncommitted snapshots costs no held one, and the steps of two mirrors at most."""
+        committed, mirroring = self.ledger.record.committed_sequence, self.mirroring
+        if mirroring.has_failed or not (committed and self.membership.wants_mirror):
+            return False
+        if mirroring.newest_held:
+            return mirroring.newest_held <= committed
+        # A new leader has not seen the held one. But any newer one that has an outcome would still be on the hosts.
+        is_decided = any(each.outcome for each in self.ledger.uncommitted_snapshots())
+        return not (is_decided or self.missing.may_hide_work(clock.now()))
 
     def why_too_slow(self, wanted: Sequence[LeaderSave], hosts: Collection[str]) -> str:
         """Say why a restart on these hosts should not wait for those snapshots, if so.
 
-        Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost. That costs
-        the steps of two mirrors at most, unless mirrors have been failing.
+        Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost.
         """
-        is_committed = 0 < self.mirroring.newest_held <= self.ledger.record.committed_sequence
-        if not (hosts and is_committed) or self.mirroring.has_failed:
+        if not (hosts and self.is_recent_held_committed()):
             return ""
         names, why = self.membership.hosts, ""
         for snapshot in wanted:
@@ -114,6 +122,7 @@ class Saves:
         self._advancing = None
         if not fenced or self.ledger.record.adopted:
             await self._advance_snapshots()
+            await self._record_new_hosts()
         self.uploads.note_stalled()
 
     async def hold_snapshots(self) -> None:
@@ -179,9 +188,8 @@ class Saves:
             await compare_copies(plan, found, barrier.has_latecomers)
         # This fences older launches, and tells later leaders to wait for the hosts. It is needed only once.
         if save.is_snapshot and not self.ledger.record.takes_snapshots:
-            token, intent = self.ledger.launch.token, self.membership.intent(barrier.resumed)
             try:
-                if not await self.ledger.update(lambda run: rules.accept(run, token, save.attempt, intent)):
+                if not await self.ledger.update(partial(self._accept, save, self.membership.intent(barrier.resumed))):
                     return None
             except UnavailableError:  # this coordinator no longer leads, and the hosts will tell the next
                 return None
@@ -199,6 +207,21 @@ class Saves:
             self.schedule.note_snapshot(now)
             return None
         return await self.uploads.open(save)
+
+    def _accept(self, first: LeaderSave, intent: rules.Intent, run: Run) -> bool:
+        is_accepted = rules.accept(run, self.ledger.launch.token, first.attempt, intent)
+        hosts.note(run, self.ledger.launch.token, self.membership.addresses() if is_accepted else set())
+        return is_accepted
+
+    async def _record_new_hosts(self) -> None:
+        """An agent has replaced another. Until all ranks have called this leader, it cannot tell which."""
+        record, membership = self.ledger.record, self.membership
+        if not (record.takes_snapshots and membership.has_new_address) or self._context.records.fence.hindrance():
+            return
+        membership.has_new_address = False
+        if not (addresses := membership.addresses()) <= (known := hosts.recorded(record)):
+            addresses |= known if membership.digest is None else set()
+            await self.ledger.update(lambda run: hosts.note(run, record.token, addresses))
 
     def _mirror_snapshots(self) -> None:
         now, whole, opened = clock.now(), self.ledger.snapshots(), self.ledger.opened()
@@ -270,7 +293,9 @@ class Saves:
 
     def _note_failure(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         attempt = save.attempt
-        log.warning("Run %r aborted step %d: %s", self.ledger.launch.run, attempt.step, outcome.reason)
+        is_routine = save.is_snapshot and save.state is StateOnLeader.COLLECTING
+        if not is_routine or self._quiet.is_news(outcome.reason):
+            log.warning("Run %r aborted step %d: %s", self.ledger.launch.run, attempt.step, outcome.reason)
         save.barrier.trace_builder.fail(outcome.reason, self.membership.hosts, clock.now())
         operation = OperationId(self.ledger.launch, "failed save", attempt.step, attempt.number, attempt.restores)
         self._context.recent_traces.keep(operation, save.barrier.trace_builder)
