@@ -60,7 +60,7 @@ def agent(
         typer.Option(envvar="SHARDLINE_WARM", help="Keep the last save in memory, and serve it to the next launch."),
     ] = True,
     # With this, a held snapshot outlives the agents. It is off because its files would outlast an agent that nobody
-    # starts again. Turn it on in a service. It costs the trainer nothing. See journal/parts-as-files.md.
+    # starts again. Turn it on in a service. It costs the trainer nothing. See journal/small-switches.md.
     memory_dir: Annotated[
         Path | None,
         typer.Option(envvar="SHARDLINE_MEMORY_DIR", help="A folder in memory, where snapshots outlive the agent."),

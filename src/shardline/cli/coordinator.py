@@ -24,7 +24,8 @@ def coordinator(
     # With etcd a standby can take over: a save committed 2.2 s after the leader was killed. It is off because SQLite
     # needs no further servers. Turn it on if the store must outlast a coordinator's machine. See journal/failover.md.
     etcd: Annotated[str | None, typer.Option(help="etcd's client URLs, with commas. Needed for a standby.")] = None,
-    # This is off because a stranger on a dead member's port looks just like such an etcd. See docs/security.md.
+    # This lets the catalog live in an etcd that you run. It is off because a stranger on a dead member's port looks
+    # just like such an etcd. Turn it on if nobody else can take those ports. See journal/small-switches.md.
     own_etcd: Annotated[bool, typer.Option("--own-etcd", help="Believe an etcd that Shardline does not run.")] = False,
     pin_seconds: Annotated[
         float, typer.Option(min=1, help="How long a silent reader keeps its checkpoint.")

@@ -44,6 +44,8 @@ def export(
     like: Annotated[
         Path | None, typer.Option(help="For hf: the model's folder, with its config. By default the run's import.")
     ] = None,
+    # This halves the files of a model that was trained in float32. It is off because it rounds the weights. Turn it on
+    # for serving. See journal/small-switches.md.
     dtype: Annotated[Dtype | None, typer.Option(help="Not for DCP: convert floats of 16 bits or more.")] = None,
     match: Match = None,
     strip_prefix: Annotated[

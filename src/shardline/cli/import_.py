@@ -30,7 +30,7 @@ def import_(
         int | None, typer.Option(min=1, help="How many ranks wrote it, for the files of DCP's Hugging Face writer.")
     ] = None,
     # This lets a DCP folder be read. It is off because such a folder holds pickles. Turn it on if you know who wrote
-    # the folder. Its gain was not measured, and it has no journal entry.
+    # the folder. Its gain was not measured. See journal/small-switches.md.
     trust_pickle: Annotated[bool, typer.Option("--trust-pickle", help="Needed for a DCP folder.")] = False,
     # This imports below a run's latest step. It is off because restarts would then resume from the import. Turn it on
     # if they should. Its gain was not measured. See journal/jobs-and-runs.md.

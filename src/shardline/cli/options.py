@@ -16,7 +16,7 @@ Store = Annotated[
 ]
 Timeout = Annotated[float, typer.Option(min=0, help="Seconds to wait for the store.")]
 # JSON can be parsed. It is off because people read tables more easily. Turn it on in a script. Its gain was not
-# measured, and it has no journal entry.
+# measured. See journal/small-switches.md.
 Json = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
 Run = Annotated[str, typer.Argument(help="The run's name.", callback=check_run_name)]
 Match = Annotated[list[str] | None, typer.Option(help="Only names like this, such as 'model.*'. Repeats.")]

@@ -24,7 +24,7 @@ def recover(
     # once you have read the list. Its gain was not measured. See journal/voters.md.
     yes: Annotated[bool, typer.Option("--yes", help="Agree to delete the checkpoints that recovery lists.")] = False,
     # This shows the plan and changes nothing. It is off because the verb is there to act. Turn it on when in doubt. Its
-    # gain was not measured, and it has no journal entry.
+    # gain was not measured. See journal/small-switches.md.
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Show what would happen, and change nothing.")] = False,
     # This gives the nodes a new catalog. It is off because that catalog may be a copy beside a store that still runs.
     # Turn it on after a deliberate move. Its gain was not measured. See journal/a-catalog-that-may-be-a-copy.md.

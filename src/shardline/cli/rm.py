@@ -23,7 +23,7 @@ def rm(
     lost: Annotated[bool, typer.Option("--lost", help="Give up steps that are lost, even the latest.")] = False,
     yes: Annotated[bool, typer.Option("--yes", help="Agree to --all or --lost.")] = False,
     # This shows the plan and changes nothing. It is off because the verb is there to act. Turn it on when in doubt. Its
-    # gain was not measured, and it has no journal entry.
+    # gain was not measured. See journal/small-switches.md.
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Make every check, and remove nothing.")] = False,
     json: Json = False,
     timeout: Timeout = 10,

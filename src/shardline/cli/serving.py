@@ -38,10 +38,10 @@ Advertise = Annotated[
     str | None, typer.Option(help="The host:port at which others reach this server, if not --listen.")
 ]
 # Metrics let Prometheus raise alerts. They are off because their port needs no token. Turn them on in a store that is
-# monitored. Their gain was not measured, and they have no journal entry.
+# monitored. Their gain was not measured. See journal/small-switches.md.
 Metrics = Annotated[str | None, typer.Option(help="The host:port for Prometheus's /metrics, which needs no token.")]
 # JSON logs can be parsed. They are off because people read text more easily. Turn them on for a collector of logs.
-# Their gain was not measured, and they have no journal entry.
+# Their gain was not measured. See journal/small-switches.md.
 Logs = Annotated[LogFormat, typer.Option(envvar="SHARDLINE_LOG_FORMAT", help="Logs go to standard error.")]
 
 

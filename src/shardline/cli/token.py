@@ -12,6 +12,8 @@ from shardline.rpc.config import token_from_environment
 
 
 def token(
+    # With this and `--also-read`, a job can harm no other team's runs. It is off because only the operator knows their
+    # names. Turn it on if teams share a store. See journal/small-switches.md.
     run: Annotated[
         list[str] | None,
         typer.Option(metavar="PATTERN", help="Open only the runs that match, as 'team-*' does. Repeat it for more."),

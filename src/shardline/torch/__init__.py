@@ -7,7 +7,8 @@ from shardline.torch.checkpointer import Checkpointer
 from shardline.torch.insides import lacking
 
 try:
-    from shardline.torch.dcp.storage import StorageReader, StorageWriter
+    from shardline.torch.dcp.reader import StorageReader
+    from shardline.torch.dcp.writer import StorageWriter
 except ImportError as error:  # The DCP backend is built on private names, and the Checkpointer works without it.
     _cause = error
     if not TYPE_CHECKING:

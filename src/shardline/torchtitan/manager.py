@@ -49,6 +49,7 @@ class CheckpointManager(stock.CheckpointManager):
         store: str = ""
         """A folder, s3://bucket/prefix or shardline://host:port,... The default is $SHARDLINE_STORE."""
 
+        # This is off for the reasons that `shardline.Checkpointer` gives. See journal/small-switches.md.
         start_from: tuple[str, int] | None = None
         """Another run of the store and a step, from which the job resumes while its own run has no checkpoint."""
 

@@ -127,11 +127,13 @@ class Checkpointer:
         # checkpoints. Turn it on for the one start that means to. Its gain was not measured. See
         # journal/continuing-a-run.md.
         overwrite: bool = False,
+        # This branches a run with no copy. It is off because most runs have no parent. Turn it on for an experiment
+        # from another run's step. See journal/small-switches.md.
         start_from: tuple[str, int] | None = None,
         keep_last: int | None = None,
         # These three keep older steps to go back to. They are off in a new run because each such step takes a
         # checkpoint's room. Turn them on for milestones, or if damage to a model may show late. Their gain was not
-        # measured. See journal/operators-verbs.md for `keep_every`; the other two have no journal entry.
+        # measured. See journal/operators-verbs.md and journal/small-switches.md.
         keep_every: int | None = None,
         keep_hourly: int | None = None,
         keep_daily: int | None = None,
@@ -225,6 +227,8 @@ class Checkpointer:
     # because the program must then leave its arrays alone until `wait_staged` returns. Turn it on if the loop can wait
     # there before its optimizer steps. Under PyTorch it gains little for many small tensors: 56 to 67 ms, against 60 to
     # 77. See journal/overlap-and-warm-restores.md and journal/guarding-overlapped-saves.md.
+    # `generation` keeps two tries at one step out of one checkpoint. It is 0 because Shardline sees most rollbacks by
+    # itself. Raise it after one from the program's own memory. See journal/ordering-tries.md.
     def save(self, step: int, state: State, *, overlap: bool = False, generation: int = 0) -> Save:
         """Copy the state to shared memory and return, while the agent uploads it. All ranks call this.
 

@@ -16,7 +16,6 @@ import torch.distributed.checkpoint as dcp
 from harness import PATIENCE, Cluster, in_background
 
 from shardline.torch import StorageReader
-from shardline.torch.dcp import storage
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
@@ -71,7 +70,7 @@ def test_a_commit_during_the_planning_fails_the_load_only_if_it_adds_a_wanted_na
 
 
 def test_a_load_waits_out_an_outage_for_its_timeout(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(storage, "_LISTING_SECONDS", 0.5)
+    monkeypatch.setattr("shardline.torch.dcp.reader._LISTING_SECONDS", 0.5)
     with Cluster(tmp_path, nodes=3) as cluster:
         with cluster.launch("run", 1) as job:
             job.ranks[0].commit(1, {"w": np.ones(3, np.float32)})
