@@ -13,7 +13,8 @@ from shardline import VersionError
 from shardline.format.manifest import Index, Manifest, Root, pack_manifest, unpack_manifest
 from shardline.format.segments import (
     Segment,
-    are_intact,
+    ArrivingBlocks,
+    slice_spans,
     check,
     checksum_blocks,
     checksums_in,
@@ -54,8 +55,18 @@ def test_blocks_gathered_from_memory_pass_the_stored_checksums(size: int, k: int
     edges = sorted({0, size} | choice.draw(st.sets(st.integers(0, size))))
     parts = [bytearray(data[start:stop]) for start, stop in itertools.pairwise(edges)]
     out = memoryview(bytearray(segment.plain_size(blocks)))
-    gather(segment, np.vstack([spans_of(part) for part in parts]), blocks, out)
-    assert are_intact(segment, blocks, out, checksums_in(segment, fragments[0])[blocks].tobytes())
+    start, stop = blocks[0] * BLOCK_BYTES, (blocks[-1] + 1) * BLOCK_BYTES
+    spans = slice_spans(np.vstack([spans_of(part) for part in parts]), start, stop - start)
+    assert gather(segment, spans, blocks, out, stored := checksums_in(segment, fragments[0])[blocks].tobytes())
+
+    arriving = ArrivingBlocks(segment, blocks, landed := memoryview(bytearray(len(out))))
+    for arrived in sorted({len(out)} | choice.draw(st.sets(st.integers(0, len(out))))):
+        landed[:arrived] = out[:arrived]
+        arriving.advance(arrived)
+    assert arriving.checksums() == stored
+
+    (rotten := bytearray(data[start:stop]))[-1] ^= 1
+    assert not gather(segment, spans_of(rotten), blocks, out, stored)
 
 
 @given(st.integers(1, 5 * BLOCK_BYTES), st.integers(1, 8), st.data())
@@ -70,9 +81,9 @@ def test_every_upload_of_a_part_stores_the_checksums_of_its_seal(size: int, k: i
     encode(segment, spans_of(rest), fragments)
 
     assert checksums_in(segment, fragments[0]).tobytes() == stored
-    assert are_intact(segment, segment.blocks, rest, stored)
+    assert ArrivingBlocks(segment, segment.blocks, rest).checksums() == stored
     for elsewhere in {"seal": 78}, {"seal": None}, {"address": segment.address + BLOCK_BYTES}:
-        assert not are_intact(msgspec.structs.replace(segment, **elsewhere), segment.blocks, rest, stored)
+        assert ArrivingBlocks(msgspec.structs.replace(segment, **elsewhere), segment.blocks, rest).checksums() != stored
     on_a_node = Segment(segment.id, segment.size, k, 2)
     assert {on_a_node} == {segment} and (on_a_node != segment) is False
     assert check(on_a_node, 0, segment.blocks, fragments[0]).all()

@@ -36,7 +36,7 @@ async def begin(mirrors: Mirrors, step: int) -> Arena:
 async def drop_while_a_piece_lands(mirrors: Mirrors) -> tuple[asyncio.Task[bool], asyncio.Future[None]]:
     """Return the call that receives the piece, and the future that it waits for."""
     part, landed = mirrors.parts[-1], asyncio.get_running_loop().create_future()
-    connection: Any = mock.Mock(fetch_payload=lambda _: landed, send=mock.AsyncMock())
+    connection: Any = mock.Mock(fetch_payload=lambda *_: landed, send=mock.AsyncMock())
     request = PutMirror(LAUNCH, seal := part.attempt.step, 0, checksum_blocks(seal, 0, spans_of(bytes(SIZE))).tobytes())
     receiving = asyncio.create_task(mirrors.put(request, connection))
     await asyncio.sleep(0)

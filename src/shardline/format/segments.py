@@ -179,16 +179,17 @@ def checksums_in(segment: Segment, records: memoryview) -> NDArray[np.uint64]:
     return np.frombuffer(np.asarray(records)[ends[:, None] - _TRAILER_BYTES + np.arange(8)], np.uint64)
 
 
-def gather(segment: Segment, spans: Ints, blocks: Blocks, out: memoryview) -> None:
-    """Copy these blocks out of spans that hold the whole segment."""
-    _require(int(spans[:, 1].sum()) == segment.size and segment.has(blocks) and len(out) == segment.plain_size(blocks))
-    starts = starts_of(spans[:, 1])
-    lo, hi, place = np.array([(run.start, run.stop, before) for run, before in runs_of(blocks)]).T * BLOCK_BYTES
-    first = np.searchsorted(starts, lo, "right") - 1
-    run, span = expand(first, np.searchsorted(starts, hi) - first)
-    start, stop = np.maximum(lo[run], starts[span]), np.minimum(hi[run], starts[span] + spans[span, 1])
-    sources, targets = spans[span, 0] + start - starts[span], pointer_to(out) + place[run] + start - lo[run]
-    Copies(np.column_stack([sources, targets, stop - start])).run(math.inf)
+def gather(segment: Segment, spans: Ints, blocks: Blocks, out: memoryview, checksums: bytes | None = None) -> bool:
+    """Copy these blocks out of spans that hold all bytes from the first to the last.
+
+    Return whether the copies have these checksums, if any are given.
+    """
+    _require(segment.has(blocks) and len(out) == segment.plain_size(blocks))
+    _require(int(spans[:, 1].sum()) == segment.plain_size(range(blocks[0], blocks[-1] + 1)))
+    found = None if checksums is None else ctypes.create_string_buffer(8 * SECTION_BLOCKS)
+    table = np.asarray(spans, np.int64).tobytes()
+    kernels.gather_blocks(_header(segment), *_numbers(blocks), table, c_void_p(pointer_to(out)), found)
+    return found is None or found.raw[: 8 * len(blocks)] == checksums
 
 
 def runs_of(blocks: Blocks) -> Iterator[tuple[range, int]]:
@@ -240,12 +241,27 @@ def decode(segment: Segment, blocks: Blocks, records: Mapping[int, memoryview], 
     return decoded
 
 
-def are_intact(segment: Segment, blocks: Blocks, data: memoryview, checksums: bytes) -> bool:
-    """Check blocks that another host has decoded, against the checksums that came with their records."""
-    _require(len(data) == segment.plain_size(blocks) and segment.has(blocks))
-    if len(checksums) != 8 * len(blocks):
-        return False
-    return bool(kernels.blocks_are_intact(_header(segment), *_numbers(blocks), c_void_p(pointer_to(data)), checksums))
+class ArrivingBlocks:
+    """Takes the checksums of blocks while they arrive in `data`, end to end. They may be of several sections."""
+
+    def __init__(self, segment: Segment, blocks: Blocks, data: memoryview) -> None:
+        _require(len(data) == segment.plain_size(blocks) and min(blocks) >= 0 and max(blocks) in segment.blocks)
+        self._data, self._done = data, 0
+        self._found = np.empty(len(blocks), np.uint64)
+        self._which = _header(segment), _numbers(blocks)[0]
+        self._where = c_void_p(pointer_to(data)), _at(self._found)
+
+    def advance(self, size: int) -> None:
+        """The first `size` bytes have arrived."""
+        stop = len(self._found) if size >= len(self._data) else size // BLOCK_BYTES
+        if stop > self._done:
+            kernels.checksum_listed(*self._which, c_int64(self._done), c_int64(stop), *self._where)
+            self._done = stop
+
+    def checksums(self) -> bytes:
+        """Call this once all have arrived."""
+        self.advance(len(self._data))
+        return self._found.tobytes()
 
 
 def salvage(segment: Segment, blocks: Blocks, records: Mapping[int, memoryview], out: memoryview) -> Decoded:

@@ -131,8 +131,21 @@ void decode_blocks(const Segment *segment, const int64_t *indexes, const uint8_t
     }
 }
 
-int blocks_are_intact(const Segment *segment, const int64_t *numbers, int64_t count, const uint8_t *blocks, const uint8_t *checksums) {
-    for (int64_t n = 0; n < count; n++, blocks += BLOCK_BYTES, checksums += 8)
-        if (crc64(block_seed(segment, numbers[n]), blocks, block_bytes(segment, numbers[n])) != load(checksums)) return 0;
-    return 1;
+void checksum_listed(const Segment *segment, const int64_t *numbers, int64_t first, int64_t stop, const uint8_t *blocks, uint64_t *checksums) {
+    for (int64_t n = first; n < stop; n++)
+        checksums[n] = crc64(block_seed(segment, numbers[n]), blocks + n * BLOCK_BYTES, block_bytes(segment, numbers[n]));
+}
+
+/* `spans` hold all bytes from the first of these blocks to the last. With `checksums`, it takes those of the copies. */
+void gather_blocks(const Segment *segment, const int64_t *numbers, int64_t count, const Span *spans, uint8_t *out, uint64_t *checksums) {
+    int64_t span_start = numbers[0] * BLOCK_BYTES;
+    for (int64_t n = 0; n < count; n++) {
+        int64_t start = numbers[n] * BLOCK_BYTES, stop = start + block_bytes(segment, numbers[n]);
+        for (int64_t at = start, until; at < stop; at = until) {
+            while (span_start + spans->size <= at) span_start += spans++->size;
+            until = span_start + spans->size < stop ? span_start + spans->size : stop;
+            memcpy(out + n * BLOCK_BYTES + (at - start), spans->bytes + (at - span_start), until - at);
+        }
+        if (checksums) checksum_listed(segment, numbers, n, n + 1, out, checksums);
+    }
 }

@@ -10,8 +10,8 @@ from collections.abc import Sequence
 
 from shardline.native.openssl import Context, Session
 
-_PATIENCE_MS = 20
-_THREAD_PATIENCE = struct.pack("ll", 0, 1000 * _PATIENCE_MS)  # seconds and microseconds
+PATIENCE_MS = 20
+_THREAD_PATIENCE = struct.pack("ll", 0, 1000 * PATIENCE_MS)  # seconds and microseconds
 _DONT_WAIT, _WAIT_ALL = int(socket.MSG_DONTWAIT), int(socket.MSG_WAITALL)
 
 
@@ -53,7 +53,7 @@ class TlsStream:
         return self._session
 
     def send(self, parts: Sequence[memoryview], patient: bool) -> int:
-        sent, give_up = 0, time.monotonic() + _PATIENCE_MS / 1000 * patient
+        sent, give_up = 0, time.monotonic() + PATIENCE_MS / 1000 * patient
         for part in parts:
             try:
                 count = self.session.write(part, max(0, int(1000 * (give_up - time.monotonic()))))
@@ -71,4 +71,7 @@ class TlsStream:
         return bytes(record[: self.receive_into(record, patient=False)])
 
     def receive_into(self, into: memoryview, patient: bool) -> int:
-        return self.session.read(into, _PATIENCE_MS * patient)
+        return self.session.read(into, PATIENCE_MS * patient)
+
+
+Stream = PlainStream | TlsStream

@@ -13,6 +13,8 @@ from shardline.agent.restore.peer_server import checksum_of, verify
 from shardline.errors import DataLossError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import pack_table
+from shardline.format.segments import ArrivingBlocks
+from shardline.rpc.pump import OnArrival
 from shardline.limits import CONTROL_SECONDS, SILENT_PEER_SECONDS_MIN, TRANSFER_SECONDS
 from shardline.plan.restore.overlaps import PlannedFetch
 from shardline.protocol.peer_api import GetBlocks, IsWarm, Served, Warm
@@ -99,8 +101,8 @@ class PeerClient:
         if planned.strips is None:
             placement, blocks = request.segments.find(request.wanted)
             data = out[: placement.segment.plain_size(blocks)]
-            checksums = await self._ask(owner, request, data, others)
-            await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
+            arriving = ArrivingBlocks(placement.segment, blocks, data)
+            verify(arriving, await self._ask(owner, request, data, others, arriving.advance))
         else:
             request.strips = request.strips or pack_table(planned.strips)
             checksum = await self._ask(owner, request, out[: planned.size], others)
@@ -114,7 +116,7 @@ class PeerClient:
                 return self._shunned.discard(owner)
             await asyncio.sleep(_LOOK_SECONDS)
 
-    async def _ask(self, owner: str, request: GetBlocks, into: memoryview, others: Sequence[str]) -> bytes:
+    async def _ask(self, owner: str, request: GetBlocks, into: memoryview, others: Sequence[str], on_arrival: OnArrival | None = None) -> bytes:
         """Wait while the peer says that it waits for storage, since going elsewhere would only lengthen the queue.
 
         For a snapshot that is not stored, wait as long as bytes move, unless one of the `others` would be quicker.
@@ -128,7 +130,7 @@ class PeerClient:
             last_heard = clock.now()
 
         call = asyncio.create_task(
-            self._context.client.call(owner, request, Served, into=into, silence_seconds=silence, on_heard=heard)
+            self._context.client.call(owner, request, Served, into=into, on_arrival=on_arrival, silence_seconds=silence, on_heard=heard)
         )
         try:
             while not (await asyncio.wait([call], timeout=_LOOK_SECONDS))[0]:

@@ -11,6 +11,7 @@ from shardline.agent.save.sealed import InMemory, SealedPart
 from shardline.agent.save.state import HostSaveState, StateOnHost
 from shardline.errors import DataLossError, NotFoundError, UnavailableError
 from shardline.format.records import Attempt
+from shardline.format.segments import ArrivingBlocks, Segment
 from shardline.limits import ARENAS, BLOCK_BYTES, MIB, QUEUED_SECONDS, TRANSFER_SECONDS
 from shardline.plan.partners import MIRRORS_MAX
 from shardline.protocol.coordinator_api import LaunchId, SnapshotStatus
@@ -23,7 +24,7 @@ from shardline.rpc.server import sending_keepalives
 from shardline.runtime.tasks import Notifier, maybe_in_thread, run_all
 
 PIECE_BYTES = 128 * MIB
-"""Each piece costs two round trips and four hand-overs to a thread. At 8 MiB, those took a fifth of the CPU."""
+"""Each piece costs two round trips, and no memory, since it goes from one arena straight into another."""
 _PIECES_AT_ONCE = 8
 _SILENCE_SECONDS = 2.5 * QUEUED_SECONDS
 """For the first request only. On a slow link the pieces starve each other for longer, so they get more."""
@@ -108,17 +109,19 @@ class Mirrors:
             raise NotFoundError("The partner expects no such piece.")
         self._unsent[part].remove(address)
         (arena,), size = sealed.content.arenas, min(_pieces(sealed.seal.size).step, sealed.seal.size - address)
+        piece, into = Segment(0, size, 1, 0, request.seal, address), arena.view[address : address + size]
+        arriving = ArrivingBlocks(piece, piece.blocks, into)
         self._landing[arena] += 1
         try:
             async with sending_keepalives(connection):
                 if arena.is_file and address + size > self._allocated.get(arena, 0):
                     await maybe_in_thread(size, arena.allocate, address, size)
-                await connection.fetch_payload(arena.view[address : address + size])
-            checksums = await sealed.checksum(address, size)
+                await connection.fetch_payload(into, arriving.advance)
         finally:
             self._landing -= Counter([arena])
             if part not in self.parts:
                 self._recycle_if_idle(arena)
+        checksums = np.frombuffer(arriving.checksums(), np.uint64)
         if checksums.tobytes() != request.checksums:
             raise DataLossError("A piece of the snapshot was damaged on its way to the partner.")
         sealed.checksums[address // BLOCK_BYTES :][: len(checksums)] = checksums

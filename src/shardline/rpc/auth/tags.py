@@ -5,7 +5,6 @@ the nonce is a count of the tags that were made with that key.
 """
 
 import hmac
-from collections.abc import Sequence
 from itertools import count
 
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
@@ -15,6 +14,18 @@ TAG_BYTES = 16
 _NONCE_BYTES = 12
 
 
+class RunningTag:
+    """The tag of bytes that come a part at a time."""
+
+    def __init__(self, key: bytes, nonce: bytes) -> None:
+        self._context = Cipher(algorithms.AES(key), modes.GCM(nonce)).encryptor()
+        self.add = self._context.authenticate_additional_data
+
+    def finish(self) -> bytes:
+        self._context.finalize()
+        return self._context.tag
+
+
 class Tagger:
     def __init__(self, key: bytes) -> None:
         self._key = key
@@ -22,23 +33,21 @@ class Tagger:
         self._numbers = count()
         self._pad_numbers = count(1 << 8 * _NONCE_BYTES - 1)  # far from the nonces of the tags
 
-    def tag(self, *parts: bytes | bytearray | memoryview) -> bytes:
-        """Return the next tag, which covers these parts end to end."""
-        nonce = next(self._numbers).to_bytes(_NONCE_BYTES, "little")
-        return self._gcm.encrypt(nonce, b"", parts[0]) if len(parts) == 1 else self._tag_many(nonce, parts)
+    def tag(self, data: bytes | bytearray) -> bytes:
+        return self._gcm.encrypt(self._next_nonce(), b"", data)
+
+    def begin(self) -> RunningTag:
+        return RunningTag(self._key, self._next_nonce())
 
     def pad(self) -> int:
         """Return the next 63 bits of a key stream that only the two ends know."""
         nonce = next(self._pad_numbers).to_bytes(_NONCE_BYTES, "little")
         return int.from_bytes(self._gcm.encrypt(nonce, bytes(8), None)[:8]) >> 1
 
-    def check(self, tag: bytes | bytearray, data: bytes | bytearray | memoryview) -> None:
-        if not hmac.compare_digest(tag, self.tag(data)):
-            raise ConnectionError("a message was damaged or forged on its way")
+    def _next_nonce(self) -> bytes:
+        return next(self._numbers).to_bytes(_NONCE_BYTES, "little")
 
-    def _tag_many(self, nonce: bytes, parts: Sequence[bytes | bytearray | memoryview]) -> bytes:
-        context = Cipher(algorithms.AES(self._key), modes.GCM(nonce)).encryptor()
-        for part in parts:
-            context.authenticate_additional_data(part)
-        context.finalize()
-        return context.tag
+
+def require_same(received: bytearray, due: bytes) -> None:
+    if not hmac.compare_digest(received, due):
+        raise ConnectionError("a message was damaged or forged on its way")
