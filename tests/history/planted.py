@@ -17,8 +17,14 @@ class Bug(NamedTuple):
     """Edits to other files, without which the bug would only make the store hang."""
 
 
-_STORED = "checksums[list(blocks)].tobytes()"
-_FRESH = "(await part.checksum(start, span.size))[[each - blocks[0] for each in blocks]].tobytes()"
+_FRESH_CHECKSUMS = {
+    "import Blocks, Segment,": "import Blocks, Segment, checksum_blocks,",
+    "    return part.checksums[": """    if WHEN and isinstance(part.content, InMemory):
+        start, size = _span_of(segment, blocks)
+        fresh = checksum_blocks(part.seal.id, start, part.content.spans(start, size))
+        return fresh[[each - blocks[0] for each in blocks]].tobytes()
+    return part.checksums[""",
+}
 _UNWATCHED = {
     "worker/staging.py": {"self.watch.first_changed()) is not None:": "self.watch.first_changed()) and False:"}
 }
@@ -63,10 +69,13 @@ BUGS = {
         {
             "not any(part.content.is_overwritten for part in self.parts)": "True",
             " and not part.content.is_overwritten": "",
-            "return None if content.is_overwritten": f"return {_FRESH} if content.is_overwritten",
+            "if content.is_overwritten:": "if False:",
+            **{old: new.replace("WHEN", "part.content.is_overwritten") for old, new in _FRESH_CHECKSUMS.items()},
         },
     ),
-    "rotten-memory": Bug("bytes", "agent/save/warm_cache.py", {_STORED: _FRESH}),
+    "rotten-memory": Bug(
+        "bytes", "agent/save/warm_cache.py", {old: new.replace("WHEN", "True") for old, new in _FRESH_CHECKSUMS.items()}
+    ),
     "blend-after-rollback": Bug("final", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}),
     "restore-leaves-partial-save": Bug(
         "rollback", "agent/calls.py", {"not launch.has_unaccepted_save(worker, request.number)": "True"}

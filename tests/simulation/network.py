@@ -18,6 +18,7 @@ from shardline.rpc.auth.run_tokens import scope_of
 from shardline.rpc.auth.tokens import is_job_token, job_token
 from shardline.rpc.config import Tokens, parse_address, split_named
 from shardline.rpc.connection import KEEPALIVE_SECONDS, Connection
+from shardline.rpc.pump import OnArrival
 from shardline.rpc.transport import TRANSPORT
 from shardline.runtime.tasks import TaskScope
 from simulation.loop import Loop, Process
@@ -202,8 +203,10 @@ class Pipe(Connection):
             del self._network.pipes[self]
             self.post(None)
 
-    async def _read_payload(self, into: memoryview) -> None:
+    async def _read_payload(self, into: memoryview, on_arrival: OnArrival | None) -> None:
         into[:] = memoryview(self._payload)[len(self._payload) - self.unread :][: len(into)]
+        if on_arrival:
+            on_arrival(len(into))
 
     async def next_frame(self) -> tuple[bytes, bytes]:
         if not self._inbox:

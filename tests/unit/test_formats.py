@@ -12,9 +12,8 @@ from hypothesis import strategies as st
 from shardline import VersionError
 from shardline.format.manifest import Index, Manifest, Root, pack_manifest, unpack_manifest
 from shardline.format.segments import (
-    Segment,
     ArrivingBlocks,
-    slice_spans,
+    Segment,
     check,
     checksum_blocks,
     checksums_in,
@@ -22,6 +21,7 @@ from shardline.format.segments import (
     encode,
     gather,
     salvage,
+    slice_spans,
     spans_of,
 )
 from shardline.format.values import pack_value, unpack_value

@@ -13,7 +13,6 @@ A segment can be 2 GiB, so it is coded, sent and read in sections of 32 MiB. The
 """
 
 import ctypes
-import math
 import operator
 import struct
 from collections.abc import Iterator, Mapping, Sequence
@@ -27,9 +26,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, SECTION_BYTES, SEGMENT_SECTIONS_MAX
-from shardline.native.copy import Copies
 from shardline.native.library import Memory, isal, kernels, pointer_to
-from shardline.plan.boxes import Ints, Mask, expand, starts_of
+from shardline.plan.boxes import Ints, Mask, starts_of
 
 _TRAILER_BYTES = 16
 K_MAX, M_MAX = 8, 2

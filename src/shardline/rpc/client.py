@@ -30,6 +30,7 @@ from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import family_of, parse_address, parse_store, split_named
 from shardline.rpc.connection import Connection, limit_tcp_pauses
+from shardline.rpc.pump import OnArrival
 from shardline.rpc.server import IDLE_SECONDS
 from shardline.rpc.transport import TRANSPORT
 from shardline.rpc.window import PACKET_BYTES_MAX
@@ -74,6 +75,7 @@ class Client:
         payload: memoryview | list[memoryview] = _NOTHING,
         next_payload: Callable[[], Awaitable[memoryview]] | None = None,
         into: memoryview | None = None,
+        on_arrival: OnArrival | None = None,
         silence_seconds: float = CONTROL_SECONDS,
         on_heard: Callable[[Message], None] = lambda _: None,
     ) -> R:
@@ -96,7 +98,7 @@ class Client:
                 elif not isinstance(reply, Queued):
                     break
             if into is not None and not isinstance(reply, Failure):
-                await connection.receive_payload(into)
+                await connection.receive_payload(into, on_arrival)
         if isinstance(reply, Failure):
             raise reply.error()
         return reply

@@ -1,7 +1,6 @@
 """Frames over TCP: a header, a msgpack message, and an optional payload of raw bytes. A tag follows each of them.
 
-The event loop does all the waiting. Threads move large payloads, straight between socket and buffer, but
-only while the socket keeps up: a stalled peer never holds one.
+The event loop does all the waiting. Pumps move the bytes, and take a thread for a large payload.
 """
 
 import asyncio
@@ -12,9 +11,7 @@ import socket
 import struct
 import termios
 import time
-from bisect import bisect_right
-from collections.abc import Awaitable, Callable
-from itertools import accumulate
+from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -25,10 +22,10 @@ from shardline.limits import BULK_BYTES, KIB, MESSAGE_BYTES_MAX
 from shardline.native.openssl import Context
 from shardline.protocol.messages import Continue, Message, Payload, Proceed, Received
 from shardline.protocol.scope import Scope
-from shardline.rpc.auth.tags import TAG_BYTES, Tagger
-from shardline.rpc.streams import PlainStream, TlsStream
-from shardline.rpc.window import ReceiveWindow
-from shardline.runtime.tasks import in_thread, maybe_in_thread
+from shardline.rpc.auth.tags import TAG_BYTES, RunningTag, Tagger, require_same
+from shardline.rpc.pump import Inflow, OnArrival, Outflow, Pump, tagged_slices
+from shardline.rpc.streams import PlainStream, Stream, TlsStream
+from shardline.runtime.tasks import in_thread
 
 M = TypeVar("M")
 
@@ -36,7 +33,6 @@ _HEADER = struct.Struct("<IQ")  # the sizes of the message and of the payload
 _NO_KEY = bytes(32)
 _LAST_DATA = struct.Struct("44xI4xI")  # in tcp_info: the milliseconds since data was sent, and since it was received
 _READ_AHEAD_BYTES = 16 * KIB
-_PARTS_AT_ONCE = 1024  # the most that one `sendmsg` takes
 _UNACKNOWLEDGED_BYTES = 64 * KIB  # a receiver may sit on its last acknowledgement
 KEEPALIVE_SECONDS = 2
 _KEEPALIVES_MAX = 127  # the most that Linux allows, so that `silence_seconds` ends a wait before the kernel does
@@ -69,7 +65,7 @@ class Connection:
     """Any failure is an OSError, after which the connection must be closed."""
 
     def __init__(self, sock: socket.socket, silence_seconds: float) -> None:
-        self._stream: PlainStream | TlsStream = PlainStream(sock)
+        self._stream: Stream = PlainStream(sock)
         self._fd = sock.fileno()
         self._loop = asyncio.get_running_loop()
         self._ahead = bytearray()
@@ -107,10 +103,11 @@ class Connection:
         message = _flip_secret(message, self._sent)
         body, payload_size, tag = msgspec.msgpack.encode(message), sum(map(len, payload)), self._sent.tag
         header = _HEADER.pack(len(body), payload_size)
-        parts = [memoryview(b"".join([header, tag(header), body, tag(body)]))]
+        head = memoryview(b"".join([header, tag(header), body, tag(body)]))
         if payload_size:
-            parts += [*payload, memoryview(await maybe_in_thread(payload_size, tag, *payload))]
-        await self.write(*parts)
+            await self._write(len(head) + payload_size + TAG_BYTES, tagged_slices(head, payload, self._sent.begin()))
+        else:
+            await self.write(head)
 
     async def receive(self, decoder: msgspec.msgpack.Decoder[M], most_bytes: int = MESSAGE_BYTES_MAX) -> M:
         size, self.unread = _HEADER.unpack(await self._read_tagged(_HEADER.size))
@@ -122,19 +119,19 @@ class Connection:
         except InvalidInputError as error:
             raise ConnectionError(str(error)) from error
 
-    async def receive_payload(self, into: memoryview) -> None:
+    async def receive_payload(self, into: memoryview, on_arrival: OnArrival | None = None) -> None:
         """Take the whole payload. If this raises, `into` may hold bytes that a stranger has chosen."""
         if len(into) != self.unread:
             raise ConnectionError(f"a payload has {self.unread} bytes where {len(into)} are due")
         if self.unread:
-            await self._read_payload(into)
+            await self._read_payload(into, on_arrival)
             self.unread = 0
 
-    async def fetch_payload(self, into: memoryview) -> None:
+    async def fetch_payload(self, into: memoryview, on_arrival: OnArrival | None = None) -> None:
         """Ask the client for its request's payload."""
         await self.send(Proceed())
         await self.receive(_PAYLOAD_DECODER, KIB)
-        await self.receive_payload(into)
+        await self.receive_payload(into, on_arrival)
 
     async def has_more_payload(self, patience_seconds: float) -> bool:
         """Acknowledge one part of a streamed payload, and wait until the client has the next or ends the stream."""
@@ -153,14 +150,8 @@ class Connection:
                 return
             await asyncio.sleep(pause := min(2 * pause, 0.05))
 
-    async def write(self, *parts: memoryview) -> None:
-        def move(done: int, patient: bool) -> int:
-            first = bisect_right(starts, done) - 1
-            rest = parts[first + 1 : first + _PARTS_AT_ONCE]
-            return self._stream.send([parts[first][done - starts[first] :], *rest], patient)
-
-        starts = [0, *accumulate(map(len, parts))]
-        await self._pump(move, starts[-1], lambda: self._until_ready(select.POLLOUT))
+    async def write(self, data: memoryview) -> None:
+        await self._write(len(data), iter([[data]]))
 
     async def read(self, size: int) -> bytearray:
         if size > _READ_AHEAD_BYTES:
@@ -213,43 +204,48 @@ class Connection:
         data = await self.read(size + TAG_BYTES)
         tag = data[size:]
         del data[size:]
-        self._received.check(tag, data)
+        require_same(tag, self._received.tag(data))
         return data
 
-    async def _read_payload(self, into: memoryview) -> None:
-        await self._read_into(into)
-        await maybe_in_thread(len(into), self._received.check, await self.read(TAG_BYTES), into)
+    async def _read_payload(self, into: memoryview, on_arrival: OnArrival | None) -> None:
+        await self._read_into(into, tag := self._received.begin(), on_arrival)
+        if not self._ahead:
+            with contextlib.suppress(BlockingIOError):  # The tag has mostly come by now, which spares a wait.
+                self._ahead += self._stream.receive(TAG_BYTES)
+        require_same(await self.read(TAG_BYTES), tag.finish())
 
-    async def _read_into(self, into: memoryview) -> None:
-        window = ReceiveWindow(self._stream.socket)
+    async def _read_into(
+        self, into: memoryview, tag: RunningTag | None = None, on_arrival: OnArrival | None = None
+    ) -> None:
+        pump = Inflow(self._stream, into, tag, on_arrival)
+        while pump.left:
+            if self._ahead:
+                self._pumped += min(len(self._ahead), pump.left)
+                pump.take(self._ahead)
+            elif not await self._turn(pump):
+                await self._until_read_ahead()
 
-        def move(done: int, patient: bool) -> int:
-            if not self._ahead:
-                window.note(count := self._stream.receive_into(into[done:], patient))
-                return count
-            count = min(len(self._ahead), len(into) - done)
-            into[done : done + count] = self._ahead[:count]
-            del self._ahead[:count]
-            return count
+    async def _write(self, size: int, slices: Iterator[Sequence[memoryview]]) -> None:
+        pump = Outflow(self._stream, size, slices)
+        while pump.left:
+            if not await self._turn(pump):
+                await self._until_ready(select.POLLOUT)
 
-        await self._pump(move, len(into), self._until_read_ahead)
-
-    async def _pump(self, move: Callable[[int, bool], int], size: int, wait: Callable[[], Awaitable[None]]) -> None:
-        done = 0
-        while done < size:
-            try:
-                if size - done >= BULK_BYTES and not self._ahead:
+    async def _turn(self, pump: Pump) -> bool:
+        """Return False if the socket must be waited for."""
+        left = pump.left
+        try:
+            if left < BULK_BYTES:
+                pump.turn(patient=False)
+            else:
+                if isinstance(pump, Inflow):
                     self._stop_listening()
-                    moved = await in_thread(move, done, True)
-                else:
-                    moved = move(done, False)
-            except BlockingIOError:
-                await wait()
-                continue
-            if not moved:
-                raise ConnectionResetError("the connection was closed")
-            done += moved
-            self._pumped += moved
+                await in_thread(pump.turn, True)
+        except BlockingIOError:
+            return False
+        finally:
+            self._pumped += left - pump.left
+        return True
 
     async def _until_read_ahead(self) -> None:
         if self._stream.pending:

@@ -12,12 +12,12 @@ from shardline.agent.context import AgentContext
 from shardline.agent.restore.peer_server import checksum_of, verify
 from shardline.errors import DataLossError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.tables import pack_table
 from shardline.format.segments import ArrivingBlocks
-from shardline.rpc.pump import OnArrival
+from shardline.format.tables import pack_table
 from shardline.limits import CONTROL_SECONDS, SILENT_PEER_SECONDS_MIN, TRANSFER_SECONDS
 from shardline.plan.restore.overlaps import PlannedFetch
 from shardline.protocol.peer_api import GetBlocks, IsWarm, Served, Warm
+from shardline.rpc.pump import OnArrival
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope, cancel_all, maybe_in_thread
 
@@ -116,7 +116,14 @@ class PeerClient:
                 return self._shunned.discard(owner)
             await asyncio.sleep(_LOOK_SECONDS)
 
-    async def _ask(self, owner: str, request: GetBlocks, into: memoryview, others: Sequence[str], on_arrival: OnArrival | None = None) -> bytes:
+    async def _ask(
+        self,
+        owner: str,
+        request: GetBlocks,
+        into: memoryview,
+        others: Sequence[str],
+        on_arrival: OnArrival | None = None,
+    ) -> bytes:
         """Wait while the peer says that it waits for storage, since going elsewhere would only lengthen the queue.
 
         For a snapshot that is not stored, wait as long as bytes move, unless one of the `others` would be quicker.
@@ -130,7 +137,9 @@ class PeerClient:
             last_heard = clock.now()
 
         call = asyncio.create_task(
-            self._context.client.call(owner, request, Served, into=into, on_arrival=on_arrival, silence_seconds=silence, on_heard=heard)
+            self._context.client.call(
+                owner, request, Served, into=into, on_arrival=on_arrival, silence_seconds=silence, on_heard=heard
+            )
         )
         try:
             while not (await asyncio.wait([call], timeout=_LOOK_SECONDS))[0]:

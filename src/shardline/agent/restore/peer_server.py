@@ -10,11 +10,11 @@ from itertools import pairwise
 import numpy as np
 
 from shardline.agent.restore.cache import KEEP_SECONDS, CachedPartition, PartitionCache
-from shardline.agent.save.warm_cache import WarmCache
+from shardline.agent.save.warm_cache import InPlace, WarmCache
 from shardline.errors import DataLossError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.parsing import require
 from shardline.format.records import SaveId
-from shardline.format.segments import Blocks, Segment, are_intact
+from shardline.format.segments import ArrivingBlocks, Blocks, Segment
 from shardline.format.strips import Cutter, checksum_strips, unpack_strips
 from shardline.limits import (
     BLOCK_BYTES,
@@ -24,6 +24,7 @@ from shardline.limits import (
     QUEUED_SECONDS,
     RETRY_SECONDS,
     SECTION_BYTES,
+    TRANSFER_SECONDS,
 )
 from shardline.plan.restore.fetches import FEW_READERS, BlockRun, by_section, sections_of, size_of
 from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES_MAX
@@ -80,15 +81,21 @@ class PeerServer:
         _check(request)
         if self._is_warm(request):
             async with contextlib.AsyncExitStack() as stack:
-                async with sending_keepalives(connection, PEER_KEEPALIVE_SECONDS):
+                keepalives = sending_keepalives(connection, PEER_KEEPALIVE_SECONDS)
+                async with keepalives if self._warm_buffers.are_all_lent else contextlib.nullcontext():
                     buffer = await stack.enter_async_context(self._warm_buffers.borrow())
+                connection.silence_seconds = CONTROL_SECONDS  # others wait for their turn
+                if request.strips is None and (found := self.in_place(request)):
+                    await connection.send(Served(found.checksums), *(payload := found.views()))
+                    self._traffic.bytes_out += sum(map(len, payload))
+                    return
                 # A reader checks blocks against the writer's checksums itself, but it cannot check strips.
                 if checksums := await self._read_own_warm_cache(
                     request, buffer, must_verify=request.strips is not None
                 ):
-                    connection.silence_seconds = CONTROL_SECONDS  # others wait for the buffer
                     await self._send(request, connection, parts_of(request.wanted, buffer), checksums)
                     return
+            connection.silence_seconds = TRANSFER_SECONDS
         _require_may_load(request)
         async with self._holding(request, reassure, None) as cached:
             checksums = b"" if request.strips is not None else cached.checksums_of(request.wanted)
@@ -113,6 +120,12 @@ class PeerServer:
             else:
                 parts, size = [part for _, part in cached.parts(request.wanted)], size_of(request.wanted)
                 await maybe_in_thread(size, np.concatenate, parts, 0, np.asarray(out[:size]))
+
+    def in_place(self, request: GetBlocks) -> InPlace | None:
+        placement, blocks = request.segments.find(request.wanted)
+        if found := self._warm_cache.locate(request.save.run, placement.segment, blocks):
+            self._count_warm(request.save.run, placement.segment.plain_size(blocks))
+        return found
 
     async def read_ahead(
         self, save: SaveId, partitions: Iterable[Partition], segments: Callable[[], Segments], since: float
@@ -159,11 +172,12 @@ class PeerServer:
     async def _read_own_warm_cache(self, request: GetBlocks, out: memoryview, must_verify: bool) -> bytes | None:
         placement, blocks = request.segments.find(request.wanted)
         data = out[: placement.segment.plain_size(blocks)]
-        if checksums := await self._warm_cache.read(request.save.run, placement.segment, blocks, data):
-            self._traffic.bytes_warm[request.save.run] = self._traffic.bytes_warm.get(request.save.run, 0) + len(data)
-            if must_verify:
-                await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
+        if checksums := await self._warm_cache.read(request.save.run, placement.segment, blocks, data, must_verify):
+            self._count_warm(request.save.run, len(data))
         return checksums
+
+    def _count_warm(self, run: str, size: int) -> None:
+        self._traffic.bytes_warm[run] = self._traffic.bytes_warm.get(run, 0) + size
 
     async def _send(self, request: GetBlocks, connection: Connection, parts: _Parts, checksums: bytes) -> None:
         if request.strips is None:
@@ -287,10 +301,11 @@ class PeerServer:
         for address in sorted(placement.in_memory_at, key=lambda each: each in self._failed_keepers):
             if address == self.address or (is_stored and address in self._failed_keepers):
                 continue
+            arriving = ArrivingBlocks(placement.segment, blocks, out)
             try:
                 async with asyncio.timeout(_STORAGE_SILENT_SECONDS / 2 if is_stored else None):
-                    served = await self._client.call(address, request, Served, into=out)
-                await maybe_in_thread(len(out), verify, placement.segment, blocks, served.checksums, out)
+                    served = await self._client.call(address, request, Served, into=out, on_arrival=arriving.advance)
+                verify(arriving, served.checksums)
             except (ShardlineError, TimeoutError):
                 self._failed_keepers.add([address])
             else:
@@ -314,8 +329,8 @@ def _require_may_load(request: GetBlocks) -> None:
         raise NotFoundError("This host does not have that part in its memory.")
 
 
-def verify(segment: Segment, blocks: Blocks, checksums: bytes, data: memoryview) -> None:
-    if not are_intact(segment, blocks, data, checksums):
+def verify(arrived: ArrivingBlocks, checksums: bytes) -> None:
+    if arrived.checksums() != checksums:
         raise DataLossError("its blocks fail their checksums")
 
 

@@ -5,7 +5,8 @@ holder can supply the part, and whoever takes it can check it against what the o
 """
 
 import os
-from collections.abc import Sequence
+from bisect import bisect_right
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import groupby
 
@@ -57,6 +58,15 @@ class InMemory:
 
     async def read(self, address: int, size: int) -> Scattered:
         return Scattered(self.spans(address, size), self)
+
+    def places_of(self, address: int, size: int) -> Iterator[tuple[Arena, int, int]]:
+        """Yield the arena, the offset and the size of each run of these bytes."""
+        stop, row = address + size, bisect_right(self._addresses.data, address) - 1
+        while address < stop:
+            (number, offset, length), before = self.places[row].tolist(), address - self._addresses.item(row)
+            if count := min(length - before, stop - address):
+                yield self.arenas[number], offset + before, count
+            address, row = address + count, row + 1
 
     def views(self, address: int, size: int) -> list[memoryview]:
         """Return these bytes for a socket. Only tiny runs are copied."""

@@ -2,17 +2,32 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, islice
+from typing import NamedTuple
 
-from shardline.agent.save.sealed import CopyLostError, SealedPart
+from shardline.agent.save.sealed import CopyLostError, InMemory, SealedPart
+from shardline.errors import DataLossError
 from shardline.format.records import SaveId, SaveOutcome
-from shardline.format.segments import Blocks, Segment, gather
+from shardline.format.segments import Blocks, Segment, gather, runs_of
 from shardline.limits import BLOCK_BYTES
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.host_channel import Arena
 from shardline.runtime import clock
 from shardline.runtime.memory import available_bytes
 from shardline.runtime.tasks import maybe_in_thread
+
+_PLACE_BYTES_MIN = 4 * BLOCK_BYTES
+
+
+class InPlace(NamedTuple):
+    """Blocks in arenas. Those may be overwritten at any time, so whoever copies the blocks must check the copy."""
+
+    places: list[tuple[Arena, int, int]]
+    """Each has an offset and a size."""
+    checksums: bytes
+
+    def views(self) -> list[memoryview]:
+        return [arena.view[offset : offset + size] for arena, offset, size in self.places]
 
 
 @dataclass
@@ -64,20 +79,35 @@ class WarmCache:
                 return part
         return None
 
-    async def read(self, run: str, segment: Segment, blocks: Blocks, out: memoryview) -> bytes | None:
+    async def read(
+        self, run: str, segment: Segment, blocks: Blocks, out: memoryview, must_verify: bool = False
+    ) -> bytes | None:
         """Fill `out` with the blocks and return their checksums, if they are still here."""
-        if (part := self.find(run, segment)) is None or part.checksums is None:
+        if (part := self.find(run, segment)) is None or not (checksums := _checksums_of(part, segment, blocks)):
             return None
-        start, content = segment.address + blocks[0] * BLOCK_BYTES, part.content
-        span = Segment(0, segment.plain_size(range(blocks[0], blocks[-1] + 1)), 1, 1)
+        content = part.content
         try:
-            data = await content.read(start, span.size)
+            data = await content.read(*_span_of(segment, blocks))
         except CopyLostError:
             return None
-        await maybe_in_thread(len(out), gather, span, data.spans, [block - blocks[0] for block in blocks], out)
-        checksums = part.checksums[segment.address // BLOCK_BYTES :]
-        # A worker may have begun to overwrite the arena during the copy, so check again.
-        return None if content.is_overwritten else checksums[list(blocks)].tobytes()
+        due = checksums if must_verify else None
+        is_intact = await maybe_in_thread(len(out), gather, segment, data.spans, blocks, out, due)
+        if content.is_overwritten:  # A worker has begun that during the copy.
+            return None
+        if not is_intact:
+            raise DataLossError("its blocks fail their checksums")
+        return checksums
+
+    def locate(self, run: str, segment: Segment, blocks: Blocks) -> InPlace | None:
+        """Say where the blocks lie, unless they are so scattered that gathering them costs less."""
+        if (part := self.find(run, segment)) is None or not isinstance(content := part.content, InMemory):
+            return None
+        places, most = list[tuple[Arena, int, int]](), 1 + segment.plain_size(blocks) // _PLACE_BYTES_MIN
+        for adjacent, _ in runs_of(blocks):
+            places += islice(content.places_of(*_span_of(segment, adjacent)), most + 1)
+            if len(places) > most:
+                return None
+        return InPlace(places, checksums) if (checksums := _checksums_of(part, segment, blocks)) else None
 
     def mark_launch_ended(self, launch: LaunchId) -> None:
         """Mark the saves of a launch that has ended. Only the cache holds their memory now, so it may evict them."""
@@ -96,3 +126,14 @@ class WarmCache:
             return clock.now() - kept.launch_ended_at > seconds_after_launch or available_bytes() < 2 * size
 
         self._kept = {save: kept for save, kept in self._kept.items() if kept.is_unchanged and not is_spent(kept)}
+
+
+def _span_of(segment: Segment, blocks: Blocks) -> tuple[int, int]:
+    """The first block's address in the part, and the bytes from there to the end of the last."""
+    return segment.address + blocks[0] * BLOCK_BYTES, segment.plain_size(range(blocks[0], blocks[-1] + 1))
+
+
+def _checksums_of(part: SealedPart, segment: Segment, blocks: Blocks) -> bytes | None:
+    if part.checksums is None:
+        return None
+    return part.checksums[segment.address // BLOCK_BYTES :][list(blocks)].tobytes()
