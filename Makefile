@@ -27,6 +27,7 @@ VERSION_TESTS := tests/unit/test_exits.py tests/unit/test_closing.py tests/integ
 SEEDS ?= 10000
 FIRST ?= 0
 
+.PHONY: rest-real rest-simulated
 .PHONY: demo test-unit test test-all test-trainers test-pythons environments simulate simulate-coverage faults slurm wheel
 
 demo: .venv/installed
@@ -50,7 +51,14 @@ test: .venv/installed-dev
 	$(PYTEST) --numprocesses $(JOBS) -m quick
 
 test-all: test
-	$(PYTEST) --numprocesses $(JOBS) -m 'not quick'
+	$(MAKE) --jobs 2 --no-print-directory rest-real rest-simulated
+
+rest-real:
+	$(PYTEST) --numprocesses $(JOBS) -m 'not quick' --durations 15 --ignore tests/simulation
+
+# The simulator's time is virtual, so it can take the cores that the other tests leave idle, and give way to them.
+rest-simulated:
+	nice -n 19 $(PYTEST) --numprocesses $$((($(JOBS) * 3 + 1) / 4)) -m 'not quick' --durations 15 tests/simulation
 
 # The trainers bring many packages, so they get an environment of their own. Each of these tests runs several ranks.
 test-trainers: .venv-trainers/installed
