@@ -20,7 +20,17 @@ from shardline.errors import (
     VersionError,
 )
 from shardline.limits import CONTROL_SECONDS, HEARTBEAT_VALID_SECONDS_MAX, RELAY_SECONDS_MAX, RETRY_SECONDS
-from shardline.protocol import archive_api, coordinator_api, copy_api, door_api, node_api, operator_api, peer_api
+from shardline.protocol import (
+    archive_api,
+    combiner_api,
+    coordinator_api,
+    copy_api,
+    door_api,
+    group_api,
+    node_api,
+    operator_api,
+    peer_api,
+)
 from shardline.protocol.coordinator_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
 from shardline.protocol.messages import Continue, Failure, Message, Payload, Proceed, Queued, Received
 from shardline.protocol.scope import Scope
@@ -49,6 +59,8 @@ _COMPARE_SECONDS = 0.5
 """How long a client waits for the other coordinators to say which store they serve, once one has."""
 _ROLES = {
     coordinator_api.__name__: "coordinator",
+    group_api.__name__: "coordinator",
+    combiner_api.__name__: "agent",
     operator_api.__name__: "coordinator",
     archive_api.__name__: "coordinator",
     copy_api.__name__: "coordinator",
@@ -246,20 +258,31 @@ class LeaderClient:
                 silence = max(self._silence_seconds + held_seconds, min(2 * silence, left_for_each))
             await asyncio.sleep(RETRY_SECONDS)
 
-    async def send_heartbeats(self, pause_seconds: Callable[[], float]) -> None:
+    async def send_heartbeats(self, pause_seconds: Callable[[], float], count_hosts: Callable[[], int]) -> None:
         """Let each coordinator count this host, so that a leader can step down for a standby that more hosts reach."""
 
         async def beat(address: str) -> None:
             while True:
                 pause = pause_seconds()
-                heartbeat = Heartbeat(self._host_id, min(3 * pause, HEARTBEAT_VALID_SECONDS_MAX))
+                heartbeat = Heartbeat(self._host_id, min(3 * pause, HEARTBEAT_VALID_SECONDS_MAX), count_hosts())
                 with contextlib.suppress(ShardlineError):
-                    if (await self.client.call(address, heartbeat, Heard)).is_leader and self._relay:
+                    if (
+                        heartbeat.hosts
+                        and (await self.client.call(address, heartbeat, Heard)).is_leader
+                        and self._relay
+                    ):
                         self._prefer(address, is_relayed=False)
                 await asyncio.sleep(pause)
 
         if len(self._addresses) > 1:
             await run_all(map(beat, list(self._addresses)), at_once=len(self._addresses))
+
+    def doubt(self) -> None:
+        """Another host says that the leader may have changed. Here the next call finds that out by itself."""
+
+    def hang_up(self) -> None:
+        for address in self._addresses:
+            self.client.hang_up(address)
 
     async def _call_through(self, standby: str, request: Message, reply_type: type[R], *, silence_seconds: float) -> R:
         relay = Relay(msgspec.msgpack.encode(request), min(silence_seconds, RELAY_SECONDS_MAX))

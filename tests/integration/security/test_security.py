@@ -47,13 +47,13 @@ FOR_JOBS = {
     "coordinator": {
         "HostStatus", "Watch", "GetUploadAssignment", "Demand", "GetPages", "Locate", "ListSteps", "Find",
         "ListCheckpoints", "WhichStore", "PutTrace", "GetTrace", "Describe", "GetManifestHeader", "GetListings",
-        "Heartbeat", "Relay", "Progress", "AwaitRescue", "ListHeld", "KeepStep", "StartFrom",
+        "Heartbeat", "Relay", "Progress", "AwaitRescue", "ListHeld", "KeepStep", "StartFrom", "Batch", "FindCombiner",
         # A job with an archive copies its own checkpoints.
         "GetHistory", "LocateManifest", "OpenCopy", "CommitCopy", "NoteCopy",
         "BeginRound", "FollowRound", "ReportArchive", "TakeShare",
     },
     "node": {"PutFragment", "GetRecords", "Inspect", "Ping"},
-    "agent": {"GetBlocks", "IsWarm", "BeginMirror", "PutMirror", "HasWork"},
+    "agent": {"GetBlocks", "IsWarm", "BeginMirror", "PutMirror", "HasWork", "PassOn", "WhoCombines"},
 }  # fmt: skip
 NOBODY = 65534
 

@@ -7,6 +7,7 @@ A host goes to the coordinator whenever it loses its combiner, so that no run of
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Callable
 from functools import cache
 from typing import TypeVar, cast
@@ -16,7 +17,7 @@ import msgspec
 from shardline.agent.group.combiner import Combiner
 from shardline.errors import NotFoundError, ShardlineError
 from shardline.format.parsing import parse
-from shardline.limits import GROUP_RANKS
+from shardline.limits import GROUP_RANKS, LOST_HOST_SECONDS
 from shardline.protocol import combiner_api
 from shardline.protocol.combiner_api import Passed, PassOn, WhoCombines
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, LaunchView, Watched
@@ -62,7 +63,7 @@ class GroupMember(LeaderClient):
         self._former: dict[int, str] = {}
         """By the group's number, the combiner of the run's last launch on this host."""
         self._finding = asyncio.Lock()
-        self._session = 0
+        self._session, self._answer_due = 0, math.inf
         self._background = TaskScope()
 
     @property
@@ -84,8 +85,9 @@ class GroupMember(LeaderClient):
 
     async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
         if self.has_group() and isinstance(request, Carried):
+            asked = PassOn(self._launch, self._agent, self._address(), request, held_seconds)
+            self._answer_due = min(self._answer_due, clock.now() + held_seconds)
             for _ in range(_TRIES):
-                asked = PassOn(self._launch, self._agent, self._address(), request, held_seconds)
                 if passed := await self._pass_on(asked):
                     return self._unpack(passed, reply_type)
         return await self._leader.call(request, reply_type, held_seconds)
@@ -94,8 +96,9 @@ class GroupMember(LeaderClient):
         await self._leader.send_heartbeats(pause_seconds, count_hosts)
 
     def count_hosts(self) -> int:
-        """How many hosts this one speaks for."""
-        return len(self._own.addresses()) if self.has_group() else 1
+        """How many hosts this one speaks for. One that gets no answers lets the standbys count it by itself."""
+        is_spoken_for = self.has_group() and clock.now() < self._answer_due + LOST_HOST_SECONDS
+        return max(len(self._own.addresses()), 0 if is_spoken_for else 1)
 
     async def serve(self, request: combiner_api.Request, connection: Connection) -> Message:
         if not self.has_group() or (isinstance(request, WhoCombines) and request.group != self._group):
@@ -135,7 +138,7 @@ class GroupMember(LeaderClient):
         if isinstance(passed.reply, Failure):
             self._leader.doubt()
             raise passed.reply.error()
-        reply = parse(_decoder(reply_type), passed.reply)
+        reply, self._answer_due = parse(_decoder(reply_type), passed.reply), math.inf
         if passed.view and isinstance(reply, Watched):
             reply.view = view = parse(_decoder(LaunchView), passed.view)
             if self._session not in (0, view.session):

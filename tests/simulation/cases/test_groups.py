@@ -1,0 +1,133 @@
+"""Hosts that call the leader through combiners. Here twelve hosts of one rank form three groups."""
+
+import asyncio
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+
+from simulation.cases.test_outages import change_leader, cut_off, step_of, warnings_of
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes, start
+from simulation.cluster import Shape
+from simulation.faults import among
+from simulation.programs import Action
+from simulation.scenario import play
+
+SHAPE = Shape(domains=3, hosts=12, group_ranks=4)
+
+
+def counting(cluster, sent):
+    """Count the messages from hosts to coordinators, by sender and type. Those within a batch count too."""
+
+    def count(sender, target, message):
+        if sender.machine.startswith("host") and target in cluster.coordinators:
+            sent[sender.machine, type(message).__name__] += 1
+
+    return among(cluster.taps, count)
+
+
+def senders(sent, kind=None):
+    return sorted({host for host, each in sent if kind in (None, each)}, key=lambda host: int(host[4:]))
+
+
+async def callers(cluster):
+    with counting(cluster, sent := Counter()):
+        await asyncio.sleep(4)
+    return senders(sent)
+
+
+async def hold_a_snapshot(cluster, history, *then):
+    job = start(cluster, history, [Action("save"), Action("snapshot"), *then, FOR_GOOD])
+    assert await outcomes(job, 2) == ["committed", "held"]
+    return job
+
+
+def test_only_one_host_of_each_group_calls_the_coordinators_or_stays_connected():
+    async def script(cluster, history):
+        with counting(cluster, sent := Counter()):
+            await hold_a_snapshot(cluster, history)
+        assert len(combiners := await callers(cluster)) == 3
+        assert {kind for host, kind in sent if host not in combiners} == {"WhichStore", "FindCombiner"}
+        pipes = [each for each in cluster.network.pipes if each.there in cluster.coordinators]
+        assert {each.here for each in pipes if each.here in cluster.hosts} == set(combiners)
+
+    play(script, replace(SHAPE, coordinators=2))
+
+
+def test_a_job_of_one_group_has_no_combiner():
+    async def script(cluster, history):
+        with counting(cluster, sent := Counter()):
+            await hold_a_snapshot(cluster, history)
+        assert {kind for _, kind in sent} == {"HostStatus", "Watch", "GetUploadAssignment"}
+
+    play(script, replace(SHAPE, group_ranks=12))
+
+
+def test_a_restart_keeps_its_combiners_and_each_group_fetches_the_manifest_once():
+    async def script(cluster, history):
+        job = await hold_a_snapshot(cluster, history)
+        combiners = await callers(cluster)
+        job.kill()
+        await asyncio.sleep(20)
+        with counting(cluster, sent := Counter()):
+            assert await step_of(start(cluster, history, [Action("restore")]), history, 5) == 2
+        assert senders(sent) == combiners, sent
+        assert [sent[each, "GetManifestHeader"] for each in combiners] == [1, 1, 1]
+
+    play(script, SHAPE)
+
+
+FAULTS = {
+    "a combiner is killed": lambda cluster, host: cluster.kill(f"agent@{host}"),
+    "a combiner is cut off from the servers": lambda cluster, host: cut_off(cluster, [host]),
+    "the leader is killed": lambda cluster, _: change_leader(cluster),
+    "both are killed": lambda cluster, host: (change_leader(cluster), cluster.kill(f"agent@{host}")),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("moment", ["HostStatus", "BeginMirror"])
+def test_snapshots_are_soon_held_again_after(fault, moment):
+    async def script(cluster, history):
+        later = [Action("snapshot", after_seconds=5), *(Action("snapshot", after_seconds=1) for _ in range(3))]
+        job = await hold_a_snapshot(cluster, history, *later)
+        victim, is_time = (await callers(cluster))[1], asyncio.Event()
+        with among(cluster.taps, lambda _, __, message: type(message).__name__ == moment and is_time.set()):
+            await is_time.wait()
+        FAULTS[fault](cluster, victim)
+        assert (await asyncio.wait_for(outcomes(job, 6), 15))[-2:] == ["held", "held"]
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("fault", ["loses power", "is cut off from the servers"])
+def test_the_snapshot_is_rescued_if_a_rack_with_all_the_combiners(fault):
+    """The hosts that hold its mirrors must not look lost with it."""
+
+    async def script(cluster, history):
+        rack = cluster.hosts[::4]
+        cluster.network.delays.update({host: 0.2 for host in cluster.hosts if host not in rack})
+        job = await hold_a_snapshot(cluster, history)
+        cluster.network.delays.clear()
+        assert await callers(cluster) == rack
+        for host in rack:
+            cluster.power_off(host) if fault == "loses power" else cut_off(cluster, [host])
+            cluster.hosts.remove(host)
+        job.kill()
+        new = start(cluster, history, [Action("restore")])
+        assert await step_of(new, history, 15) == 2 and not warnings_of(cluster, new)
+
+    play(script, replace(SHAPE, racks=tuple("abcd" * 3)))
+
+
+def test_hosts_that_cannot_reach_each_other_speak_for_themselves_until_they_can():
+    async def script(cluster, history):
+        cluster.network.cuts.append((set(cluster.hosts), set(cluster.hosts)))
+        assert await outcomes(start(cluster, history, [Action("save"), FOR_GOOD]), 1) == ["committed"]
+        assert await callers(cluster) == cluster.hosts
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        await asyncio.sleep(40)
+        assert len(await callers(cluster)) == 3
+
+    play(script, SHAPE)
