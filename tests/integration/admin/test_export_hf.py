@@ -59,6 +59,7 @@ def test_floats_are_rounded_as_torch_rounds_them_across_batches(healthy, tmp_pat
     monkeypatch.setattr(streaming, "BATCH_BYTES", 30001)
     values = torch.randn(20011, generator=torch.Generator().manual_seed(0))
     values[:5] = torch.tensor([torch.inf, torch.nan, 1e-40, 1 + 2**-8, 1 + 3 * 2**-8])
+    values.view(torch.int32)[5:8] = torch.tensor([0x7F800001, 0x7FFFFFFF, -1])  # These are NaNs too.
     floats = {"single": values, "half": values.half(), "brain": values.bfloat16(), "one": torch.tensor(0.1)}
     floats["none"] = torch.ones(0, 3)
     others = {"count": torch.arange(7), "mask": torch.ones(3, dtype=torch.bool)}

@@ -2,11 +2,12 @@
 
 import math
 import os
+import threading
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,12 +16,15 @@ from shardline.admin.transfer.exporting import Exporter, Slab, cut_into_slabs
 from shardline.errors import InvalidInputError
 from shardline.limits import MIB
 from shardline.native import direct_io
+from shardline.native.rounding import round_to_bfloat16
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Tensor
 from shardline.worker.fitting import numpy_dtype
 
-BATCH_BYTES = 64 * MIB
+BATCH_BYTES = 256 * MIB
 _BATCHES_AT_ONCE = 3
+_loading_dtypes = threading.Lock()
+"""While ml_dtypes loads, NumPy knows the name of bfloat16 before it can convert it."""
 
 Bytes = NDArray[np.uint8]
 
@@ -101,7 +105,9 @@ def _read(
     """Return the batch's bytes in the file, and the calls to `_convert` that they still need."""
     are_changed = [any(items[slab.tensor].change) and slab.size > 0 for slab in batch]
     data, targets = out.cut([_size_in_file(slab, items) for slab in batch], position)
-    _, sources = aside.cut([slab.size * is_changed for slab, is_changed in zip(batch, are_changed, strict=True)])
+    sizes = [slab.size * is_changed for slab, is_changed in zip(batch, are_changed, strict=True)]
+    _, padded = aside.cut([size + -size % 8 for size in sizes])  # That keeps every item aligned.
+    sources = [each[:size] for each, size in zip(padded, sizes, strict=True)]
     rows = list(zip(batch, sources, targets, strict=True))
     exporter.read(batch, [source if len(source) else target for _, source, target in rows])
     return data, [(slab, items[slab.tensor], source, target) for slab, source, target in rows if len(source)]
@@ -109,15 +115,21 @@ def _read(
 
 def _convert(slab: Slab, item: Item, source: Bytes, target: Bytes) -> None:
     tensor, (dtype, head_rows) = slab.tensor, item.change
-    saved = source.view(numpy_dtype(tensor.dtype) if dtype else f"u{item.itemsize}")
-    out = target.view(numpy_dtype(dtype) if dtype else saved.dtype)
+    saved: NDArray[Any] = source.view(f"u{item.saved_itemsize}")
     if head_rows:
         saved = saved.reshape(slab.shape[0] // head_rows, head_rows // 2, 2, -1).swapaxes(1, 2)
+    out: NDArray[Any] = target.view(f"u{item.itemsize}").reshape(saved.shape)
+    if (tensor.dtype, dtype) == ("float32", "bfloat16"):
+        round_to_bfloat16(saved, out)
+        return
+    if dtype:
+        with _loading_dtypes:
+            saved, out = saved.view(numpy_dtype(tensor.dtype)), out.view(numpy_dtype(dtype))
     if (tensor.dtype, dtype) == ("bfloat16", "float16"):  # Only NumPy's own types report an overflow.
         saved = saved.astype(np.float32)
     try:
         with np.errstate(all="ignore", over="raise"):
-            np.copyto(out.reshape(saved.shape), saved, casting="unsafe")
+            np.copyto(out, saved, casting="unsafe")
     except FloatingPointError:
         raise InvalidInputError(f"{tensor.name!r} has values too large for {dtype}. Choose another --dtype.") from None
 
