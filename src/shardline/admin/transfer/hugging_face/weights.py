@@ -16,8 +16,10 @@ log = logging.getLogger("shardline")
 
 _HEAD = "lm_head.weight"
 _WRAPPERS = re.compile(r"(?<![^.])(_orig_mod|_checkpoint_wrapped_module|_fsdp_wrapped_module)\.")
-_COMPUTED = re.compile(r".*\.(rotary_emb\.inv_freq|position_ids|(attn|attention)\.(masked_)?bias)")
-"""Older models' files have these buffers, which Transformers now computes and no longer saves."""
+_COMPUTED = re.compile(
+    r".*\.(rotary_emb\.inv_freq|position_ids|(attn|attention)\.(masked_)?bias|EncDecAttention\.relative_\w+\.weight)"
+)
+"""Older models' files have these tensors, which Transformers now computes or does without."""
 
 
 class Weights(NamedTuple):
