@@ -120,8 +120,10 @@ class SnapshotChecks:
         self._fenced: dict[Launch, float] = {}
         self._adopted: dict[Launch, Version] = {}
         """For a fenced launch, its snapshot that the job has restored from memory, and so has not moved on from."""
+        self._heirs: dict[Launch, Launch] = {}
+        """Who has adopted each. A launch that was slow to join may have started before the one that it fences."""
         self._adoptions: dict[tuple[Launch, Launch, int], Version] = {}
-        """The same by the launch and number of each later restore, as it was when that was last pinned."""
+        """Those snapshots by the launch and number of each later restore, as it was when that was last pinned."""
         self._flushed: dict[str, float] = {}
         """By run, when an operator last asked for a flush."""
         self._unreachable = defaultdict[str, list[_Sample]](list)
@@ -180,7 +182,7 @@ class SnapshotChecks:
             if parent is None or old.started > parent.launch.started:
                 del self._adopted[old]
         if parent:
-            self._adopted[parent.launch] = parent
+            self._adopted[parent.launch], self._heirs[parent.launch] = parent, heir
 
     def _restored_from_memory(self, job: Launch | None = None) -> list[Version]:
         restores = (each for each in self._history.restores if each.is_held and job in (None, each.launch.job))
@@ -312,7 +314,7 @@ class SnapshotChecks:
         """The snapshot must be found again until a newer launch has one of its own, or somebody rewinds."""
         since, adopted = self._fenced[old], self._adoptions.get((old, restore.launch, restore.number))
         newer = (each for each in self._history.versions.values() if each.launch.run == old.run)
-        newer = [each for each in newer if each.launch.started > old.started]
+        newer = [each for each in newer if each.launch.started > old.started or each.launch is self._heirs.get(old)]
         has_moved_on = restore.version in newer or any(
             call.status in (*_WHOLE, "committed") and call.heard < restore.ended and call.heard > since
             for each in newer

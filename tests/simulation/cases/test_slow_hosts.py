@@ -199,3 +199,20 @@ def test_a_restart_that_leaves_it_out_reads_its_part_from_the_mirror(seed: int) 
         assert asked and SICK not in asked
 
     play(script, Shape(domains=3, hosts=4, racks=("a", "b", "a", "b")), seed)
+
+
+def test_its_partner_begins_no_vain_mirror_while_a_restart_that_leaves_it_out_needs_that_link(monkeypatch) -> None:
+    monkeypatch.setattr(Uploader, "upload", lambda *_: asyncio.sleep(999))
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job, begun = await train(cluster, history), []
+        slow_down(cluster, SICK, "both ways", 140)
+        await asyncio.sleep(10.5)
+        job.kill()
+        cluster.taps.append(lambda _, host, message: isinstance(message, BeginMirror) and begun.append(host))
+        cluster.hosts.remove(SICK)
+        Job(cluster, history, MODEL, Program([Action("restore")], 5, uses_all_hosts=True))
+        await asyncio.sleep(8)
+        assert not begun
+
+    play(script, SHAPE)

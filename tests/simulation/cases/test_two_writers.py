@@ -9,6 +9,7 @@ from simulation.cases.test_from_memory import (  # noqa: F401
     OLD,
     SHAPE,
     SPARES,
+    crash_after_step_3,
     cut_from_peers,
     restored,
     start,
@@ -39,5 +40,17 @@ def test_a_live_job_keeps_the_snapshot_that_a_second_writer_will_adopt(upload_se
         if changes_leader:
             change_leader(cluster)
         assert await restored(start(cluster, history, OLD, [HELD]), history, 30) == [2] * 4
+
+    play(script, SHAPE)
+
+
+def test_a_launch_that_started_first_and_joined_last_moves_on_from_the_snapshot_that_it_adopts():
+    async def script(cluster, history):
+        cluster.network.cuts.append((set(SPARES), set(cluster.coordinators)))
+        heir = start(cluster, history, SPARES, [HELD, Action("save")])
+        await crash_after_step_3(cluster, history)
+        cluster.network.cuts.clear()
+        assert await outcomes(heir, 1) == ["committed"]
+        assert await restored(start(cluster, history, SPARES, [HELD]), history, 15) == [4, 4]
 
     play(script, SHAPE)

@@ -160,6 +160,8 @@ class Mirroring:
 
     def _find_late(self, pace: Pace, is_urgent: bool, now: float) -> None:
         arriving, shunned = defaultdict[int, list[_Transfer]](list), self.shunned()
+        # Going around one of these would not make the snapshot held, and the restart needs the links.
+        stragglers = shunned.intersection(each.sender.agent for each in self._transfers if not each.is_done)
         for each in filter(lambda each: each.partners, self._transfers):
             arriving[each.partners[0].agent].append(each)
         for each in [each for each in self._transfers if each.partners and not (each.is_done or each.is_late)]:
@@ -168,7 +170,7 @@ class Mirroring:
             if now - each.began > pace.seconds_allowed(load, load):
                 if each.passed_over or each.sender in self._late_senders or len(each.partners) == 1:
                     each.is_late = True
-                else:
+                elif each.partners[0].agent not in stragglers:
                     each.pass_over("takes mirrors too slowly", now)
             # A doubt is enough for a rescue to begin anew with the held snapshot, unless some hosts lack the time.
             if each.is_late or (is_doubtful and not is_urgent):
