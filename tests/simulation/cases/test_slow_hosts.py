@@ -6,7 +6,7 @@ import pytest
 
 from shardline.agent.save.upload import Uploader
 from shardline.protocol.operator_api import GetStatus, Status
-from shardline.protocol.peer_api import GetBlocks
+from shardline.protocol.peer_api import BeginMirror, GetBlocks
 from simulation.cases.test_kept import call
 from simulation.cases.test_outages import restart, step_of, warnings_of
 from simulation.cases.test_snapshots import MODEL, outcomes, start
@@ -209,10 +209,10 @@ def test_its_partner_begins_no_vain_mirror_while_a_restart_that_leaves_it_out_ne
         slow_down(cluster, SICK, "both ways", 140)
         await asyncio.sleep(10.5)
         job.kill()
-        cluster.taps.append(lambda _, host, message: isinstance(message, BeginMirror) and begun.append(host))
+        cluster.taps.append(lambda by, _, message: isinstance(message, BeginMirror) and begun.append(by.machine))
         cluster.hosts.remove(SICK)
         Job(cluster, history, MODEL, Program([Action("restore")], 5, uses_all_hosts=True))
         await asyncio.sleep(8)
-        assert not begun
+        assert set(begun) <= {SICK}
 
     play(script, SHAPE)
