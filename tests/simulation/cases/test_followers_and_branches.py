@@ -21,16 +21,19 @@ from simulation.serverless import story as on_a_bucket
 from simulation.worker import Worker
 
 MAIN, BRANCH = Model("main"), Model("branch")
+PIN_SECONDS = TIMEOUT = 60
 
 
 @pytest.fixture(params=["servers", "bucket"])
-def tell(request):
+def tell(request, monkeypatch):
+    monkeypatch.setattr("shardline.coordinator.run.coordinator.PIN_SECONDS", PIN_SECONDS)
+
     def on_servers(script, seed=0):
         async def begin(story):
             story.start(*story.servers)
             await script(story)
 
-        stories.tell(begin, Shape(3, coordinators=2, hosts=2), seed)
+        stories.tell(begin, Shape(3, coordinators=2, hosts=2, pin_seconds=PIN_SECONDS), seed)
 
     return on_servers if request.param == "servers" else on_a_bucket.tell
 
@@ -41,7 +44,7 @@ class Ranks:
     async def join(self, story, run, read_only):
         async def join(rank, process):
             member = LaunchMember(clock.new_id(), rank, len(self.processes), read_only)
-            await (worker := Worker(story.cluster, process, LaunchId(run, name), member, 600)).join()
+            await (worker := Worker(story.cluster, process, LaunchId(run, name), member, TIMEOUT)).join()
             return worker
 
         self._story, self.warnings, name = story, [], clock.new_name(4)
@@ -122,7 +125,7 @@ def test_a_follower_outwaits_its_timeout_and_a_dead_one_spares_nothing(tell):
     async def script(story):
         loop = (ranks := await Ranks().join(story, MAIN.run, True)).follow()
         first = asyncio.ensure_future(anext(loop))
-        await asyncio.sleep(700)
+        await asyncio.sleep(70)
         await story.finish(train(story, 3))
         assert (await first, steps(story)) == (1, [1, 2, 3])
         ranks.kill()
@@ -142,10 +145,10 @@ def test_a_follower_whose_hosts_are_lost_is_given_up_by_a_later_leader(tell):
             story.cluster.agent(host)[0].kill()
         ranks.kill()
         replace_leader(story)
-        job = train(story, 8, seconds=100)
-        await asyncio.sleep(350)
-        assert steps(story) == [1, 2, 3, 4]
-        await story.finish(job, 600)
+        job = train(story, 8, seconds=12)
+        await job.on_outcome.until(lambda: len(job.outcomes) == 4, PIN_SECONDS)
+        assert steps(story) == [1, 2, 3]
+        await story.finish(job, 120)
         assert steps(story) == [9]
 
     tell(script)
@@ -163,7 +166,7 @@ def test_a_dead_branch_keeps_its_step_until_it_commits_or_is_removed(tell, endin
         with pytest.raises(RefusedError, match="is being written"):
             await remove_branch(story)
         ranks.kill()
-        await story.finish(train(story, 2, seconds=400), 900)
+        await story.finish(train(story, 2, seconds=40), 120)
         assert steps(story) == [1, 3] and len(story.auditor.runs[MAIN.run].branches) == 1
         if ending == "commit":
             await story.finish(Job(story.cluster, story.history, BRANCH, Program([Action("save")], 1)))
