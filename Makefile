@@ -27,6 +27,7 @@ VERSION_TESTS := tests/unit/test_exits.py tests/unit/test_closing.py tests/integ
 SEEDS ?= 10000
 FIRST ?= 0
 
+.PHONY: rest-real rest-simulated
 .PHONY: demo test-unit test test-all test-trainers test-pythons environments simulate simulate-coverage faults slurm wheel
 
 demo: .venv/installed
@@ -50,7 +51,14 @@ test: .venv/installed-dev
 	$(PYTEST) --numprocesses $(JOBS) -m quick
 
 test-all: test
-	$(PYTEST) --numprocesses $(JOBS) -m 'not quick'
+	$(MAKE) --jobs 2 --no-print-directory rest-real rest-simulated
+
+rest-real:
+	$(PYTEST) --numprocesses $(JOBS) -m 'not quick' --durations 15 --ignore tests/simulation
+
+# The simulator's time is virtual, so it can take the cores that the other tests leave idle, and give way to them.
+rest-simulated:
+	nice -n 19 $(PYTEST) --numprocesses $$((($(JOBS) * 3 + 1) / 4)) -m 'not quick' --durations 15 tests/simulation
 
 # The trainers bring many packages, so they get an environment of their own. Each of these tests runs several ranks.
 test-trainers: .venv-trainers/installed
@@ -82,13 +90,16 @@ faults: .venv/installed-dev
 slurm: .venv/installed-dev
 	tests/slurm/with-slurm $(BIN)/pytest tests/slurm/preemption.py
 
-# The wheel is built from the sdist, and tried where the checkout cannot make up for a file that either lacks.
+# The wheel is built from the sdist. auditwheel checks which C libraries it needs, and gives it its manylinux tag.
+# It is also tried on each Python whose absolute path is in WHEEL_PYTHONS.
 wheel: | $(BIN)/pip
-	$(PIP) build
+	$(PIP) auditwheel build patchelf
 	rm -rf build/package
 	$(BIN)/python -m build --quiet --outdir build/package
-	away=$$(mktemp -d) && trap 'rm -rf "$$away"' EXIT && unset PYTHONPATH && $(BIN)/python -m venv "$$away/.venv" \
-		&& cd "$$away" && $(PIP) "$(CURDIR)"/build/package/*.whl && $(BIN)/shardline demo
+	PATH="$(CURDIR)/$(BIN):$$PATH" $(BIN)/auditwheel repair --wheel-dir build/package build/package/*.whl
+	rm build/package/*-linux_*.whl
+	.ci/try-installs build/package/*.tar.gz build/package/*-py3-none-manylinux*.whl \
+		"$(CURDIR)/$(BIN)/python" $(WHEEL_PYTHONS)
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11 or later is needed: set PYTHON.")'
