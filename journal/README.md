@@ -93,6 +93,9 @@ Each page records one design decision: the problem, the options that were tried 
 - [A checkpoint keeps the retention that it was committed under](earlier-retention.md)
 - [Verbs that delete: drain, rm and kept steps](operators-verbs.md)
 - [Removing a run, and giving up a lost step](removing-runs.md)
+- [Following a run](following-a-run.md)
+- [Keeping the step that a branch starts from](branches.md)
+- [A token for some runs](run-tokens.md)
 - [Timelines of saves and restores](timelines.md)
 - [Following the deployment page](deployment.md)
 - [Tokens, hostile input and TLS](security.md)

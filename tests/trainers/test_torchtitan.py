@@ -282,7 +282,7 @@ def test_a_job_resumes_from_a_folder_and_another_run_there_starts_from_it(hosted
     fork = start(2, *TEXT, *use(hosted_folder, "fork"), *path, "--checkpoint.no-initial_load_model_only")
     assert_resumes_exactly(fork.finish(), stock, 6)
     assert hosted_folder.steps("fork") == [9]
-    branch = start(2, *TEXT, *use(hosted_folder, "branch"), "--checkpoint.start_from", "base", 6)
+    branch = start(2, *TEXT, *use(hosted_folder, "branch", start_from=["base", 6]))
     assert_resumes_exactly(branch.finish(), stock, 6)
 
 

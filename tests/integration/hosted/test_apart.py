@@ -112,7 +112,14 @@ def test_read_only_access_follows_a_run_but_spares_and_keeps_nothing(folder):
         assert reader("ckpt.keep(4)").startswith("AuthenticationError Step 4 is not kept")
         job.commit(5)
         assert reader("next(steps)") == "5"
-    assert folder.steps("run") == [4, 5]
+        assert folder.steps("run") == [4, 5]
+
+        reader("steps.close(), (fill := lambda pinned: print(pinned.step, flush=True) or pinned.fill(eval(input())))")
+        assert reader("next(ckpt.follow_with(lambda: ckpt.restore_with(fill)))") == "5"
+        job.commit(6)
+        job.commit(7)
+        eventually(lambda: len(os.listdir(f"{folder.store}/run/saves")) == 2)
+        assert [reader("{'w': tensor_of(0)}") for _ in range(2)] == ["6", "6"]  # Step 5 has gone as it was read.
 
 
 def test_ranks_with_read_only_access_get_no_two_saves_of_one_step(folder):
