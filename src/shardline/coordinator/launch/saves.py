@@ -30,6 +30,7 @@ from shardline.protocol.coordinator_api import (
     SnapshotStatus,
 )
 from shardline.runtime import clock
+from shardline.runtime.quiet import Quiet
 
 log = logging.getLogger(__name__)
 
@@ -50,8 +51,9 @@ class Saves:
         self.timekeeper = Timekeeper(ledger, self.missing, membership, schedule, context)
         self.intake = Intake(ledger, self.missing, membership, schedule, planner)
         self.uploads = Uploads(ledger, self.timekeeper, membership, schedule, planner, context, wake)
-        self.lending = Lending(ledger, membership, planner)
+        self.lending = Lending(ledger, membership, planner, self.mirroring)
         self._context = context
+        self._quiet = Quiet()
         self._keeps_all_snapshots = False
         self._advancing: LeaderSave | None = None
         """The save that `advance` is at. `hold_snapshots` leaves it alone."""
@@ -84,14 +86,23 @@ class Saves:
         is_running = not (membership.departed or rules.why_fenced(self.ledger.run, record))
         return self.mirroring.laggards(now) if record.takes_snapshots and is_running else {}
 
+    def is_recent_held_committed(self) -> bool:
+        """Whether doing without the uncommitted snapshots costs no held one, and the steps of two mirrors at most."""
+        committed, mirroring = self.ledger.record.committed_sequence, self.mirroring
+        if mirroring.has_failed or not (committed and self.membership.wants_mirror):
+            return False
+        if mirroring.newest_held:
+            return mirroring.newest_held <= committed
+        # A new leader has not seen the held one. But any newer one that has an outcome would still be on the hosts.
+        is_decided = any(each.outcome for each in self.ledger.uncommitted_snapshots())
+        return not (is_decided or self.missing.may_hide_work(clock.now()))
+
     def why_too_slow(self, wanted: Sequence[LeaderSave], hosts: Collection[str]) -> str:
         """Say why a restart on these hosts should not wait for those snapshots, if so.
 
-        Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost. That costs
-        the steps of two mirrors at most, unless mirrors have been failing.
+        Once the newest held snapshot is committed, a slow host that the restart leaves out counts as lost.
         """
-        is_committed = 0 < self.mirroring.newest_held <= self.ledger.record.committed_sequence
-        if not (hosts and is_committed) or self.mirroring.has_failed:
+        if not (hosts and self.is_recent_held_committed()):
             return ""
         names, why = self.membership.hosts, ""
         for snapshot in wanted:
@@ -282,7 +293,9 @@ class Saves:
 
     def _note_failure(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         attempt = save.attempt
-        log.warning("Run %r aborted step %d: %s", self.ledger.launch.run, attempt.step, outcome.reason)
+        is_routine = save.is_snapshot and save.state is StateOnLeader.COLLECTING
+        if not is_routine or self._quiet.is_news(outcome.reason):
+            log.warning("Run %r aborted step %d: %s", self.ledger.launch.run, attempt.step, outcome.reason)
         save.barrier.trace_builder.fail(outcome.reason, self.membership.hosts, clock.now())
         operation = OperationId(self.ledger.launch, "failed save", attempt.step, attempt.number, attempt.restores)
         self._context.recent_traces.keep(operation, save.barrier.trace_builder)
