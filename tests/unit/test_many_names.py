@@ -17,7 +17,7 @@ from shardline.errors import DataLossError, InvalidInputError
 from shardline.format.tables import pack_host_layout, unpack_host_layouts, unpack_layout
 from shardline.plan.boxes import Tensor
 from shardline.plan.bundles import Bundle, BundledLayout, Contents
-from shardline.plan.layout import THIN_SLICES, combine
+from shardline.plan.layout import THIN_SLICES
 from shardline.plan.rows import PlannedRows
 from shardline.plan.save import plan_save
 from shardline.worker.copy_thread import CopyThread
@@ -111,7 +111,9 @@ def titan(rank: int, stage_number: int = 0) -> dict[str, Any]:
 
 def planned_rows(job: Sequence[Any], per_host: int = 4) -> int:
     planned, hosts = PlannedRows(joins=True), unpack_host_layouts(host.layout for host in pack(stage(job), per_host))
-    return len(combine(part for host in hosts for part in planned.add(host)).boxes)
+    for host in hosts:
+        planned.add(host)
+    return len(planned.layout.boxes)
 
 
 def test_each_stage_s_tiny_entries_are_planned_once_and_each_host_s_slices_as_one() -> None:

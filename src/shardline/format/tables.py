@@ -13,7 +13,8 @@ from shardline.format.parsing import inflate, parse, require
 from shardline.limits import DIMENSIONS_MAX, MIB, SMALL_COPY_BYTES, WORLD_SIZE_MAX
 from shardline.plan.boxes import Table, Tensor, product
 from shardline.plan.bundles import Bundle, BundledLayout, Contents
-from shardline.plan.layout import Holdings, Layout
+from shardline.plan.layout import Holdings, Layout, sizes_of
+from shardline.plan.series import Series, take_series
 
 T = TypeVar("T", bound=Table)
 
@@ -23,7 +24,9 @@ _BOX_BYTES_MAX, _LAYOUT_BYTES_MAX = 1 << 41, 1 << 56
 """Small enough that cutting boxes up and laying them end to end cannot overflow."""
 _TENSORS_MAX = 1 << 21
 _Tensors = Annotated[list[Tensor], msgspec.Meta(max_length=_TENSORS_MAX)]
-_Ranks = Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX)]], msgspec.Meta(min_length=1)]
+_Rank = Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX)]
+_Number = Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
+_Ranks = Annotated[list[_Rank], msgspec.Meta(min_length=1)]
 
 
 class _Packed(msgspec.Struct, array_like=True):
@@ -37,6 +40,7 @@ class _PackedLayout(msgspec.Struct, array_like=True):
     tensors: msgspec.Raw
     table: bytes
     bundles: Annotated[list[tuple[_Ranks, bytes]], msgspec.Meta(max_length=_TENSORS_MAX)] = []
+    series: Annotated[list[tuple[_Number, _Rank, _Number, bytes]], msgspec.Meta(max_length=_TENSORS_MAX)] = []
 
 
 _PACKED = msgspec.msgpack.Decoder(_Packed)
@@ -94,7 +98,9 @@ def pack_layout(layout: Layout) -> bytes:
 
 def pack_host_layout(layout: BundledLayout) -> bytes:
     bundles = [(ranks, zlib.compress(msgspec.msgpack.encode(contents), 1)) for ranks, contents in layout.bundles]
-    return zlib.compress(msgspec.msgpack.encode((layout.tensors, pack_table(layout.boxes), bundles)), 1)
+    rest, taken = take_series(layout)
+    series = [(*each[:-1], pack_layout(each.layout)) for each in taken]
+    return zlib.compress(msgspec.msgpack.encode((rest.tensors, pack_table(rest.boxes), bundles, series)), 1)
 
 
 def unpack_layout(data: bytes) -> Layout:
@@ -103,7 +109,7 @@ def unpack_layout(data: bytes) -> Layout:
 
 def unpack_host_layouts(hosts: Iterable[bytes]) -> Iterator[BundledLayout]:
     """Decode only once what the hosts have in common. A plain layout passes for that of a host with no bundles."""
-    known: dict[bytes, Contents] = {}
+    known, known_series = dict[bytes, Contents](), dict[bytes, tuple[Layout, int, int]]()
     last_names, tensors = b"", list[Tensor]()
     for data in hosts:
         packed, room, rows = parse(_PACKED_LAYOUT, inflate(data, TABLE_BYTES_MAX)), TABLE_BYTES_MAX, 0
@@ -116,7 +122,26 @@ def unpack_host_layouts(hosts: Iterable[bytes]) -> Iterator[BundledLayout]:
             rows += len(known[contents].tensors)
             require(rows <= _TENSORS_MAX, "a host's bundles are too large")
         bundles = [Bundle(ranks, known[contents]) for ranks, contents in packed.bundles]
-        yield BundledLayout(tensors, _checked(tensors, unpack_table(Holdings, packed.table)).boxes, bundles)
+        boxes, series, size = _checked(tensors, unpack_table(Holdings, packed.table)).boxes, list[Series](), 0
+        for position, rank, replica, alike in packed.series:
+            if alike not in known_series:
+                room -= len(plain := inflate(alike, max(room, 0)))
+                known_series[alike] = _unpack_series(plain, room)
+                room -= sum(column.nbytes for column in known_series[alike][0].boxes.columns())
+            layout, replicas, own_size = known_series[alike]
+            size += own_size
+            is_in_place = (series[-1].position if series else 0) <= position <= len(boxes)
+            require(is_in_place and replica < replicas and size <= _LAYOUT_BYTES_MAX, "a series does not fit its host")
+            series.append(Series(position, rank, replica, layout))
+        yield BundledLayout(tensors, boxes, bundles, series)
+
+
+def _unpack_series(data: bytes, room: int) -> tuple[Layout, int, int]:
+    """Also return the fewest replicas that any of its boxes has, and the size of them all."""
+    tensors, table = parse(_TENSORS_AND_TABLE, data)
+    boxes = (layout := _checked(tensors, unpack_table(Holdings, table, room))).boxes
+    require(0 < len(tensors) <= len(boxes) and not (boxes.rank | boxes.replica).any(), "a series is not well formed")
+    return layout, int(boxes.replicas.min()), int(sizes_of(boxes).sum())
 
 
 def _unpack_contents(data: bytes) -> Contents:

@@ -1,7 +1,10 @@
 """Tensors, and tables of boxes in their global coordinates."""
 
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass, replace
+from itertools import count
+from operator import attrgetter
 from typing import Annotated, ClassVar, Self, TypeVar
 
 import msgspec
@@ -11,6 +14,7 @@ from numpy.typing import NDArray
 from shardline.limits import DIMENSIONS_MAX
 
 N = TypeVar("N", np.int64, np.float64)
+H = TypeVar("H", bound=Hashable)
 
 Ints = NDArray[np.int64]
 Mask = NDArray[np.bool_]
@@ -102,7 +106,15 @@ def padded(rows: Sequence[Sequence[int]], dimensions: int, filler: int) -> Ints:
 
 
 def shapes_of(tensors: Sequence[Tensor], dimensions: int) -> Ints:
-    return padded([tensor.shape for tensor in tensors], dimensions, 1)
+    shapes, numbers = distinct(map(attrgetter("shape"), tensors))
+    return padded(shapes, dimensions, 1).take(numbers, axis=0)
+
+
+def distinct(items: Iterable[H]) -> tuple[list[H], Ints]:
+    """Return the different items in the order in which they first come, and each item's position among those."""
+    positions: defaultdict[H, int] = defaultdict(count().__next__)
+    numbers = np.fromiter(map(positions.__getitem__, items), np.int64)
+    return list(positions), numbers
 
 
 def product(rows: NDArray[N]) -> NDArray[N]:

@@ -7,7 +7,7 @@ bundle once, and only compares the fingerprints of its other copies.
 
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from hashlib import blake2b
 from typing import NamedTuple
 
@@ -15,8 +15,9 @@ import msgspec
 import numpy as np
 
 from shardline.limits import SMALL_COPY_BYTES
-from shardline.plan.boxes import Ints, Tensor, shapes_of
-from shardline.plan.layout import Layout, sizes_of
+from shardline.plan.boxes import Ints, Tensor
+from shardline.plan.layout import Layout, are_whole, sizes_of, without
+from shardline.plan.series import Series
 
 _MEAN_BUNDLE_LENGTH = 128
 
@@ -39,12 +40,14 @@ class BundledLayout(Layout):
     """A host's rows are its boxes, followed by the contents of its bundles as their first ranks hold them."""
 
     bundles: Sequence[Bundle] = ()
+    series: Sequence[Series] = ()
+    """These stand among the boxes. They are taken out as the layout is packed."""
 
 
 def bundle_up(host: Layout) -> tuple[BundledLayout, Ints, list[Ints]]:
     """Also return the rows that stay boxes, and for each bundle a matrix with a line of rows for each of its ranks."""
     boxes = host.boxes
-    is_bundled = (boxes.hi - boxes.lo == shapes_of(host.tensors, boxes.dimensions)[boxes.tensor]).all(axis=1)
+    is_bundled = are_whole(host)
     is_bundled &= (sizes_of(boxes) < SMALL_COPY_BYTES) & (boxes.replicas == 1) & (boxes.may_differ == 0)
     small, ranks = np.flatnonzero(is_bundled), boxes.rank.tolist()
     copies: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
@@ -63,12 +66,8 @@ def bundle_up(host: Layout) -> tuple[BundledLayout, Ints, list[Ints]]:
             bundles.append(Bundle(list(holders), Contents(tensors, boxes.itemsize[matrix[0]].tolist())))
             matrices.append(matrix)
 
-    rest, is_listed = boxes[~is_bundled], np.ones(len(host.tensors), np.bool_)
-    is_listed[boxes.tensor[is_bundled]] = False  # a tensor with no rows stays listed, since its shape is checked too
-    is_listed[rest.tensor] = True
-    listed = [host.tensors[number] for number in np.flatnonzero(is_listed).tolist()]
-    rest = replace(rest, tensor=(np.cumsum(is_listed) - 1)[rest.tensor])
-    return BundledLayout(listed, rest, bundles), np.flatnonzero(~is_bundled), matrices
+    rest = without(host, is_bundled)
+    return BundledLayout(rest.tensors, rest.boxes, bundles), np.flatnonzero(~is_bundled), matrices
 
 
 def _begins_bundle(name: str) -> bool:

@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from shardline.limits import PIECE_BYTES_MIN
-from shardline.plan.boxes import Boxes, Ints, Mask, Tensor, shapes_of, starts_of
+from shardline.plan.boxes import Boxes, Ints, Mask, Tensor, distinct, shapes_of, starts_of
 
 _CACHE_LINE_BYTES = 64
 THIN_SLICES = 128
@@ -34,16 +34,45 @@ class Layout:
     boxes: Holdings
 
 
+class Combination:
+    """Joins layouts, keeping the order of their boxes. Tensors that disagree stay apart."""
+
+    def __init__(self) -> None:
+        self.numbers: defaultdict[Tensor, int] = defaultdict(itertools.count().__next__)
+        self._tables: list[Holdings] = []
+        self._last: tuple[list[Tensor], Ints] = [], np.zeros(0, np.int64)
+
+    def add(self, layout: Layout) -> None:
+        if (tensors := layout.tensors) is not self._last[0]:
+            self._last = tensors, np.fromiter(map(self.numbers.__getitem__, tensors), np.int64, len(tensors))
+        self._tables.append(replace(layout.boxes, tensor=self._last[1][layout.boxes.tensor]).narrowed())
+
+    def finish(self) -> Layout:
+        joined = Holdings.concatenate(self._tables)
+        self._tables.clear()
+        return Layout(list(self.numbers), joined.as_int64())
+
+
 def combine(layouts: Iterable[Layout]) -> Layout:
-    """Join layouts, keeping the order of their boxes. Tensors that disagree stay apart."""
-    numbers: defaultdict[Tensor, int] = defaultdict(itertools.count().__next__)
-    tables = []
+    combination = Combination()
     for layout in layouts:
-        renumbered = np.fromiter(map(numbers.__getitem__, layout.tensors), np.int64, len(layout.tensors))
-        tables.append(replace(layout.boxes, tensor=renumbered[layout.boxes.tensor]).narrowed())
-    joined = Holdings.concatenate(tables)
-    tables.clear()
-    return Layout(list(numbers), joined.as_int64())
+        combination.add(layout)
+    return combination.finish()
+
+
+def are_whole(layout: Layout) -> Mask:
+    boxes = layout.boxes
+    is_whole: Mask = (boxes.hi - boxes.lo == shapes_of(layout.tensors, boxes.dimensions)[boxes.tensor]).all(axis=1)
+    return is_whole
+
+
+def without(layout: Layout, is_taken: Mask) -> Layout:
+    """Leave these rows out, and the tensors that have no others. One with no rows stays, since its shape is checked."""
+    rest, is_listed = layout.boxes[~is_taken], np.ones(len(layout.tensors), np.bool_)
+    is_listed[layout.boxes.tensor[is_taken]] = False
+    is_listed[rest.tensor] = True
+    listed = [layout.tensors[number] for number in np.flatnonzero(is_listed).tolist()]
+    return Layout(listed, replace(rest, tensor=(np.cumsum(is_listed) - 1)[rest.tensor]))
 
 
 def owned_parts(layout: Layout) -> Holdings:
@@ -65,8 +94,9 @@ def owned_parts(layout: Layout) -> Holdings:
 def part_numbers(tensors: list[Tensor], boxes: Holdings) -> Ints:
     """Which part of its box each holder writes. A holder whose number is beyond the last part writes nothing."""
     # Starting at a replica picked by name spreads the shards that are too small for all to share.
-    names = np.array([zlib.crc32(tensor.name.encode()) for tensor in tensors], np.int64)
-    first = (names[boxes.tensor] * 0x61C88647 >> 20) + boxes.lo.sum(axis=1) * 0x9E37 // 0x10000
+    named, positions = np.unique(boxes.tensor, return_inverse=True)
+    names = np.array([zlib.crc32(tensors[number].name.encode()) for number in named.tolist()], np.int64)
+    first = (names[positions] * 0x61C88647 >> 20) + boxes.lo.sum(axis=1) * 0x9E37 // 0x10000
     first[boxes.may_differ > 0] = 0  # so that all such boxes come from the same replica
     numbers: Ints = (boxes.replica - first) % boxes.replicas
     return numbers
@@ -74,12 +104,19 @@ def part_numbers(tensors: list[Tensor], boxes: Holdings) -> Ints:
 
 def parts_of(boxes: Holdings, numbers: Ints) -> Holdings:
     """Shrink each box to its part of that number."""
-    (axis, parts), rows = cuts(boxes), np.arange(len(boxes))
-    length, part = (boxes.hi - boxes.lo)[rows, axis], np.minimum(numbers, parts)
-    lo, hi = boxes.lo.copy(), boxes.hi.copy()
-    hi[rows, axis] = lo[rows, axis] + length * np.minimum(part + 1, parts) // parts
-    lo[rows, axis] += length * part // parts
+    lo, hi = corners_of_parts(boxes, np.arange(len(boxes)), numbers)
     return replace(boxes, lo=lo, hi=hi)
+
+
+def corners_of_parts(boxes: Holdings, rows: Ints, numbers: Ints) -> tuple[Ints, Ints]:
+    """`rows` says which box each part is of."""
+    axis, parts = (each[rows] for each in cuts(boxes))
+    lo, hi = boxes.lo.take(rows, axis=0), boxes.hi.take(rows, axis=0)
+    cells = np.arange(0, lo.size, boxes.dimensions) + axis
+    length = hi.take(cells) - (start := lo.take(cells))
+    lo.put(cells, start + length * np.minimum(numbers, parts) // parts)
+    hi.put(cells, start + length * np.minimum(numbers + 1, parts) // parts)
+    return lo, hi
 
 
 def cut_rows(boxes: Holdings) -> Ints:
@@ -111,23 +148,26 @@ def arena_offsets(sizes: Ints) -> tuple[Ints, int]:
 
 def continues_previous(layout: Layout) -> Mask:
     """Mark each box that carries on the one before it along the first axis. End to end, the two are one chunk."""
-    boxes, is_array = layout.boxes, np.array([tensor.is_array for tensor in layout.tensors], np.bool_)
-    may_join = is_array[boxes.tensor] & (boxes.replicas == 1) & (boxes.may_differ == 0) & (boxes.itemsize > 0)
+    boxes = layout.boxes
+    may_join = (boxes.replicas == 1) & (boxes.may_differ == 0) & (boxes.itemsize > 0)
     continues: Mask = may_join.copy()
     continues[:1] = False
     continues[1:] &= may_join[:-1] & (boxes.lo[1:, 0] == boxes.hi[:-1, 0])
     for column in (boxes.tensor, boxes.itemsize, *boxes.lo.T[1:], *boxes.hi.T[1:]):
         continues[1:] &= column[1:] == column[:-1]
+    if continues.any():
+        continues &= np.array([tensor.is_array for tensor in layout.tensors], np.bool_)[boxes.tensor]
     return continues
 
 
 def packing_order(layout: Layout) -> Ints:
     """Order a host's boxes so that those which tend to be read together are stored together.
 
-    They are in order of dtype and then of rank, except that a thin box follows the one that it carries on, so that the
-    leader can plan them as one. A small job does not need that, and restores faster with each rank's bytes together.
+    They are in order of dtype, of replicas and of rank, except that a thin box follows the one that it carries on, so
+    that the leader can plan them as one. A small job restores faster with each rank's bytes together.
     """
-    _, dtypes = np.unique([tensor.dtype for tensor in layout.tensors], return_inverse=True)
+    names, dtypes = distinct(tensor.dtype for tensor in layout.tensors)
+    dtypes = np.unique(names, return_inverse=True)[1][dtypes]
     boxes = layout.boxes
     by_place = np.lexsort((*boxes.lo.T, boxes.tensor))
     is_first = ~continues_previous(Layout(layout.tensors, boxes[by_place]))
@@ -135,4 +175,5 @@ def packing_order(layout: Layout) -> Ints:
     is_thin = boxes.hi[:, 0] - boxes.lo[:, 0] <= lengths // THIN_SLICES
     is_first |= ~is_thin[by_place]
     first = by_place[is_first][np.cumsum(is_first) - 1]
-    return by_place[np.lexsort((first, boxes.rank[first], boxes.replicas[first] == 1, dtypes[boxes.tensor[first]]))]
+    keys = boxes.replica, boxes.rank, -boxes.replicas, dtypes[boxes.tensor]
+    return by_place[np.lexsort((first, *(key[first] for key in keys)))]

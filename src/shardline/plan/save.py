@@ -7,12 +7,13 @@ import math
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from itertools import pairwise
+from operator import attrgetter, mul, ne
 from typing import NoReturn
 
 import numpy as np
 
 from shardline.errors import InvalidInputError
-from shardline.limits import SECTION_BYTES, SEGMENT_SECTIONS_MAX, SEGMENTS_AT_ONCE, SMALL_COPY_BYTES
+from shardline.limits import SECTION_BYTES, SEGMENT_SECTIONS_MAX, SEGMENTS_AT_ONCE, SMALL_COPY_BYTES, WORLD_SIZE_MAX
 from shardline.plan.boxes import (
     EMPTY_LIST,
     PER_RANK,
@@ -21,14 +22,16 @@ from shardline.plan.boxes import (
     Ints,
     Mask,
     Tensor,
+    distinct,
+    expand,
+    padded,
     run_starts,
-    shapes_of,
     starts_of,
 )
 from shardline.plan.copies import CopyCheck
-from shardline.plan.layout import Holdings, Layout, combine, owned_parts, sizes_of
+from shardline.plan.layout import Holdings, Layout, corners_of_parts, cuts, part_numbers, sizes_of
 from shardline.plan.ranks import name_ranks
-from shardline.plan.rows import PlannedRows
+from shardline.plan.rows import PlannedRows, Rows
 from shardline.plan.tiling import Flaw, ItemNumbers, find_flaw
 
 BOXES_AT_ONCE = 1 << 15
@@ -71,53 +74,60 @@ def plan_save(hosts: Iterable[Layout], joins: bool = False) -> SavePlan:
     slices. But an error then proves nothing, since hosts may have joined their copies of a slice differently.
     """
     planned = PlannedRows(joins)
-    layout, counted = _agree_on_tensors(combine(part for host in hosts for part in planned.add(host)), planned)
+    for host in hosts:
+        planned.add(host)
+    layout, counted = _agree_on_tensors(planned)
     shapes = _shapes_that_hold(layout, counted)
     _agree_on_may_differ(layout, counted, planned)
-    rows, new_box = _group_identical(layout.boxes, shapes, np.flatnonzero(counted))
-    chosen = _choose_uploaders(layout, rows, new_box)
-    _check_tiling(layout, shapes, rows[new_box])
+    copies, rows = _Copies(layout, shapes, counted, planned.rows), planned.rows
+    _check_tiling(Layout(layout.tensors, copies.boxes), shapes)
 
-    owned = owned_parts(layout)
-    sizes = sizes_of(owned)
-    uploads = np.zeros(len(owned), np.bool_)
-    uploads[chosen] = sizes[chosen] > 0
-    copy_check = CopyCheck(layout, rows, new_box, uploads, planned)
-    hashes = np.zeros(len(owned), np.bool_)
-    hashes[copy_check.pairs.rows] = hashes[copy_check.pairs.originals] = True
+    chunks, uploaders = copies.cut_into_chunks()
+    sizes = np.zeros(len(rows), np.int64)
+    sizes[uploaders] = chunks.volumes() * chunks.itemsize
+    originals = copies.originals_by_row()
+    hashes = originals != np.arange(len(rows))
+    hashes[originals[hashes]] = True
     if (hashes & planned.are_joined()).any():
         raise InvalidInputError("A box that has copies cannot be joined, since they are compared one by one.")
-    hashes &= layout.boxes.replicas == 1
-    addresses, assignments = _assign_addresses(sizes * uploads, hashes, planned)
-    chunks = Chunks(owned.tensor, owned.lo, owned.hi, owned.itemsize, addresses)
-    return SavePlan(layout.tensors, chunks if uploads.all() else chunks[uploads], assignments, copy_check)
+    hashes &= (layout.boxes.replicas == 1)[rows.box]
+    addresses, assignments = _assign_addresses(sizes, hashes, planned)
+    chunks = replace(chunks, address=addresses[uploaders])
+    copy_check = CopyCheck(layout, planned, originals, sizes > 0)
+    return SavePlan(
+        layout.tensors, chunks if chunks.itemsize.all() else chunks[chunks.itemsize > 0], assignments, copy_check
+    )
 
 
-def _agree_on_tensors(layout: Layout, planned: PlannedRows) -> tuple[Layout, Mask]:
+def _agree_on_tensors(planned: PlannedRows) -> tuple[Layout, Mask]:
     """Leave one tensor for each name, in order of name. Also mark the boxes that are of that tensor."""
-    agreed: dict[str, Tensor] = {}
-    for tensor in layout.tensors:
-        other = agreed.get(tensor.name)
-        if other is None or other.dtype == EMPTY_LIST:
-            agreed[tensor.name] = tensor
-        elif tensor.dtype != EMPTY_LIST:
-            views = (f"{each.describe()} on {_holders(layout, each, planned)}" for each in (other, tensor))
-            raise InvalidInputError(f"The ranks disagree on {tensor.name!r}: it is {', but '.join(views)}.")
-    if sum(math.prod(tensor.shape) for tensor in agreed.values()) >= 1 << 62:
-        raise InvalidInputError("The tensors' global shapes add up to more than 2**62 items.")
-    numbers = {name: number for number, name in enumerate(sorted(agreed))}
-    renumbered = np.array([numbers[tensor.name] for tensor in layout.tensors], np.int64)
-    # Beside a plain value, an empty list is one too, and is compared with it. Beside a tensor it holds no box.
-    counted = np.array([agreed[each.name] is each or agreed[each.name].dtype == VALUE for each in layout.tensors], bool)
-    boxes = replace(layout.boxes, tensor=renumbered[layout.boxes.tensor])
-    return Layout([agreed[name] for name in numbers], boxes), counted[layout.boxes.tensor]
+    tensors, boxes = planned.layout.tensors, planned.layout.boxes
+    names = list(map(attrgetter("name"), tensors))
+    order = sorted(range(len(names)), key=names.__getitem__)
+    names = list(map(names.__getitem__, order))
+    is_new = np.fromiter(map(ne, names, [None, *names]), np.bool_, len(names))
+    numbers, counted = np.empty(len(names), np.int64), np.ones(len(names), np.bool_)
+    numbers[order] = np.cumsum(is_new) - 1
+    agreed, namesakes = (np.array(order, np.int64)[each].tolist() for each in (is_new, ~is_new))
+    for later in sorted(namesakes):
+        pair = agreed[numbers[later]], later
+        kept, empty = pair[::-1] if tensors[pair[0]].dtype == EMPTY_LIST else pair
+        if tensors[empty].dtype != EMPTY_LIST:
+            views = (f"{tensors[each].describe()} on {_holders(each, planned)}" for each in pair)
+            raise InvalidInputError(f"The ranks disagree on {tensors[kept].name!r}: it is {', but '.join(views)}.")
+        # Beside a plain value, an empty list is one too, and is compared with it. Beside a tensor it holds no box.
+        agreed[numbers[later]], counted[empty] = kept, tensors[kept].dtype == VALUE
+    layout = Layout(list(map(tensors.__getitem__, agreed)), replace(boxes, tensor=numbers[boxes.tensor]))
+    return layout, counted[boxes.tensor]
 
 
 def _shapes_that_hold(layout: Layout, counted: Mask) -> Ints:
     """Workers check this too, but the leader cannot trust a layout that a job has sent."""
-    boxes = layout.boxes
-    if all(len(tensor.shape) <= boxes.dimensions for tensor in layout.tensors):
-        shapes = shapes_of(layout.tensors, boxes.dimensions)
+    boxes, (different, numbers) = layout.boxes, distinct(map(attrgetter("shape"), layout.tensors))
+    if sum(map(mul, map(math.prod, different), np.bincount(numbers).tolist())) >= 1 << 62:
+        raise InvalidInputError("The tensors' global shapes add up to more than 2**62 items.")
+    if all(len(shape) <= boxes.dimensions for shape in different):
+        shapes = padded(different, boxes.dimensions, 1).take(numbers, axis=0)
         if not ((boxes.hi > shapes.take(boxes.tensor, axis=0)) & counted[:, None]).any():
             return shapes
     raise InvalidInputError("A box does not fit in its tensor.")
@@ -132,62 +142,101 @@ def _agree_on_may_differ(layout: Layout, counted: Mask, planned: PlannedRows) ->
         is_held = (boxes.tensor == boxes.tensor[row]) & counted
         raise InvalidInputError(
             f"The option `may_differ` names {layout.tensors[boxes.tensor[row]].name!r} on "
-            f"{name_ranks(planned.holders(boxes, is_held & (boxes.may_differ > 0)))}, but not on "
-            f"{name_ranks(planned.holders(boxes, is_held & (boxes.may_differ == 0)))}. "
+            f"{name_ranks(planned.holders(is_held & (boxes.may_differ > 0)))}, but not on "
+            f"{name_ranks(planned.holders(is_held & (boxes.may_differ == 0)))}. "
             "Give every rank the same patterns."
         )
 
 
-def _holders(layout: Layout, tensor: Tensor, planned: PlannedRows) -> str:
-    ranks = planned.holders(layout.boxes, layout.boxes.tensor == layout.tensors.index(tensor))
+def _holders(tensor: int, planned: PlannedRows) -> str:
+    ranks = planned.holders(planned.layout.boxes.tensor == tensor)
     return name_ranks(ranks) if len(ranks) else "a rank whose box is empty"
 
 
-def _group_identical(boxes: Holdings, shapes: Ints, rows: Ints) -> tuple[Ints, Mask]:
-    """Sort `rows` so that identical boxes are adjacent, in order of replica and rank. Mark where each box begins."""
-    items = ItemNumbers(shapes)
+class _Copies:
+    """Groups the rows by their boxes, and raises unless each replica that a box declares has a holder.
+
+    Each distinct box has a *place* for each of its replica numbers. Several rows share one if nobody declared them.
+    """
+
+    def __init__(self, layout: Layout, shapes: Ints, counted: Mask, rows: Rows) -> None:
+        self._layout, self._rows = layout, rows
+        self._group, replicas = _group_identical(layout.boxes, shapes, np.flatnonzero(counted))
+        # Holders that declare different numbers of replicas cut the box differently. Use those with the lowest number.
+        self._agreeing = np.flatnonzero((layout.boxes.replicas == np.append(replicas, 0)[self._group])[rows.box])
+        group = self._group[rows.box[self._agreeing]]
+        self._require_all_replicas(np.flatnonzero(np.bincount(group) < replicas))
+        self._first_place = starts_of(replicas)
+        place = self._first_place[group] + rows.replica[self._agreeing]
+        holders = np.bincount(place, minlength=replicas.sum())
+        self._require_all_replicas(self._first_place.searchsorted(np.flatnonzero(holders == 0), "right") - 1)
+        lowest, self._uploaders = self._choose_holders(place, holders)
+        self._originals = lowest[self._first_place]
+        held = rows[self._originals]
+        self.boxes = replace(layout.boxes[held.box], rank=held.rank, replica=held.replica)
+        """The distinct boxes in order of tensor, as the lowest rank with their first replica holds them."""
+
+    def cut_into_chunks(self) -> tuple[Chunks, Ints]:
+        """Return them without addresses, and the row that uploads each."""
+        boxes = self.boxes
+        group, number = expand(np.zeros(len(boxes), np.int64), cuts(boxes)[1])
+        first_part, is_shared = np.zeros(len(boxes), np.int64), boxes.replicas > 1
+        first_part[is_shared] = part_numbers(self._layout.tensors, boxes[is_shared])
+        uploaders = self._uploaders[self._first_place[group] + (number - first_part[group]) % boxes.replicas[group]]
+        itemsize = self._layout.boxes.itemsize[self._rows.box[uploaders]]
+        return Chunks(boxes.tensor[group], *corners_of_parts(boxes, group, number), itemsize, itemsize), uploaders
+
+    def originals_by_row(self) -> Ints:
+        """The row with which each is compared. For one that is no copy, or may differ, that is itself."""
+        by_box = np.where(self._layout.boxes.may_differ > 0, -1, np.append(self._originals, -1)[self._group])
+        originals: Ints = by_box[self._rows.box]
+        alone = np.flatnonzero(originals < 0)
+        originals[alone] = alone
+        return originals
+
+    def _choose_holders(self, place: Ints, holders: Ints) -> tuple[Ints, Ints]:
+        """Return for each place the row of its lowest rank, and the row that uploads it."""
+        rows, lowest = self._rows, np.empty(len(holders), np.int64)
+        lowest[place] = self._agreeing
+        is_contested = holders > 1
+        rivals = np.flatnonzero(is_contested[place])
+        by_rank = np.argsort(place[rivals] * WORLD_SIZE_MAX + rows.rank[self._agreeing[rivals]], kind="stable")
+        rivals, starts = self._agreeing[rivals[by_rank]], starts_of(candidates := holders[is_contested])
+        lowest[is_contested] = rivals[starts]
+        sizes = sizes_of(boxes := self._layout.boxes[rows.box[rivals[starts]]])
+        # Spread the bytes evenly over the holders. Small boxes, and those whose copies may differ, come from the lowest
+        # rank, as users expect.
+        position = (starts_of(sizes) + sizes / 2) / max(sizes.sum(), 1)
+        position[(sizes < SMALL_COPY_BYTES) | (boxes.may_differ > 0)] = 0
+        uploaders = lowest.copy()
+        uploaders[is_contested] = rivals[starts + (position * candidates).astype(np.int64)]
+        return lowest, uploaders
+
+    def _require_all_replicas(self, short_groups: Ints) -> None:
+        for short in short_groups[:1]:
+            held = self._rows[self._agreeing[self._group[self._rows.box[self._agreeing]] == short]]
+            box = self._layout.boxes[held.box[:1]]
+            tensor = self._layout.tensors[box.tensor[0]]
+            absent = min(set(range(len(held) + 1)) - set(held.replica.tolist()))
+            raise InvalidInputError(
+                f"No rank holds replica {absent} of the {box.replicas[0]} declared for {tensor.name!r} at offset "
+                f"{tuple(box.lo[0, : len(tensor.shape)].tolist())}. That box is held only by {name_ranks(held.rank)}."
+            )
+
+
+def _group_identical(boxes: Holdings, shapes: Ints, rows: Ints) -> tuple[Ints, Ints]:
+    """Number the distinct ones of these boxes, and give the others -1. Also return the fewest replicas of each."""
+    items, group = ItemNumbers(shapes), np.full(len(boxes), -1)
     first, last = items.of(boxes.tensor, boxes.lo), items.of(boxes.tensor, boxes.hi - 1)
-    rows = rows[np.lexsort([key[rows] for key in (boxes.rank, boxes.replica, boxes.replicas, last, first)])]
-    return rows, run_starts(first[rows], last[rows])
+    rows = rows[np.lexsort([key[rows] for key in (boxes.replicas, last, first)])]
+    group[rows] = np.cumsum(is_new := run_starts(first[rows], last[rows])) - 1
+    return group, boxes.replicas[rows[is_new]]
 
 
-def _choose_uploaders(layout: Layout, rows: Ints, new_box: Mask) -> Ints:
-    """Pick one holder for each replica number of each box. There are several if nobody declared the copies."""
-    boxes = layout.boxes
-    box = np.cumsum(new_box) - 1
-    replicas = boxes.replicas[rows[new_box]]
-    # Holders that declare different numbers of replicas cut the box differently. Use those with the lowest number.
-    agreeing = boxes.replicas[rows] == replicas[box]
-    rows, box = rows[agreeing], box[agreeing]
-    starts = np.flatnonzero(run_starts(box, boxes.replica[rows]))
-    for short in np.flatnonzero(np.bincount(box[starts], minlength=len(replicas)) != replicas)[:1]:
-        raise InvalidInputError(_describe_absent_replica(layout, boxes[rows[box == short]]))
-
-    candidates = np.diff(starts, append=len(rows))
-    contested = np.flatnonzero(candidates > 1)
-    sizes = sizes_of(boxes[rows[starts[contested]]])
-    # Spread the bytes evenly over the holders. Small boxes, and those whose copies may differ, come from the lowest
-    # rank, as users expect.
-    position = (starts_of(sizes) + sizes / 2) / max(sizes.sum(), 1)
-    position[(sizes < SMALL_COPY_BYTES) | (boxes.may_differ[rows[starts[contested]]] > 0)] = 0
-    starts[contested] += (position * candidates[contested]).astype(np.int64)
-    chosen: Ints = rows[starts]
-    return chosen
-
-
-def _describe_absent_replica(layout: Layout, copies: Holdings) -> str:
-    tensor = layout.tensors[copies.tensor[0]]
-    absent = min(set(range(len(copies) + 1)) - set(copies.replica.tolist()))
-    return (
-        f"No rank holds replica {absent} of the {copies.replicas[0]} declared for {tensor.name!r} at offset "
-        f"{tuple(copies.lo[0, : len(tensor.shape)].tolist())}. That box is held only by {name_ranks(copies.rank)}."
-    )
-
-
-def _check_tiling(layout: Layout, shapes: Ints, distinct_rows: Ints) -> None:
+def _check_tiling(layout: Layout, shapes: Ints) -> None:
     # Not every rank needs to have a PerRank value, so those may have gaps.
     must_tile = np.array([tensor.dtype != PER_RANK for tensor in layout.tensors], np.bool_)
-    rows = distinct_rows[must_tile[layout.boxes.tensor[distinct_rows]]]
+    rows = np.flatnonzero(must_tile[layout.boxes.tensor])
     # The rows are in order of tensor, and a tensor is checked whole.
     tensor_of_row, tiled_shapes = layout.boxes.tensor[rows], shapes * must_tile[:, None]
     for first, stop in pairwise(np.unique([0, *tensor_of_row[::BOXES_AT_ONCE], len(shapes)])):

@@ -1,5 +1,6 @@
 """Keeps the layouts that a launch's hosts have sent, and the plan that was last made from them."""
 
+import operator
 from collections.abc import Iterable
 from contextlib import suppress
 
@@ -7,8 +8,13 @@ from shardline.coordinator.launch.save import CachedPlan, LeaderSave
 from shardline.errors import InvalidInputError
 from shardline.format.manifest import build_index
 from shardline.format.tables import unpack_host_layouts
+from shardline.limits import MIB
 from shardline.plan.save import plan_save
+from shardline.runtime.apart import call_apart
 from shardline.runtime.tasks import in_thread
+
+_APART_BYTES = 2 * MIB
+"""Layouts of this size take about half a second to plan, and starting a process takes a quarter."""
 
 
 class Planner:
@@ -31,7 +37,9 @@ class Planner:
                     return None
                 needed = {each for other in live for each in other.barrier.parts}
                 self.layouts = {each: layout for each, layout in self.layouts.items() if each in needed}
-                self._last = await in_thread(make_plan, digest, {each: self.layouts[each] for each in digests})
+                layouts = {each: self.layouts[each] for each in digests}
+                is_large = sum(map(len, layouts.values())) > _APART_BYTES
+                self._last = await in_thread(call_apart if is_large else operator.call, make_plan, digest, layouts)
             save.plan = self._last
         return save.plan
 
