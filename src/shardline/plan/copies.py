@@ -128,7 +128,7 @@ class CopyCheck:
     def _writers_of_blends(self, balances: NDArray[np.uint64]) -> Ints:
         writers, sums = self._cut[self._is_writer], np.zeros(len(self._originals), np.uint64)
         np.add.at(sums, boxes := self._originals[writers], balances[self._is_writer])
-        return writers[sums[boxes] != 0].astype(np.int64)
+        return np.asarray(writers[sums[boxes] != 0], np.int64)
 
     def _name(self, tensor: int) -> str:
         return self._names[self._name_edges[tensor] : self._name_edges[tensor + 1]]

@@ -97,7 +97,7 @@ class PlannedRows:
         if is_joined.any():
             last = np.flatnonzero(~np.roll(is_joined, -1))
             host = Layout(host.tensors, replace(host.boxes[~is_joined], hi=host.boxes.hi.take(last, axis=0)))
-        box, start, marks = self._keep(host), 0, []
+        box, start, marks = self._keep(host), 0, list[Mask]()
         for position, rank, replica, layout in series:
             self._note_run(box, count := position - start - int(np.count_nonzero(is_joined[start:position])))
             if id(layout) not in self._series:
