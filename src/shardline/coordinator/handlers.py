@@ -151,9 +151,10 @@ class Handlers(abc.ABC):
 
     async def _serve_group(self, request: _OfGroup) -> Message:
         if isinstance(request, group_api.FindCombiner):
-            return self._launch_state(request.launch).find_combiner(request)
+            membership = self._launch_state(request.launch).saves.membership
+            return group_api.Combining(membership.find_combiner(request, clock.now()))
         if watches := [each for each in request.requests if isinstance(each, api.Watch)]:
-            return with_one_view(await self._launch_state(watches[0].launch).watch(watches))
+            return with_one_view(await asyncio.gather(*map(self._launch_state(watches[0].launch).watch, watches)))
         return await serve_each(request.requests, self.serve)
 
     async def _serve_launch(self, request: _OfLaunch) -> Message:
@@ -165,7 +166,7 @@ class Handlers(abc.ABC):
                     await self._confirm()
                 return await self._launch_state(launch).report_status(request)
             case api.Watch():
-                return (await self._launch_state(request.launch).watch([request]))[0]
+                return await self._launch_state(request.launch).watch(request)
             case api.GetUploadAssignment():
                 return self._launch_state(request.launch).saves.uploads.upload_assignment(request)
             case api.Demand(restore):

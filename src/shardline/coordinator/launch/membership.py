@@ -9,6 +9,7 @@ from shardline.format.records import Launch, ResumePoint, RetentionChange
 from shardline.limits import CONTROL_SECONDS, SILENT_WORKER_SECONDS
 from shardline.plan.ranks import name_absent
 from shardline.protocol.coordinator_api import LaunchMember, Watch
+from shardline.protocol.group_api import FindCombiner
 from shardline.rpc.config import split_named
 
 _STALL_SECONDS = 1.0
@@ -58,6 +59,8 @@ class Membership:
         self._agents: dict[int, _Agent] = {}
         self._agent_of: dict[int, int] = {}
         """By rank."""
+        self._combiners: dict[int, str] = {}
+        """The address of each group's. A new leader learns them only as hosts ask."""
         self._workers_heard: dict[int, float] = {}
         self._hung_up_at: dict[int, float] = {}
         self._hold_seconds = 0.0
@@ -105,6 +108,12 @@ class Membership:
         else:
             self.has_new_address |= address != known.address
             known.address, known.heard_until = address, max(known.heard_until, until)
+
+    def find_combiner(self, request: FindCombiner, now: float) -> str:
+        self.hear_agent(request.agent, now, request.address)
+        if self._combiners.get(request.group, "") in ("", request.lost):
+            self._combiners[request.group] = request.address
+        return self._combiners[request.group]
 
     def is_first_status(self, agent: int, number: int) -> bool:
         return self._agents[agent].last_status == 0 < number
