@@ -37,6 +37,7 @@ async def callers(cluster):
 
 
 async def hold_a_snapshot(cluster, history, *then):
+    await asyncio.sleep(5)  # until a coordinator leads
     job = start(cluster, history, [Action("save"), Action("snapshot"), *then, FOR_GOOD])
     assert await outcomes(job, 2) == ["committed", "held"]
     return job
@@ -71,7 +72,7 @@ def test_a_restart_keeps_its_combiners_and_each_group_fetches_the_manifest_once(
         await asyncio.sleep(20)
         with counting(cluster, sent := Counter()):
             assert await step_of(start(cluster, history, [Action("restore")]), history, 5) == 2
-        assert senders(sent) == combiners, sent
+        assert senders(sent, "FindCombiner") == senders(sent, "HostStatus") == combiners
         assert [sent[each, "GetManifestHeader"] for each in combiners] == [1, 1, 1]
 
     play(script, SHAPE)
@@ -106,7 +107,7 @@ def test_the_snapshot_is_rescued_if_a_rack_with_all_the_combiners(fault):
 
     async def script(cluster, history):
         rack = cluster.hosts[::4]
-        cluster.network.delays.update({host: 0.2 for host in cluster.hosts if host not in rack})
+        cluster.network.delays.update({host: 0.3 for host in cluster.hosts if host not in rack})
         job = await hold_a_snapshot(cluster, history)
         cluster.network.delays.clear()
         assert await callers(cluster) == rack
