@@ -40,6 +40,7 @@ from shardline.worker.archiving import await_archive, check_archive, settings_of
 from shardline.worker.arguments import INT64, check_if_named, check_integer, check_seconds
 from shardline.worker.branching import Start
 from shardline.worker.choosing import Asked, Chooser, until_it_stands
+from shardline.worker.collecting import without_collections
 from shardline.worker.continuity import InvalidSaveError
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress, note_failed_close
@@ -427,7 +428,7 @@ class Checkpointer:
         """
 
         def read(pinned: Pinned) -> None:
-            fill(pinned)
+            without_collections(partial(fill, pinned))
             pinned.settle()
 
         may_fall_back = not self._chooser.is_described(step)
@@ -545,9 +546,13 @@ class Checkpointer:
             check_integer("generation", generation, range(INT64.stop)),
         )
         adapt = partial(self._adapt_or_decline, step, state, overlap, generation, is_snapshot)
-        # A signal handler's save must not be held to the limit of the save that it has interrupted.
-        state = checking_time(lambda: None, adapt)
-        return self._saver.save(Save(step), state, started, overlap, generation, is_snapshot)
+
+        def save() -> Save:
+            # A signal handler's save must not be held to the limit of the save that it has interrupted.
+            adapted = checking_time(lambda: None, adapt)
+            return self._saver.save(Save(step), adapted, started, overlap, generation, is_snapshot)
+
+        return without_collections(save)
 
     def _finish_saves(self) -> None:
         self._saver.wait_within_deadline(snapshots=True)
