@@ -175,7 +175,7 @@ def fail_in_each_way(ckpt, _):
     if is_odd:
         assert ckpt.restore({"w": torch.zeros(50, 40)}) == 1
     else:
-        all_raise(InvalidInputError, "On rank 1: The restore lacks `broadcast=True`")
+        all_raise(InvalidInputError, "Rank 1 restores without `broadcast=True`")
     step = next(ckpt.follow({"w": (found := torch.zeros(50, 40))}, broadcast=True))
     assert step == 1 and torch.equal(found, right)
     all_raise(InvalidInputError, "must be True or False", broadcast="no")

@@ -43,5 +43,11 @@ class Votes:
         with contextlib.suppress(RuntimeError):  # If the store has gone, the others' votes fail too.
             self._store.compare_set(self._key(), "", verdict)
 
+    def abstain(self) -> None:
+        """Tell any ranks that broadcast that this one does not. It needs no answer, so a silent store delays nobody."""
+        reason = f"Rank {self._rank} restores without `broadcast=True`. Give it to all ranks or to none."
+        with contextlib.suppress(RuntimeError):
+            self._store.set(self._key(), f"{InvalidInputError.__name__}:{reason}")
+
     def _key(self) -> str:
         return f"shardline/{self._name}/{self._passed}"
