@@ -3,6 +3,7 @@
 import os
 from pathlib import Path
 
+import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
@@ -11,7 +12,7 @@ from s3_proxy import S3Proxy
 from torch.distributed.tensor import Shard
 from torch_ranks import mesh_of, on_ranks, random_tensor, spread
 
-from shardline import PerRank
+from shardline import InvalidInputError, PerRank
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
 
 
@@ -48,6 +49,11 @@ def test_both_ways_of_saving_share_a_folder_that_is_named_by_a_relative_path(fol
     on_ranks(folder, 2, save)
     assert on_ranks(folder, 3, load) == [(0, 1)] * 3
     assert folder.steps("run") == [1, 2]
+
+
+def test_a_reader_for_dcp_refuses_to_begin_a_branch(tmp_path):
+    with pytest.raises(InvalidInputError, match="start_from"):
+        StorageReader(tmp_path, "branch", start_from=("run", 1))
 
 
 def test_ranks_with_a_key_that_only_reads_agree_through_their_group(bucket, s3_server, tmp_path, monkeypatch):

@@ -79,6 +79,11 @@ class StorageReader(dcp.StorageReader):
         self, store: StoreAddress, run: str, step: int | Literal["held"] | None = None, **options: Any
     ) -> None:
         require_supported_torch()
+        if options.get("start_from") is not None:
+            raise InvalidInputError(
+                "A StorageReader only reads, so it cannot have the store keep the step in `start_from`. Restore with "
+                "`shardline.torch.Checkpointer`, or `shardline keep` that step and load it from its own run."
+            )
         self.step = step
         self._store, self._run, self._asked_step = check_store(store), check_run_name(run), step
         self.load_id = secrets.token_hex(16)
