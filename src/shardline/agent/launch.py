@@ -4,6 +4,7 @@ import asyncio
 import logging
 from dataclasses import dataclass, field
 
+from shardline.agent.abridging import Abridger
 from shardline.agent.archiver import Archiver
 from shardline.agent.context import AgentContext
 from shardline.agent.group.member import GroupMember
@@ -98,6 +99,7 @@ class HostLaunch:
         self._forgotten_until = -1, 0
         self._must_repeat_refusals = False
         self._told = HostStatusReply(session=0, epoch=0)
+        self._abridger = Abridger()
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
         self._is_reporting = self._has_finished = False
@@ -214,9 +216,13 @@ class HostLaunch:
         await self.saves.pack(is_leader_silent := self.trouble is not None)
         self.act()
         self._statuses_sent += 1
-        host_status, refusals = self._describe(), len(self.saves.refusals)
+        host_status, refusals = self._abridger.abridge(self._describe(), self.view), len(self.saves.refusals)
         self._asks_who_is_absent = False
         before, status_reply = self._told, await self.context.leader.call(host_status, HostStatusReply)
+        self._abridger.hear(status_reply)
+        if status_reply.wants_whole:
+            await self._report_status_once()
+            return
         self._told, self.trouble, self.absent = status_reply, None, status_reply.absent or self.absent
         self.run_has_checkpoints = status_reply.run_has_checkpoints
         # A new session has heard none of the earlier refusals.

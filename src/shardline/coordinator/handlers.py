@@ -154,7 +154,7 @@ class Handlers(abc.ABC):
             membership = self._launch_state(request.launch).saves.membership
             return group_api.Combining(membership.find_combiner(request, clock.now()))
         if watches := [each for each in request.requests if isinstance(each, api.Watch)]:
-            return with_one_view(await asyncio.gather(*map(self._launch_state(watches[0].launch).watch, watches)))
+            return with_one_view(await self._launch_state(watches[0].launch).watch(watches))
         return await serve_each(request.requests, self.serve)
 
     async def _serve_launch(self, request: _OfLaunch) -> Message:
@@ -166,7 +166,7 @@ class Handlers(abc.ABC):
                     await self._confirm()
                 return await self._launch_state(launch).report_status(request)
             case api.Watch():
-                return await self._launch_state(request.launch).watch(request)
+                return (await self._launch_state(request.launch).watch([request]))[0]
             case api.GetUploadAssignment():
                 return self._launch_state(request.launch).saves.uploads.upload_assignment(request)
             case api.Demand(restore):

@@ -214,6 +214,8 @@ class HostStatus(Message):
     has_archive: bool = False
     awaits_archive: bool = False
     """A worker is closing, so the latest commit should be archived now."""
+    abridged_for: int = 0
+    """A session that has heard the last status. This one then lacks the members, and snapshots that are unchanged."""
     cursors: dict[Natural, Cursor] = {}
     """Those of `restores` that ask for a follower's next step."""
 
@@ -233,6 +235,8 @@ class HostStatusReply(Message):
     """The ranks that have yet to join."""
     unknown_layouts: list[bytes] = []
     run_has_checkpoints: bool = False
+    wants_whole: bool = False
+    """The status was abridged, and has been ignored."""
 
 
 class Watch(Message):

@@ -36,7 +36,9 @@ class _Agent:
 
 
 class Membership:
-    def __init__(self) -> None:
+    def __init__(self, ranks_due: int = 0) -> None:
+        """A new leader hears from the agents of so many ranks before they say whom they speak for."""
+        self._ranks_due = ranks_due
         self.members: dict[int, LaunchMember] = {}
         self.hosts: dict[int, str] = {}
         """The name of each rank's host."""
@@ -100,9 +102,10 @@ class Membership:
         return ""
 
     def hear_agent(self, agent: int, until: float, address: str | None = None) -> None:
-        if agent not in self._agents and len(self._agents) > 2 * len(self.members) + 64:  # agents that were replaced
-            del self._agents[min(self._agents, key=lambda each: self._agents[each].heard_until)]
-        known = self._agents.setdefault(agent, _Agent())
+        if (known := self._agents.get(agent)) is None:
+            if len(self._agents) > 2 * max(len(self.members), self._ranks_due) + 64:  # agents that were replaced
+                del self._agents[min(self._agents, key=lambda each: self._agents[each].heard_until)]
+            self._agents[agent] = known = _Agent()
         if address is None:
             known.heard_until = until
         else:
@@ -133,6 +136,10 @@ class Membership:
 
     def is_replaced(self, agent: int) -> bool:
         return agent not in self._agents or self._agents[agent].is_replaced
+
+    def speaks_for_its_ranks(self, agent: int) -> bool:
+        """Whether the members are still as this agent has last told of them."""
+        return not self.is_replaced(agent) and self._agents[agent].last_status > 0
 
     def hear_of_nodes(self, watch: Watch) -> None:
         self._agents[watch.agent].is_cut_off_from_nodes = watch.is_cut_off_from_nodes

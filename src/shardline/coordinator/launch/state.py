@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
@@ -64,7 +64,7 @@ class LaunchState:
         self._keeper = context.keeper
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
-        self._membership = Membership()
+        self._membership = Membership(self._launch.world_size if self._launch else 0)
         self.saves = Saves(launch, self._membership, context, self._has_news.set)
         self.saves.ledger.meanwhile = self._keep_holding_snapshots
         self.archiving = Archiving(self.saves.ledger, self._membership, context.records, self._has_news.set)
@@ -96,7 +96,11 @@ class LaunchState:
 
     async def report_status(self, host_status: HostStatus) -> HostStatusReply:
         self._agents_heard = clock.now()
-        if not self._launch and not host_status.epoch and host_status.members:
+        if session := host_status.abridged_for:
+            is_known = session == self._view.session and self._membership.speaks_for_its_ranks(host_status.agent)
+            if not is_known:
+                return HostStatusReply(self._view.session, host_status.epoch, wants_whole=True)
+        if not host_status.epoch and host_status.members and not self._launch:
             self._has_had_workers |= not all(member.left for member in host_status.members)
             if not self._has_had_workers:  # An outage leaves many such launches, and each would cost a write.
                 return HostStatusReply(self._view.session, 0)
@@ -117,6 +121,20 @@ class LaunchState:
         is_first = self._membership.is_first_status(host_status.agent, host_status.number)
         if not self._membership.note_status(host_status.agent, host_status.number):
             return status_reply
+        if host_status.members:
+            self._admit(host_status, status_reply, fenced, now)
+        if launch and (launch.adopted or not fenced):
+            if is_first and any(member.epoch for member in host_status.members):
+                self.saves.intake.note_newly_heard(host_status, now)
+            status_reply.unknown_layouts = self.saves.intake.hear(host_status)
+        self.archiving.hear(host_status)
+        if host_status.restores:
+            self._restores.hear(host_status)
+            self._workers_heard = clock.now()
+        return status_reply
+
+    def _admit(self, host_status: HostStatus, status_reply: HostStatusReply, fenced: str, now: float) -> None:
+        launch = self._launch
         # Those that were admitted come first. A newcomer must find their ranks taken, or it would be admitted too.
         members = sorted(host_status.members, key=lambda member: not member.epoch)
         mismatches = {
@@ -132,36 +150,26 @@ class LaunchState:
                 status_reply.admitted.append(member.nonce)
             elif launch and host_status.asks_who_is_absent:
                 status_reply.absent = self._absent(launch)
-        if launch and (launch.adopted or not fenced):
-            if is_first and any(member.epoch for member in members):
-                self.saves.intake.note_newly_heard(host_status, now)
-            status_reply.unknown_layouts = self.saves.intake.hear(host_status)
-        self.archiving.hear(host_status)
-        if host_status.restores:
-            self._restores.hear(host_status)
-            self._workers_heard = clock.now()
-        return status_reply
 
-    async def watch(self, watch: Watch) -> Watched:
-        self._agents_heard = clock.now()
-        if watch.workers_are_alive:
-            self._workers_heard = self._agents_heard
-        hold = min(watch.hold_seconds, _HOLD_SECONDS_MAX)
-        self._membership.hear_agent(watch.agent, self._agents_heard + hold)
-        if watch.session == self._view.session:  # otherwise its time is from another leader's clock
-            self._membership.hear_workers(watch, hold)
-            self._is_watched = True
-        self.saves.intake.hear_watch(watch, self._agents_heard)
-        self.saves.timekeeper.pass_time(self._agents_heard)
-
-        def differs() -> bool:
-            return (self._view.session, self._view.version) != (watch.session, watch.version)
-
-        has_changed = await self._changed.until(differs, hold)
-        self._membership.hear_agent(watch.agent, clock.now())
-        partners = self._partners.get(watch.agent, [])
-        view = self._view if has_changed else None
-        return Watched(view, partners, clock.now(), self.saves.timekeeper.time_counts)
+    async def watch(self, watches: Sequence[Watch]) -> list[Watched]:
+        """Answer them all once any has news. A combiner sends those of its group together."""
+        self._agents_heard = now = clock.now()
+        hold = min(_HOLD_SECONDS_MAX, *(each.hold_seconds for each in watches))
+        for watch in watches:
+            if watch.workers_are_alive:
+                self._workers_heard = now
+            self._membership.hear_agent(watch.agent, now + hold)
+            if watch.session == self._view.session:  # otherwise its time is from another leader's clock
+                self._membership.hear_workers(watch, hold)
+                self._is_watched = True
+            self.saves.intake.hear_watch(watch, now)
+        self.saves.timekeeper.pass_time(now)
+        seen = {(each.session, each.version) for each in watches}
+        has_changed = await self._changed.until(lambda: seen != {(self._view.session, self._view.version)}, hold)
+        view, now, time_counts = self._view if has_changed else None, clock.now(), self.saves.timekeeper.time_counts
+        for watch in watches:
+            self._membership.hear_agent(watch.agent, now)
+        return [Watched(view, self._partners.get(each.agent, []), now, time_counts) for each in watches]
 
     async def demand(self, demand: Demand) -> Owners:
         owner_assignment = self._owner_assignment(demand.restore)
