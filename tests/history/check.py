@@ -8,7 +8,7 @@ and those that only snapshots have are in `check_snapshots.py`.
 import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from math import inf
+from math import inf, sqrt
 
 from history import check_describe, check_slips, check_snapshots, record
 from history.excuses import CATALOG_FAULTS, Excuses
@@ -28,6 +28,8 @@ __all__ = [
 
 _OVERRAN = "On rank {}, the local copy failed: overran"
 _SCHEDULING_SECONDS = 0.5
+_RESTORE_KB = 1500
+"""Bytes come a restore at a time, in lumps of about this size."""
 _RATES = re.compile(r"(\S+: )?(saves committed(, overlapped)?|restores|kB from \w+)( during a fault)?")
 
 
@@ -61,9 +63,11 @@ def unmet_cases(counts: Counter[str], stores: int) -> list[str]:
     return [name for name, count in least.items() if counts[name] < count]
 
 
-def narrow_rates(counts: Counter[str], margin: float) -> list[str]:
-    """Return the floors on commits, restores and bytes that are not met `margin` times over."""
-    return [name for name, least in _floors(counts).items() if _RATES.fullmatch(name) and counts[name] < margin * least]
+def narrow_rates(counts: Counter[str], deviations: float) -> list[str]:
+    """Return the floors on commits, restores and bytes that are not exceeded by that many standard deviations."""
+    rates = {name: least for name, least in _floors(counts).items() if _RATES.fullmatch(name)}
+    margins = {name: deviations * sqrt(least * (_RESTORE_KB if "kB" in name else 1)) for name, least in rates.items()}
+    return [name for name, least in rates.items() if counts[name] < least + margins[name]]
 
 
 def _floors(counts: Counter[str]) -> dict[str, int]:

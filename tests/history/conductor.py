@@ -100,6 +100,8 @@ class Conductor:
     def start(self) -> bool:
         if not self.expect("every host", lambda: len(self._polled) == len(self._roles.hosts)):
             return False
+        if self._roles.nodes and not self.expect("the store to serve", lambda: self._roles.listing() is not None):
+            return False
         for lane in self._lanes:
             lane.start()
         return self.expect("a commit in every run", lambda: all(self._commits[run] for run in RUNS))
