@@ -55,7 +55,10 @@ class Part:
         return [each.agent for each in self.holders if not each.is_mirror]
 
     def report_of(self, upload: UploadGrant | None) -> UploadResult | None:
-        return next((each for each in self.reports.values() if each.upload == upload), None)
+        for report in self.reports.values():
+            if report.upload == upload:
+                return report
+        return None
 
 
 class SaveBarrier:
@@ -84,6 +87,16 @@ class SaveBarrier:
         self._previous: set[Attempt | None] = set()
         self._part_of: dict[int, bytes] = {}
         self._plan_digest: bytes | None = None
+        self._layout_digests: list[bytes] = []
+        self._changed: set[bytes] = set()
+        self._agents: set[int] = set()
+        self._partners: set[int] = set()
+        """All that hold some part, and those of them that hold a mirror."""
+        self._unowned: set[bytes] = set()
+        self._unmirrored: set[bytes] = set()
+        """The parts that have no holder on their own host, and those that have none on another."""
+        self._unreported: tuple[UploadGrant, dict[bytes, Part]] | None = None
+        """The last answer of `unreported`, until some report changes."""
 
     def add(self, save: HostSave, agent: int, now: float) -> None:
         self.deadline = now + save.seconds_left if save.renews else min(self.deadline, now + save.seconds_left)
@@ -104,12 +117,22 @@ class SaveBarrier:
             self.failures[holder] = save.failure
         if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
             part.holders.add(holder)
+            self._changed.add(save.layout_digest)
+            self._agents.add(agent)
+            if save.is_mirror:
+                self._partners.add(agent)
+            (self._unmirrored if save.is_mirror else self._unowned).discard(save.layout_digest)
             part.fingerprints, part.sealed_for[holder] = save.fingerprints, save.sealed_for
             part.seals[holder] = save.seal
             if save.failed_partners:
                 part.failed_partners[agent] = save.failed_partners
             if save.report:
-                part.reports[holder] = save.report
+                part.reports[holder], self._unreported = save.report, None
+
+    def take_changed(self) -> Set[bytes]:
+        """Return the parts whose holders may have changed since the last call."""
+        changed, self._changed = self._changed, set()
+        return self.parts.keys() if self.failures else changed
 
     def note_release(self, agent: int) -> None:
         outcome = SaveOutcome(self.attempt, "failed", "An earlier leader let its hosts drop it.")
@@ -120,6 +143,11 @@ class SaveBarrier:
     def is_complete(self) -> bool:
         """Whether every rank is in a part."""
         return len(self._part_of) == self._world_size
+
+    @property
+    def is_owned(self) -> bool:
+        """Whether each part's own host has told this leader of it. A new leader may hear of a mirror first."""
+        return not self._unowned
 
     @property
     def failure(self) -> SaveOutcome | None:
@@ -144,7 +172,8 @@ class SaveBarrier:
         )
 
     def layout_digests(self) -> list[bytes]:
-        return sorted(self.parts, key=lambda digest: min(self.parts[digest].ranks))
+        self._layout_digests = self._layout_digests or sorted(self.parts, key=lambda each: min(self.parts[each].ranks))
+        return self._layout_digests
 
     def plan_digest(self) -> bytes:
         self._plan_digest = (
@@ -157,7 +186,11 @@ class SaveBarrier:
 
         With None, all parts: a new leader may still need their layouts.
         """
-        return {digest: part for digest, part in self.parts.items() if not part.report_of(upload)}
+        if upload is None:
+            return self.parts
+        if not (self._unreported and self._unreported[0] == upload):
+            self._unreported = upload, {each: part for each, part in self.parts.items() if not part.report_of(upload)}
+        return self._unreported[1]
 
     def reports(self, upload: UploadGrant) -> list[UploadResult] | None:
         """In the order of `layout_digests`, once every part has been uploaded."""
@@ -176,8 +209,23 @@ class SaveBarrier:
 
     def has_mirror(self, part: Part) -> bool:
         """An agent that has replaced a dead one holds the same arenas, so two holders need not be two copies."""
-        is_on_own_host = not all(each.is_mirror for each in self.able_holders(part))
-        return is_on_own_host and any(each.is_mirror for each in self._sealed_holders(part))
+        is_on_own_host = is_on_partner = False
+        for holder in self.able_holders(part) if self.failures else part.holders:
+            if not holder.is_mirror:
+                is_on_own_host = True
+            elif part.sealed_for[holder] == self.plan_digest():
+                is_on_partner = True
+        return is_on_own_host and is_on_partner
+
+    def lacks_a_partner(self) -> bool:
+        """Whether some part has no sound mirror with an agent that still speaks for its host."""
+        replaced = self._membership.replaced_among(self._partners)
+        if not (replaced or self.failures):
+            return bool(self._unmirrored)
+        return not all(
+            any(each.is_mirror and each.agent not in replaced for each in self.able_holders(part))
+            for part in self.parts.values()
+        )
 
     def _sealed_holders(self, part: Part) -> list[PartHolder]:
         return [each for each in self.able_holders(part) if part.sealed_for[each] == self.plan_digest()]
@@ -194,8 +242,10 @@ class SaveBarrier:
         """
         is_unheard = not self.is_complete and self.seconds_awaited(now) > seconds
         silent = set(range(self._world_size)) - self._part_of.keys() if is_unheard else set()
-        for part in self.unreported(upload).values():
-            if all(self._membership.silence(each.agent, now) > seconds for each in self.able_holders(part, upload)):
+        agents = self._membership.silent_among(self._agents, now, seconds)
+        in_doubt = {PartHolder(agent, is_mirror) for agent in agents for is_mirror in (False, True)} | {*self.failures}
+        for part in self.unreported(upload).values() if in_doubt else ():
+            if part.holders <= in_doubt and all(each.agent in agents for each in self.able_holders(part, upload)):
                 silent.update(part.ranks)
         return silent
 
@@ -280,6 +330,10 @@ class SaveBarrier:
             if all(set(self.parts[other].ranks) < set(ranks) for other in others):
                 for other in others:
                     del self.parts[other]
+                for lacking in self._unowned, self._unmirrored:
+                    lacking.difference_update(others)
+                    lacking.add(digest)
+                self._layout_digests, self._unreported = [], None
                 self.parts[digest], self._plan_digest = Part(ranks), None
                 self._part_of.update(dict.fromkeys(ranks, digest))
         return self.parts.get(digest)
@@ -291,9 +345,13 @@ class SaveBarrier:
         are failed only if the others have saved this same step, are in touch, and still have not begun to restore.
         """
         step, own, members = self.attempt.step, self.attempt.restores, self._membership.members
+        have_others_failed = any(each.has_unequal_restores and each.attempt.step == step for each in outcomes)
+        if not (have_others_failed or self._membership.restores_begun > own):
+            self._unequal_until = None
+            return None
         counts = {rank: max(member.restores_done, member.restores_begun) for rank, member in members.items()}
         others = {rank for rank, count in counts.items() if count > own} - self._staged
-        if not others and any(each.has_unequal_restores and each.attempt.step == step for each in outcomes):
+        if not others and have_others_failed:
             others = {rank for rank in self._membership.heard_ranks(self.began) if counts[rank] < own} - self._staged
         if not others or not any(counts.get(rank) == own for rank in self._staged):
             self._unequal_until = None
@@ -324,7 +382,7 @@ class SaveBarrier:
             return set() if is_unproven else other._staged - self._staged
         # An agent reports all its saves at once. So once a later save is complete, no report of this one is still due.
         is_later = other.is_complete and any(other.sequences.get(at, 0) > own for at, own in self.sequences.items())
-        is_told = is_later and all(any(not each.is_mirror for each in part.holders) for part in other.parts.values())
+        is_told = is_later and other.is_owned
         return other._staged - self._staged if is_told else set()
 
     def _awaited(self, upload: UploadGrant | None) -> set[int]:

@@ -13,6 +13,7 @@ from shardline.protocol.group_api import FindCombiner
 from shardline.rpc.config import split_named
 
 _STALL_SECONDS = 1.0
+_RANKS_LOOKED_OVER_PER_SECOND = 125_000
 _HUNG_UP_SECONDS = 60.0
 """How long the pin of a worker stays, if its connection fails in a restore and it does not call again."""
 _MARK_BYTES = 4
@@ -53,6 +54,8 @@ class Membership:
         self.closing: set[int] = set()
         self.restores_done = 0
         """The highest that any member has reported."""
+        self.restores_begun = 0
+        """Likewise."""
         self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
         self.slow_agents: set[int] = set()
         """Those that have fallen behind the others in sending their part, and have not kept up with a mirror since."""
@@ -69,6 +72,11 @@ class Membership:
         self._last_look: float | None = None
         self._stalled_seconds = 0.0
         self._last_stall_seconds, self._last_stall_ended = 0.0, -math.inf
+
+    @property
+    def pause_seconds(self) -> float:
+        """Between two looks at all the hosts. Otherwise each one's status would make the leader scan all the others."""
+        return min(len(self.members) / _RANKS_LOOKED_OVER_PER_SECOND, _STALL_SECONDS / 2)
 
     def add(self, member: LaunchMember, launch: Launch, host: str, now: float) -> str:
         """Take in a member, or news of one. Return the reason if it does not belong."""
@@ -89,6 +97,7 @@ class Membership:
             self.save_deadline = max(self.save_deadline, member.save_deadline)
             self.wants_mirror &= member.mirror
         self.restores_done = max(self.restores_done, member.restores_done)
+        self.restores_begun = max(self.restores_begun, member.restores_begun, member.restores_done)
         if member.has_hung_up:
             self._hung_up_at[member.rank] = now
         if member.is_closing:
@@ -149,8 +158,8 @@ class Membership:
 
     def reaches_the_store(self, now: float) -> bool:
         """Whether the launch is whole and has workers left, whose hosts all reach both the leader and the nodes."""
-        agents = {self._agent_of[rank] for rank in self.members.keys() - self.departed}
-        is_heard = self.digest is not None and bool(agents) and all(self._is_in_touch(each, now) for each in agents)
+        agents = set(map(self._agent_of.__getitem__, self.members.keys() - self.departed))
+        is_heard = self.digest is not None and bool(agents) and not self.silent_among(agents, now, CONTROL_SECONDS)
         return is_heard and not self.is_cut_off_from_nodes(now)
 
     def hears_a_host(self, now: float) -> bool:
@@ -190,6 +199,16 @@ class Membership:
         self.stalled_seconds(now)
         return now - self._agents[agent].heard_until if agent in self._agents else math.inf
 
+    def silent_among(self, agents: Iterable[int], now: float, seconds: float) -> set[int]:
+        """Those whose `silence` is longer. Rules ask this of all hosts in every round, so it must be one quick pass."""
+        self.stalled_seconds(now)
+        known = self._agents
+        return {each for each in agents if each not in known or now - known[each].heard_until > seconds}
+
+    def replaced_among(self, agents: Iterable[int]) -> set[int]:
+        known = self._agents
+        return {each for each in agents if each not in known or known[each].is_replaced}
+
     def has_called(self, agent: int, since: float) -> bool:
         """Unlike a short `silence`, this proves that the agent was alive then."""
         return agent in self._agents and self._agents[agent].alive_at >= since
@@ -214,7 +233,7 @@ class Membership:
 
     def silent_hosts(self, now: float, seconds: float) -> list[str]:
         """The names of the hosts that have been silent for that long, while no worker has left and others are heard."""
-        silent = {agent for agent in self._agents if not self.is_replaced(agent) and self.silence(agent, now) > seconds}
+        silent = {agent for agent in self.silent_among(self._agents, now, seconds) if not self.is_replaced(agent)}
         if not silent or self.departed or not self.hears_a_host(now):
             return []
         return [self.hosts[ranks[0]] for agent, ranks in self._ranks_by_agent().items() if agent in silent]

@@ -30,7 +30,16 @@ class _Host(NamedTuple):
     address: str
 
 
-@dataclass(eq=False)
+class _Ring:
+    """Each host's partners. It serves all snapshots until a part or an agent changes."""
+
+    def __init__(self, key: object, hosts: list[_Host], racks: list[str]) -> None:
+        self.key, self.hosts = key, hosts
+        self.partners = [[hosts[at] for at in chosen] for chosen in choose_partners(racks)]
+        self.addresses = {host.agent: _addresses(its) for host, its in zip(hosts, self.partners, strict=True)}
+
+
+@dataclass(eq=False, slots=True)
 class _Transfer:
     """One part on its way to a partner."""
 
@@ -68,6 +77,7 @@ class Mirroring:
         self._membership = membership
         self._late_senders: set[_Host] = set()
         """Those that the last snapshot has shown to be slow themselves. Another partner would not help them."""
+        self._ring = _Ring(None, [], [])
         self._transfers: list[_Transfer] = []
         self._began = 0.0
         self._pace: Pace | None = None
@@ -101,7 +111,8 @@ class Mirroring:
                 following = next(self._to_mirror(pending), None)
         if following and not self.attempt:
             self._begin(following, now)
-        self.partners = {each.sender.agent: [host.address for host in each.partners] for each in self._transfers}
+        turned = {each.sender.agent: _addresses(each.partners) for each in self._transfers if each.passed_over}
+        self.partners = self._ring.addresses | turned if self._transfers else {}
         return [each for each in pending if each.outcome]
 
     def _to_mirror(self, snapshots: Sequence[LeaderSave]) -> Iterator[LeaderSave]:
@@ -121,36 +132,39 @@ class Mirroring:
         if not self._has_mirrors(snapshot):
             is_stuck = bool(barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
         elif is_stuck := snapshot.attempt == self.attempt:
-            is_stuck = any(
-                not (each.is_done or (each.partners and not membership.is_replaced(each.sender.agent)))
-                or membership.silence(each.sender.agent, now) > SILENT_MIRROR_SECONDS
-                for each in self._transfers
-            )
+            replaced = membership.replaced_among(senders := self._ring.addresses)
+            hopeless = [each for each in self._transfers if not each.partners or each.sender.agent in replaced]
+            silent = membership.silent_among(senders, now, SILENT_MIRROR_SECONDS)
+            is_stuck = bool(silent) or not all(each.is_done for each in hopeless)
         is_overdue = now - barrier.began > membership.save_deadline
         return "staged" if barrier.failures or is_stuck or is_overdue else None
 
     def _begin(self, snapshot: LeaderSave, now: float) -> None:
-        barrier, membership, hosts = snapshot.barrier, self._membership, list[_Host]()
+        membership, digests = self._membership, snapshot.barrier.layout_digests()
         self.attempt, self._began, self._pace = snapshot.attempt, now, None
-        for digest in (digests := barrier.layout_digests()):
-            part = barrier.parts[digest]
-            agent = min(part.owners, key=lambda agent: (membership.silence(agent, now), agent))
-            hosts.append(_Host(membership.hosts.get(part.ranks[0], ""), agent, membership.address(agent)))
-        choices = choose_partners([membership.rack_of(barrier.parts[digest].ranks) for digest in digests])
+        parts = [snapshot.barrier.parts[each] for each in digests]
+        agents = [self._last_heard_of(part.owners, now) for part in parts]
+        if (key := (digests, agents, addresses := list(map(membership.address, agents)))) != self._ring.key:
+            hosts = map(_Host, [membership.hosts.get(part.ranks[0], "") for part in parts], agents, addresses)
+            self._ring = _Ring(key, list(hosts), [membership.rack_of(part.ranks) for part in parts])
         shares = snapshot.plan.assignments if snapshot.plan else {}
         self._transfers = [
-            _Transfer(digest, shares[digest].size if digest in shares else 0, host, [hosts[at] for at in chosen], now)
-            for digest, host, chosen in zip(digests, hosts, choices, strict=True)
+            _Transfer(digest, shares[digest].size if digest in shares else 0, host, partners.copy(), now)
+            for digest, host, partners in zip(digests, self._ring.hosts, self._ring.partners, strict=True)
         ]
 
+    def _last_heard_of(self, agents: list[int], now: float) -> int:
+        return min(agents, key=lambda each: (self._membership.silence(each, now), each)) if agents[1:] else agents[0]
+
     def _follow(self, snapshot: LeaderSave, now: float) -> None:
-        for each in self._transfers:
+        changed = snapshot.barrier.take_changed()
+        for each in [each for each in self._transfers if each.digest in changed or each.passed_over]:
             if part := snapshot.barrier.parts.get(each.digest):
                 failed = {"", *part.failed_partners.get(each.sender.agent, ())}
                 while each.partners and each.partners[0].address in failed:
                     each.pass_over("takes no mirrors", now)
                 each.done_at = min(each.done_at, now) if snapshot.barrier.has_mirror(part) else math.inf
-        done = [each.size for each in self._transfers if each.is_done]
+        done = [each.size for each in self._transfers if each.done_at < math.inf]
         if snapshot.is_inherited:  # nobody knows since when its parts have been on their way
             return
         if not self._pace and done and 2 * len(done) >= len(self._transfers):
@@ -159,6 +173,8 @@ class Mirroring:
             self._find_late(pace, bool(snapshot.stopping_agents), now)
 
     def _find_late(self, pace: Pace, is_urgent: bool, now: float) -> None:
+        if now - self._began <= pace.seconds_allowed(0, 0):  # no part is allowed less
+            return
         arriving, shunned = defaultdict[int, list[_Transfer]](list), self.shunned()
         # Going around one of these would not make the snapshot held, and the restart needs the links.
         stragglers = shunned.intersection(each.sender.agent for each in self._transfers if not each.is_done)
@@ -193,9 +209,12 @@ class Mirroring:
         self.attempt, self._transfers = None, []
 
 
+def _addresses(hosts: list[_Host]) -> list[str]:
+    return [each.address for each in hosts]
+
+
 def _is_reported(snapshot: LeaderSave) -> bool:
-    """Whether each part's own host has told this leader of it. A new leader may hear of a mirror first."""
-    return snapshot.barrier.is_complete and all(part.owners for part in snapshot.barrier.parts.values())
+    return snapshot.barrier.is_complete and snapshot.barrier.is_owned
 
 
 def _blame(transfers: Sequence[_Transfer], known: Collection[str]) -> dict[str, str]:

@@ -79,7 +79,7 @@ class Schedule:
         """
         self._notice_trouble(uncommitted, now)
         held = [each for each in uncommitted if each.outcome == "held"]
-        is_exposed = bool(held) and has_lost_a_mirror(held[-1], self._membership)
+        is_exposed = bool(held) and has_lost_a_mirror(held[-1])
         if not is_exposed and (self._is_only_hung or not self._requested):
             uncommitted = [each for each in uncommitted if each.attempt.restores >= self.restores]
         if opened:
@@ -151,17 +151,11 @@ def parts_for_partners(snapshot: LeaderSave, membership: Membership, now: float)
     ]
 
 
-def has_lost_a_mirror(snapshot: LeaderSave, membership: Membership) -> bool:
+def has_lost_a_mirror(snapshot: LeaderSave) -> bool:
     """Whether a held snapshot has a part on one host only, as when the partner's agent has been replaced."""
-    barrier, parts = snapshot.barrier, snapshot.barrier.parts.values()
-    if len(parts) < 2 or not barrier.is_complete:
-        return False
-    if any(all(each.is_mirror for each in part.holders) for part in parts):
-        return False  # that part's host has yet to tell a new leader of the mirror that it holds
-    return not all(
-        any(each.is_mirror and not membership.is_replaced(each.agent) for each in barrier.able_holders(part))
-        for part in parts
-    )
+    barrier = snapshot.barrier
+    # A host that has yet to tell a new leader of its part has not told it of the mirror that it holds either.
+    return len(barrier.parts) > 1 and barrier.is_complete and barrier.is_owned and barrier.lacks_a_partner()
 
 
 def is_lost(snapshot: LeaderSave, now: float) -> bool:

@@ -39,8 +39,6 @@ from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 
 _TICK_SECONDS = 0.1
-_RANKS_LOOKED_OVER_PER_SECOND = 100_000
-"""A large launch pauses between rounds. Otherwise each host's status would make the leader scan all the ranks."""
 IDLE_SECONDS = 60.0
 """A launch whose hosts have all been silent for this long has vanished."""
 _HOLD_SECONDS_MAX = 30.0
@@ -229,7 +227,7 @@ class LaunchState:
         if view != self._view:
             self._view = msgspec.structs.replace(view, version=view.version + 1)
             self._changed.fire()
-        if (pause := len(self._membership.members) / _RANKS_LOOKED_OVER_PER_SECOND) > 0.002:
+        if (pause := self._membership.pause_seconds) > 0.002:
             await asyncio.sleep(pause)
 
     def count_writers(self) -> int:

@@ -48,7 +48,7 @@ class Timekeeper:
         """Time counts only between signs of this launch's hosts, or of somebody who waits for it."""
         if is_awaited:
             self._awaited_at = now
-        if now - self._looked_at < RETRY_SECONDS / 2:
+        if now - self._looked_at < max(RETRY_SECONDS / 2, 2 * self._membership.pause_seconds):
             return
         self._looked_at, is_awaited = now, now - self._awaited_at < CONTROL_SECONDS
         is_readable, newest, opened = (
