@@ -35,7 +35,7 @@ class PartHolder(NamedTuple):
     is_mirror: bool
 
 
-@dataclass
+@dataclass(slots=True)
 class Part:
     """What the ranks of one host have staged."""
 
@@ -128,6 +128,9 @@ class SaveBarrier:
                 part.failed_partners[agent] = save.failed_partners
             if save.report:
                 part.reports[holder], self._unreported = save.report, None
+
+    def note_all_changed(self) -> None:
+        self._changed.update(self.parts)
 
     def take_changed(self) -> Set[bytes]:
         """Return the parts whose holders may have changed since the last call."""
@@ -330,6 +333,7 @@ class SaveBarrier:
             if all(set(self.parts[other].ranks) < set(ranks) for other in others):
                 for other in others:
                     del self.parts[other]
+                    self.note_all_changed()  # their seals are for another plan now
                 for lacking in self._unowned, self._unmirrored:
                     lacking.difference_update(others)
                     lacking.add(digest)

@@ -21,7 +21,7 @@ _MARKED_RANKS_MAX = 16384
 """The marks of a larger launch would take too much of the run's record."""
 
 
-@dataclass
+@dataclass(slots=True)
 class _Agent:
     address: str = ""
     heard_until: float = -math.inf
@@ -62,6 +62,9 @@ class Membership:
         self.has_new_address = False
         """Whether an agent has given one since they were last compared with the record."""
         self._agents: dict[int, _Agent] = {}
+        self._all_heard_until = math.inf
+        """No agent's `heard_until` is earlier."""
+        self._has_replaced = self._has_forgotten = False
         self._agent_of: dict[int, int] = {}
         """By rank."""
         self._combiners: dict[int, str] = {}
@@ -114,12 +117,14 @@ class Membership:
         if (known := self._agents.get(agent)) is None:
             if len(self._agents) > 2 * max(len(self.members), self._ranks_due) + 64:  # agents that were replaced
                 del self._agents[min(self._agents, key=lambda each: self._agents[each].heard_until)]
+                self._has_forgotten = True
             self._agents[agent] = known = _Agent()
         if address is None:
             known.heard_until = until
         else:
             self.has_new_address |= address != known.address
             known.address, known.heard_until = address, max(known.heard_until, until)
+        self._all_heard_until = min(self._all_heard_until, until)
 
     def find_combiner(self, request: FindCombiner, now: float) -> str:
         self.hear_agent(request.agent, now, request.address)
@@ -141,6 +146,7 @@ class Membership:
         for rank in (each.rank for each in members if self.members.get(each.rank) is each):
             for each in {self._agent_of.get(rank, agent), agent} & self._agents.keys():
                 self._agents[each].is_replaced = each != agent
+                self._has_replaced |= each != agent
             self._agent_of[rank] = agent
 
     def is_replaced(self, agent: int) -> bool:
@@ -200,14 +206,16 @@ class Membership:
         return now - self._agents[agent].heard_until if agent in self._agents else math.inf
 
     def silent_among(self, agents: Iterable[int], now: float, seconds: float) -> set[int]:
-        """Those whose `silence` is longer. Rules ask this of all hosts in every round, so it must be one quick pass."""
+        """Those whose `silence` is longer. Rules ask this of all hosts in every round, and mostly there are none."""
         self.stalled_seconds(now)
+        if now - self._all_heard_until <= seconds and not self._has_forgotten:
+            return set()
         known = self._agents
+        self._all_heard_until = min((each.heard_until for each in known.values()), default=math.inf)
         return {each for each in agents if each not in known or now - known[each].heard_until > seconds}
 
     def replaced_among(self, agents: Iterable[int]) -> set[int]:
-        known = self._agents
-        return {each for each in agents if each not in known or known[each].is_replaced}
+        return set(filter(self.is_replaced, agents)) if self._has_replaced or self._has_forgotten else set()
 
     def has_called(self, agent: int, since: float) -> bool:
         """Unlike a short `silence`, this proves that the agent was alive then."""

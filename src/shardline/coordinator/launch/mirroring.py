@@ -142,6 +142,7 @@ class Mirroring:
     def _begin(self, snapshot: LeaderSave, now: float) -> None:
         membership, digests = self._membership, snapshot.barrier.layout_digests()
         self.attempt, self._began, self._pace = snapshot.attempt, now, None
+        snapshot.barrier.note_all_changed()
         parts = [snapshot.barrier.parts[each] for each in digests]
         agents = [self._last_heard_of(part.owners, now) for part in parts]
         if (key := (digests, agents, addresses := list(map(membership.address, agents)))) != self._ring.key:
