@@ -7,12 +7,15 @@ from typing import TypeVar
 import msgspec
 
 from shardline.limits import MESSAGE_BYTES_MAX
-from shardline.protocol.coordinator_api import Demand, Watched
+from shardline.protocol.coordinator_api import GetUploadAssignment, HostStatus, Progress, PutTrace, Watched
 from shardline.protocol.group_api import Batched
 from shardline.protocol.messages import Failure, Message, as_shardline_error
 from shardline.runtime.tasks import run_all
 
 M = TypeVar("M", bound=Message)
+
+_Prompt = HostStatus | GetUploadAssignment | Progress | PutTrace
+"""These hardly ever wait, so they are spared a task each."""
 
 _REPLY_BYTES = MESSAGE_BYTES_MAX // 16
 _REQUESTS_PER_TURN = 8
@@ -20,22 +23,36 @@ _REQUESTS_PER_TURN = 8
 
 
 async def serve_each(requests: Sequence[M], serve: Callable[[M], Awaitable[Message]]) -> Batched:
-    async def reply_to(request: M) -> bytes | Failure:
+    async def reply_to(request: M) -> Message:
         try:
-            return msgspec.msgpack.encode(await serve(request))
+            return await serve(request)
         except Exception as error:
             return Failure.of(as_shardline_error(error, "coordinator"))
 
-    if isinstance(requests[0], Demand):  # each waits for the others
-        return Batched(await run_all(map(reply_to, requests), len(requests)))
-    replies, size = list[bytes | Failure](), 0
+    async def in_turn(request: M) -> Message:
+        async with turn:
+            await asyncio.sleep(0)
+        return await reply_to(request)
+
+    if not isinstance(requests[0], _Prompt):
+        turn = asyncio.Lock()
+        return _as_many_as_fit(await run_all(map(in_turn, requests), len(requests)))
+    replies = []
     for request in requests:
-        replies.append(reply := await reply_to(request))
-        if isinstance(reply, bytes) and (size := size + len(reply)) > _REPLY_BYTES:
-            break
+        replies.append(await reply_to(request))
         if len(replies) % _REQUESTS_PER_TURN == 0:
             await asyncio.sleep(0)
-    return Batched(replies)
+    return _as_many_as_fit(replies)
+
+
+def _as_many_as_fit(replies: list[Message]) -> Batched:
+    batched, size = Batched([]), 0
+    for reply in replies:
+        encoded = msgspec.msgpack.encode(reply)
+        batched.replies.append(reply if isinstance(reply, Failure) else encoded)
+        if (size := size + len(encoded)) > _REPLY_BYTES:
+            break
+    return batched
 
 
 def with_one_view(answers: list[Watched]) -> Batched:
