@@ -33,7 +33,7 @@ from shardline.limits import MIB
 from shardline.plan.layout import combine
 from shardline.plan.restore.fetches import NO_PARTITION, plan_fetches
 from shardline.plan.restore.overlaps import Overlaps
-from shardline.plan.restore.owners import Partitions, no_partitions
+from shardline.plan.restore.owners import Partitions, no_partitions, partitions_for
 from shardline.plan.save import plan_save
 from shardline.protocol.agent_api import RestorePlan
 from shardline.protocol.coordinator_api import Demand, LaunchId, Owners, RestoreId
@@ -67,7 +67,7 @@ def index_of(workload: Workload) -> Index:
 
 
 def look_up(index: Index, fillings: list[RestoreTarget]) -> tuple[Lookup, Overlaps]:
-    lookup = Lookup(index.root.header(), [filling.layout for filling in fillings])
+    lookup = Lookup(index.root, [filling.layout for filling in fillings])
     keys = lookup.keys({number: index.pages[number] for number in lookup.tensor_pages()})
     overlaps = lookup.overlaps([index.pages[number] for number in index.root.pages_of_keys(keys)])
     assert not lookup.errors, lookup.errors
@@ -89,10 +89,10 @@ def peak_mib() -> float:
     return int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0]) / 1024
 
 
-def lead(demands: list[Demand]) -> tuple[Figures, dict[int, Owners]]:
+def lead(demands: list[Demand]) -> tuple[Figures, Owners]:
     figures: Figures = {}
     with timed(figures, "leader"):
-        answers = owners.answer(demands)
+        answers, _ = owners.answer(demands)
     return figures | {"leader_peak_mib": peak_mib()}, answers
 
 
@@ -104,6 +104,7 @@ def plan(workload: Workload, layout: WorkloadLayout, index: Index, host: int, ho
         lookup, overlaps = look_up(index, fillings)
     with timed(figures, "host"):
         partitions = unpack_table(Partitions, homes.partitions) if homes.partitions else no_partitions()
+        partitions = partitions_for(partitions, overlaps.demands, host)
         block_fetches = plan_fetches(overlaps.demands, partitions, np.random.default_rng(0), layout.workers)
         for fetches, pieces in overlaps.rounds(
             block_fetches, lambda block_fetch: block_fetch.partition != NO_PARTITION
@@ -138,7 +139,7 @@ def main(
             demands = [Demand(restore, [], host, f"host-{host}:1", each, 0) for host, each in enumerate(runs)]
         with ProcessPoolExecutor(1, spawn, max_tasks_per_child=1) as fresh:
             figures, answers = fresh.submit(lead, demands).result()
-            figures |= fresh.submit(plan, workload, layout, index, hosts // 3, answers[hosts // 3]).result()
+            figures |= fresh.submit(plan, workload, layout, index, hosts // 3, answers).result()
         print(
             json.dumps({"model": model, "readers": workers} | {k: round(v, 2) for k, v in figures.items()}), flush=True
         )

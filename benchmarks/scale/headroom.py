@@ -37,7 +37,7 @@ from shardline.format.tables import pack_layout
 from shardline.local import LocalStore
 from shardline.plan.boxes import Tensor
 from shardline.plan.layout import Holdings, Layout
-from shardline.plan.restore.owners import DemandedRuns
+from shardline.plan.restore.overlaps import Overlaps
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import IsLeading, LaunchId, LaunchMember, RestoreId
 from shardline.protocol.messages import Done, Message
@@ -120,11 +120,11 @@ class Host:
         source = BlockFetcher(self.context, self.saved, await self.look_up(), PATIENCE)
         assert len(await source.plan(restore, self.ranks, lambda: None))
 
-    async def look_up(self) -> DemandedRuns:
+    async def look_up(self) -> Overlaps:
         """The lookup itself checks that the pieces fill every box."""
         lookup, overlaps = await look_up(self.context, self.saved, self.layouts)
         assert not lookup.errors, lookup.errors
-        return overlaps.demands
+        return overlaps
 
     async def leave(self) -> None:
         for worker in self.workers:

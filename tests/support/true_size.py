@@ -8,6 +8,7 @@ from functools import cached_property
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 
 from shardline.agent.restore.sources import BlockFetcher
@@ -149,17 +150,21 @@ class Saved:
 
     def look_up(self, readers: list[Layout]) -> tuple[Lookup, Overlaps]:
         root, pages = self.index.root, self.index.pages
-        lookup = Lookup(root.header(), readers)
+        lookup = Lookup(root, readers)
         keys = lookup.keys({number: pages[number] for number in lookup.tensor_pages()})
         overlaps = lookup.overlaps([pages[number] for number in root.pages_of_keys(keys)])
         assert not lookup.errors
         return lookup, overlaps
 
     def fetches(self, demand: api.Demand, overlaps: Overlaps, owners: api.Owners) -> tuple[BlockFetcher, list[Fetch]]:
-        async def call(_: object, kind: type, held_seconds: float = 0) -> object:
+        async def call(request: object, kind: type, held_seconds: float = 0) -> object:
+            if isinstance(request, api.GetPages):
+                segments = (each.segment for each in self.placements.placements)
+                page = msgspec.msgpack.encode(dict(zip(self.placements.first_sections, segments, strict=True)))
+                return api.Pages([page] * len(request.numbers))
             return owners if kind is api.Owners else self.placements
 
         context: Any = SimpleNamespace(leader=SimpleNamespace(call=call), peer_address=demand.address)
         context.peer_server = SimpleNamespace(note_located=lambda *_: None)
-        fetcher = BlockFetcher(context, SaveId("run", 1), overlaps.demands, 600)
+        fetcher = BlockFetcher(context, SaveId("run", 1), overlaps, 600)
         return fetcher, asyncio.run(fetcher.plan(demand.restore, [], lambda: None))

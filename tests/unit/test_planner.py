@@ -64,7 +64,7 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
 
 
 def look_up(index: Index, readers: Sequence[Layout]) -> tuple[Lookup, Overlaps, list[int]]:
-    lookup = Lookup(index.root.header(), readers)
+    lookup = Lookup(index.root, readers)
     pages = index.root.pages_of_keys(lookup.keys({number: index.pages[number] for number in lookup.tensor_pages()}))
     found = lookup.overlaps([index.pages[number] for number in pages])
     assert not lookup.errors
@@ -76,7 +76,7 @@ def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence
     fillings = [RestoreTarget(state, rank, len(states), 1) for rank, state in enumerate(states)]
     lookup, found, _ = look_up(index, [filling.layout for filling in fillings])
     window = SharedMemory.create("test", SECTION_BYTES)
-    partitions = share_out([found.demands] * 4)[0] if from_peers else no_partitions()
+    partitions = share_out([owners.HostDemand(found.demands)] * 4) if from_peers else no_partitions()
     rounds = list(found.rounds(plan_fetches(found.demands, partitions, np.random.default_rng(0)), lambda _: from_peers))
     for number, (fetches, pieces) in enumerate(rounds):
         for filling, own in zip(fillings, lookup.by_reader(pieces), strict=True):

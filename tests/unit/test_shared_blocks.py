@@ -1,12 +1,14 @@
 """What the planner adds to the blocks that hosts want, to keep its tables small."""
 
 import numpy as np
+from hypothesis import given
+from hypothesis import strategies as st
 
 from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS
 from shardline.plan.boxes import Boxes, Ints
 from shardline.plan.index import Bucketing, Listings, key_of
 from shardline.plan.restore.overlaps import Overlaps
-from shardline.plan.restore.owners import DemandedRuns, Runs, share_out
+from shardline.plan.restore.owners import DemandedRuns, HostDemand, Runs, partitions_for, share_out
 from shardline.plan.restore.pieces import WantedBoxes
 
 
@@ -43,8 +45,32 @@ def test_a_column_asks_for_no_block_between_one_host_s_share_and_the_next() -> N
 def test_many_shared_borders_make_few_rows_are_read_once_and_span_no_hole() -> None:
     """Two hosts share one block in four. Nothing is stored in the last block of a section."""
     first = np.arange(0, 200_000, 4)
-    partitions, _ = share_out([wanting(first, 2), wanting(first + 1, 2)])
+    partitions = share_out([HostDemand(wanting(first, 2)), HostDemand(wanting(first + 1, 2))])
     shared = blocks_of(partitions)
     assert len(partitions) < 20_000
     assert shared >= set((first[first > 16_000] + 1).tolist())
     assert not any(block % SECTION_BLOCKS == SECTION_BLOCKS - 1 for block in shared)
+
+
+def between(edges):
+    start, stop = np.array(sorted(edges)[: len(edges) // 2 * 2], np.int64).reshape(-1, 2).T * BLOCK_BYTES
+    return DemandedRuns(start, stop, stop - start)
+
+
+some_runs = st.sets(st.integers(0, 1200), max_size=10).map(between)
+some_host = st.builds(HostDemand, some_runs, st.sets(st.integers(0, 2)).map(tuple))
+
+
+@given(st.lists(some_host, min_size=2, max_size=7), st.lists(some_runs, min_size=3, max_size=3))
+def test_an_owner_expects_just_the_hosts_that_read_from_it_however_their_parts_overlap(hosts, common):
+    partitions = share_out(hosts, common)
+    readers = np.zeros(len(partitions), np.int64)
+    for host in hosts:
+        parts = [host.own, *(common[each] for each in host.common)]
+        wanted = set().union(*map(blocks_of, parts))
+        read = {
+            partitions.number[row] for row in range(len(partitions)) if blocks_of(partitions[row : row + 1]) & wanted
+        }
+        assert read == {number for part in parts for number in partitions_for(partitions, part).number}
+        readers += np.isin(partitions.number, list(read))
+    assert readers.tolist() == partitions.readers.tolist()

@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from shardline.errors import NotFoundError, ShardlineError
-from shardline.format.manifest import ManifestHeader, read_tensor_pages
+from shardline.format.manifest import Root, read_tensor_pages
 from shardline.plan.boxes import PER_RANK, Boxes, Ints
 from shardline.plan.index import Bucketing
 from shardline.plan.layout import Layout
@@ -20,18 +20,18 @@ _PAGES_AT_ONCE = 16
 class Lookup:
     """A mistake in one reader's layout is recorded in `errors`, and does not stop the other readers."""
 
-    def __init__(self, header: ManifestHeader, readers: Sequence[Layout]) -> None:
-        self._header = header
+    def __init__(self, root: Root, readers: Sequence[Layout]) -> None:
+        self._root = root
         self._readers = readers
         self.errors: dict[int, ShardlineError] = {}
 
     def tensor_pages(self) -> list[int]:
-        return self._header.pages_of_names({tensor.name for reader in self._readers for tensor in reader.tensors})
+        return self._root.pages_of_names({tensor.name for reader in self._readers for tensor in reader.tensors})
 
     def keys(self, tensor_pages: Mapping[int, bytes]) -> Ints:
         saved = read_tensor_pages(tensor_pages)
         positions = {tensor.name: position for position, tensor in enumerate(saved.tensors)}
-        rows_by_reader, wanted, bucketings = [], [], []
+        rows_by_reader, wanted, bucketings, replicas = [], [], [], []
         for number, reader in enumerate(self._readers):
             found = [positions.get(tensor.name, -1) for tensor in reader.tensors]
             try:
@@ -40,21 +40,23 @@ class Lookup:
                 self.errors[number], rows = error, np.zeros(0, np.int64)
             boxes = reader.boxes[rows]
             position = np.array(found, np.int64)[boxes.tensor]
-            lo, hi = boxes.lo[:, : self._header.dimensions], boxes.hi[:, : self._header.dimensions]
+            lo, hi = boxes.lo[:, : self._root.dimensions], boxes.hi[:, : self._root.dimensions]
             rows_by_reader.append(rows)
-            wanted.append(Boxes(saved.numbers[position], lo, hi).widened(self._header.dimensions))
+            replicas.append(boxes.replicas)
+            wanted.append(Boxes(saved.numbers[position], lo, hi).widened(self._root.dimensions))
             bucketings.append(saved.bucketing[position])
         self._reader_of = np.repeat(np.arange(len(rows_by_reader)), [len(rows) for rows in rows_by_reader])
         self._row_of = np.concatenate(rows_by_reader)
         bucketing = Bucketing.concatenate(bucketings)
         self._merged_boxes = MergedBoxes(Boxes.concatenate(wanted), self._reader_of, bucketing.axis)
         self._wanted = WantedBoxes(self._merged_boxes.boxes, bucketing[self._merged_boxes.first_member])
+        self._replicas = np.concatenate(replicas)[self._merged_boxes.first_member]
         return np.unique(self._wanted.keys)
 
     def overlaps(self, chunk_pages: Sequence[bytes]) -> Overlaps:
         firsts = range(0, max(len(chunk_pages), 1), _PAGES_AT_ONCE)
-        tables = (self._header.read_chunk_pages(chunk_pages[first : first + _PAGES_AT_ONCE]) for first in firsts)
-        overlaps = Overlaps(self._wanted, self._merged_boxes.weights(), tables)
+        tables = (self._root.read_chunk_pages(chunk_pages[first : first + _PAGES_AT_ONCE]) for first in firsts)
+        overlaps = Overlaps(self._wanted, self._merged_boxes.weights(), tables, self._replicas)
         for box in np.flatnonzero(np.isin(self._merged_boxes.of_member, overlaps.unfilled_boxes)):
             reader, row = int(self._reader_of[box]), self._row_of[box]
             layout = self._readers[reader]

@@ -24,6 +24,8 @@ from shardline.plan.save import Chunks
 
 _TENSORS_PER_PAGE = 512
 _CHUNKS_PER_PAGE = 2048
+SEGMENT_PAGES, SECTIONS_PER_PAGE = 1 << 32, 1 << 14
+"""Pages from the first number on are not stored. The leader makes each from the segments of that many sections."""
 
 
 class SavedTensors(NamedTuple):
@@ -37,11 +39,13 @@ class SavedTensors(NamedTuple):
     bucketing: Bucketing
 
 
-class ManifestHeader(msgspec.Struct, array_like=True):
-    """What every reader needs of the root. It does not grow with the job."""
+class Root(msgspec.Struct, array_like=True, dict=True):
+    """The first name on each tensor page, and the range of keys on each chunk page. Every reader gets the same."""
 
     dimensions: Annotated[int, msgspec.Meta(ge=1, le=DIMENSIONS_MAX)]
     first_names: list[str]
+    first_keys: list[int]
+    last_keys: list[int]
 
     def pages_of_names(self, names: Iterable[str]) -> list[int]:
         return sorted({bisect_right(self.first_names, name) - 1 for name in names} - {-1})
@@ -52,19 +56,6 @@ class ManifestHeader(msgspec.Struct, array_like=True):
         tables = [unpack_table(Listings, page) for page in pages]
         require(all(table.dimensions == self.dimensions for table in tables), "a page does not fit its manifest")
         return Listings.concatenate([empty, *tables])
-
-
-class Root(ManifestHeader, dict=True):
-    """The header and the key range of each chunk page.
-
-    Only the leader searches the keys. They grow with the job, so sending them to every host would be a quadratic cost.
-    """
-
-    first_keys: list[int]
-    last_keys: list[int]
-
-    def header(self) -> ManifestHeader:
-        return ManifestHeader(self.dimensions, self.first_names)
 
     def pages_of_keys(self, keys: Ints) -> list[int]:
         require((keys[1:] > keys[:-1]).all(), "the keys are not in order")
@@ -99,6 +90,15 @@ class Manifest(msgspec.Struct, array_like=True, dict=True):
     def first_sections(self) -> Ints:
         """Where each segment begins among the save's sections, and then where the last one ends."""
         return np.cumsum([0, *(segment.sections for segment in self.segments)])
+
+    @cached_property
+    def segment_pages(self) -> dict[int, bytes]:
+        """Those that have been asked for."""
+        return {}
+
+    def segments_on(self, page: int) -> list[int]:
+        first = (page - SEGMENT_PAGES) * SECTIONS_PER_PAGE
+        return self.segments_with([(first, min(first + SECTIONS_PER_PAGE, int(self.first_sections[-1])))])
 
     def segments_with(self, sections: Sequence[tuple[int, int]]) -> list[int]:
         """The numbers of the segments that these ranges of sections are in, each once. The ranges must be in order."""

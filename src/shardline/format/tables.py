@@ -4,6 +4,7 @@ import math
 import zlib
 from collections.abc import Iterable, Iterator
 from dataclasses import fields
+from itertools import accumulate
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -68,8 +69,8 @@ def unpack_table(kind: type[T], data: bytes, most_bytes: int = TABLE_BYTES_MAX) 
     require(size <= most_bytes, f"a table of {packed.rows} rows is too large")
     require(len(plain := inflate(packed.deltas, size)) == size, "a table is cut short")
     deltas = np.frombuffer(plain, "<i8").reshape(sum(lines), packed.rows)
-    columns = np.split(np.cumsum(deltas, axis=1), np.cumsum(lines)[:-1])
-    return kind(*(part.T.copy() if width else part[0] for part, width in zip(columns, packed.widths, strict=True)))
+    sums, firsts = deltas.cumsum(axis=1), zip(accumulate(lines, initial=0), packed.widths, strict=False)
+    return kind(*(sums[first : first + width].T.copy() if width else sums[first] for first, width in firsts))
 
 
 def dump_columns(table: Table) -> list[tuple[int, bytes]]:

@@ -56,6 +56,7 @@ class UploadAssignment:
     """For each row, whether its agent hashes it: it declares no replicas, and yet it has a copy."""
     first_segment: int
     size: int
+    host: int
 
 
 @dataclass(frozen=True)
@@ -263,14 +264,15 @@ def segment_starts(share_size: int) -> range:
 
 
 def _assign_addresses(sizes: Ints, hashes: Mask, planned: PlannedRows) -> tuple[Ints, list[UploadAssignment]]:
-    addresses, assignments, section, segment = [], [], 0, 0
-    edges = pairwise(np.cumsum([0, *map(np.count_nonzero, planned.is_planned)]).tolist())
+    addresses, assignments, section, segment = [], list[UploadAssignment](), 0, 0
+    edges = pairwise(planned.edges)
     for is_planned, is_joined, (start, stop) in zip(planned.is_planned, planned.is_joined, edges, strict=True):
         # A joined box has no copies, so its host uploads all of it and hashes none of it.
         host_sizes, uploads, host_hashes = sizes[start:stop], is_joined.copy(), np.zeros_like(is_joined)
         uploads[is_planned], host_hashes[is_planned] = host_sizes > 0, hashes[start:stop]
         addresses.append(section * SECTION_BYTES + starts_of(host_sizes))
-        assignments.append(share := UploadAssignment(uploads, host_hashes, segment, int(host_sizes.sum())))
+        size = int(host_sizes.sum())
+        assignments.append(share := UploadAssignment(uploads, host_hashes, segment, size, len(assignments)))
         section += -(-share.size // SECTION_BYTES)
         segment += len(segment_starts(share.size))
     return np.concatenate(addresses), assignments

@@ -4,14 +4,17 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+import msgspec
+
 from shardline.errors import PinExpiredError, UnavailableError
-from shardline.format.manifest import ManifestHeader, read_tensor_pages
+from shardline.format.manifest import SECTIONS_PER_PAGE, SEGMENT_PAGES, Root, read_tensor_pages
+from shardline.format.parsing import parse
 from shardline.format.records import Checkpoint, SaveId
+from shardline.format.segments import Segment
 from shardline.plan.boxes import Ints, Tensor
 from shardline.protocol.coordinator_api import (
     Find,
     Found,
-    GetListings,
     GetManifestHeader,
     GetPages,
     ManifestHeaderReply,
@@ -22,8 +25,9 @@ from shardline.rpc.client import LeaderClient
 T = TypeVar("T")
 
 _LOOKS_MAX = 10
-KEYS_AT_ONCE = 1 << 18
-"""A host that restores by columns what was saved by rows wants every bucket, which may not fit in one request."""
+PAGES_AT_ONCE = 1024
+"""A host that restores by columns what was saved by rows wants every page, which may not fit in one reply."""
+_SEGMENT_PAGE = msgspec.msgpack.Decoder(dict[int, Segment])
 
 
 async def look_at(
@@ -37,20 +41,26 @@ async def look_at(
     raise UnavailableError(f"Run {run!r} retires its checkpoints faster than they can be looked at. Try again.")
 
 
-async def get_manifest_header(leader: LeaderClient, save: SaveId) -> ManifestHeader:
+async def get_manifest_header(leader: LeaderClient, save: SaveId) -> Root:
     return (await leader.call(GetManifestHeader(save), ManifestHeaderReply)).header
 
 
 async def get_pages(leader: LeaderClient, save: SaveId, numbers: list[int]) -> dict[int, bytes]:
-    return dict(zip(numbers, (await leader.call(GetPages(save, numbers), Pages)).pages, strict=True))
-
-
-async def get_listings(leader: LeaderClient, save: SaveId, keys: Ints) -> list[bytes]:
     pages = []
-    for first in range(0, len(keys), KEYS_AT_ONCE):
-        request = GetListings(save, keys[first : first + KEYS_AT_ONCE].astype("<i8").tobytes())
-        pages += (await leader.call(request, Pages)).pages
-    return list(dict.fromkeys(pages))  # one page can come in two replies
+    for first in range(0, len(numbers), PAGES_AT_ONCE):
+        pages += (await leader.call(GetPages(save, numbers[first : first + PAGES_AT_ONCE]), Pages)).pages
+    return dict(zip(numbers, pages, strict=True))
+
+
+async def get_listings(leader: LeaderClient, save: SaveId, root: Root, keys: Ints) -> list[bytes]:
+    return list((await get_pages(leader, save, root.pages_of_keys(keys))).values())
+
+
+async def get_segments(leader: LeaderClient, save: SaveId, sections: list[tuple[int, int]]) -> dict[int, Segment]:
+    """Return at least those that these ranges of sections are in, by their first sections."""
+    spans = (range(first // SECTIONS_PER_PAGE, -(-stop // SECTIONS_PER_PAGE)) for first, stop in sections)
+    pages = await get_pages(leader, save, sorted({SEGMENT_PAGES + number for span in spans for number in span}))
+    return {first: segment for page in pages.values() for first, segment in parse(_SEGMENT_PAGE, page).items()}
 
 
 async def list_tensors(leader: LeaderClient, save: SaveId) -> list[Tensor]:

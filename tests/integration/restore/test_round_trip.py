@@ -21,7 +21,7 @@ from shardline.bench.meters import peak_memory_bytes
 from shardline.format.records import SaveId
 from shardline.limits import JOB_REQUEST_BYTES_MAX, MIB
 from shardline.rpc.auth.tokens import job_token
-from shardline.rpc.manifests import KEYS_AT_ONCE, get_listings
+from shardline.rpc.manifests import get_listings, get_manifest_header
 
 
 @settings(max_examples=60)
@@ -160,12 +160,15 @@ def test_an_agent_holds_a_window_and_not_the_checkpoint(cluster: Cluster) -> Non
 
 
 def test_a_host_may_want_more_buckets_than_one_request_can_name(healthy: Cluster) -> None:
-    """As one that reads columns of 40 million chunks does. The two tensors are on one page, and in two requests."""
+    """As one that reads columns of 40 million chunks does."""
     with healthy.launch("many-buckets", 1) as job:
         job.save(1, lambda _: {"a": np.zeros(9), "b": np.zeros(9)})
-    keys = np.arange(JOB_REQUEST_BYTES_MAX // 8) + (1 << 32) + 1 - KEYS_AT_ONCE
-    token, save = job_token(healthy.token), SaveId("many-buckets", 1)
-    assert len(Admin(healthy.store, token, PATIENCE).converse(lambda leader: get_listings(leader, save, keys))) == 1
+    keys, save = np.arange(JOB_REQUEST_BYTES_MAX // 8) + (1 << 32) - 1000, SaveId("many-buckets", 1)
+
+    async def listings(leader):
+        return await get_listings(leader, save, await get_manifest_header(leader, save), keys)
+
+    assert len(Admin(healthy.store, job_token(healthy.token), PATIENCE).converse(listings)) == 1
 
 
 def test_ls_lists_what_is_committed(healthy: Cluster) -> None:

@@ -21,7 +21,8 @@ from shardline.plan.restore.fetches import NO_PARTITION, Fetch, plan_fetches, si
 from shardline.plan.restore.owners import STRIPS_FRACTION_MAX, DemandedRuns, demands_of, share_out
 from shardline.rpc.host_channel import agent_pid, agent_traffic
 
-WHOLE = tensor_of(1, (2048, 8192))  # 64 MiB
+WHOLE = tensor_of(1, (2048, 8192))  # 64 MiBfrom shardline.plan.restore.owners import HostDemand, partitions_for
+
 HOSTS = 8
 
 
@@ -43,11 +44,11 @@ edges = st.lists(st.integers(0, 700), unique=True, max_size=12).map(sorted)
 
 @given(st.lists(edges.map(lambda at: wants_of_blocks(*zip(at[::2], at[1::2], strict=False))), min_size=1, max_size=6))
 def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(hosts: list[DemandedRuns]) -> None:
-    partitions, rows_by_host = share_out(hosts)
+    partitions = share_out(list(map(HostDemand, hosts)))
     everything: set[int] = set()
     read_alone = 0
-    for demands, rows in zip(hosts, rows_by_host, strict=True):
-        wanted, mine = set().union(*map(blocks_of, demands.start, demands.stop)), partitions[rows]
+    for demands in hosts:
+        wanted, mine = set().union(*map(blocks_of, demands.start, demands.stop)), partitions_for(partitions, demands)
         fetched: list[int] = []
         for fetch in plan_fetches(demands, mine, np.random.default_rng(0)):
             assert not fetch.is_wide and len(blocks_in(fetch)) <= EXTENT_BLOCKS
@@ -69,7 +70,7 @@ def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(host
 def test_a_hot_tensor_is_served_by_all_hosts_alike() -> None:
     """All want the same hot blocks, and pairs of hosts share forty times as many cold ones."""
     hosts = [wants_of_blocks((0, 2048), (4096 + host // 2 * 2560, 6656 + host // 2 * 2560)) for host in range(64)]
-    partitions, _ = share_out(hosts)
+    partitions = share_out(list(map(HostDemand, hosts)))
     held, served = np.bincount(partitions.owner, partitions.stop - partitions.start, 64), np.zeros(64)
     for fetch in (fetch for demands in hosts for fetch in plan_fetches(demands, partitions, np.random.default_rng(0))):
         served[partitions.owner[fetch.partition]] += size_of(fetch.runs)
@@ -87,7 +88,7 @@ def test_strips_are_served_by_all_hosts_alike_when_some_are_wide(hot_density: fl
     demands = demands_of([demand], np.arange(16))
     assert len(demands) <= 2 * 16
 
-    partitions, _ = share_out([demands] * hosts)
+    partitions = share_out([HostDemand(demands)] * hosts)
 
     served = np.zeros(hosts)
     for fetch in plan_fetches(demands, partitions, np.random.default_rng(0)):
@@ -104,8 +105,8 @@ def test_a_strip_of_every_block_of_5_tb_takes_few_requests_and_little_memory_to_
     demands = DemandedRuns(*np.array([[0], [size], [size // hosts]]))
     tracemalloc.start()
     try:
-        partitions, rows = share_out([demands] * hosts)
-        fetches = plan_fetches(demands, partitions[rows[0]], np.random.default_rng(0))
+        partitions = share_out([HostDemand(demands)] * hosts)
+        fetches = plan_fetches(demands, partitions_for(partitions, demands), np.random.default_rng(0))
         assert tracemalloc.get_traced_memory()[1] < 100 * MIB
     finally:
         tracemalloc.stop()

@@ -20,7 +20,7 @@ from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, JOB_REQUEST_BYTES_MAX, M
 from shardline.plan.boxes import Ints
 from shardline.plan.layout import Layout
 from shardline.plan.restore.overlaps import Overlaps, PlannedFetch, Round
-from shardline.plan.restore.owners import ADDRESS_MAX, Candidates, DemandedRuns, Partitions, Runs
+from shardline.plan.restore.owners import ADDRESS_MAX, DemandedRuns, Partitions, Runs, partitions_for
 from shardline.plan.restore.pieces import Pieces
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.peer_api import GetBlocks
@@ -144,26 +144,23 @@ def test_every_item_comes_once_from_blocks_that_exist_and_every_message_fits(nam
     demands = [api.Demand(restore, [], host, f"host-{host}:1", runs[host % len(runs)], 0) for host in range(hosts)]
     assert max(len(msgspec.msgpack.encode(demand)) for demand in demands) <= JOB_REQUEST_BYTES_MAX
 
-    answers, read = answer(demands), 0
-    for host, demand in enumerate(demands):
-        assert len(msgspec.msgpack.encode(answers[host])) <= 2 * MIB
-        partitions, demanded = (
-            unpack_table(Partitions, answers[host].partitions),
-            unpack_table(DemandedRuns, runs[host % len(runs)]),
-        )
-        assert_are_stored(saved, partitions)
-        read += bytes_read_by(demand.address, answers[host], partitions, demanded)
+    (owners, sharers), read = answer(demands), 0
+    assert sharers == set(range(hosts)) and len(msgspec.msgpack.encode(owners)) <= 2 * MIB
+    assert_are_stored(saved, partitions := unpack_table(Partitions, owners.partitions))
+    for host in range(hosts):
+        demanded = unpack_table(DemandedRuns, runs[host % len(runs)])
+        read += bytes_read_by(host, partitions_for(partitions, demanded, host), demanded)
     assert read <= 1.03 * size
 
     for host, found in checked.items():
         reader = (host + 3) % RANKS_PER_HOST
-        check_host(saved, found, demands[host], answers[host], reader, layouts_of(host)[reader])
+        check_host(saved, found, demands[host], owners, reader, layouts_of(host)[reader])
 
 
-def bytes_read_by(address: str, owners: api.Owners, partitions: Partitions, demanded: Runs) -> int:
+def bytes_read_by(host: int, partitions: Partitions, demanded: Runs) -> int:
     """A host reads from storage the partitions that it owns, and what it wants outside of all partitions."""
     lengths = partitions.stop - partitions.start
-    is_own = np.array(owners.addresses)[unpack_table(Candidates, owners.candidates).hosts[:, 0]] == address
+    is_own = partitions.owner == host
     edges, before = np.column_stack([partitions.start, partitions.stop]), np.cumsum(lengths)
     shared_before = partial(np.interp, xp=edges.ravel(), fp=np.column_stack([before - lengths, before]).ravel())
     alone = demanded.stop - demanded.start - (shared_before(demanded.stop) - shared_before(demanded.start))

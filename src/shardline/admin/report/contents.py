@@ -45,7 +45,7 @@ async def list_entries(leader: LeaderClient, save: SaveId, is_wanted: Callable[[
     smallest = np.full_like(largest, np.iinfo(np.int64).max)
     for start in range(0, len(keys), _BUCKETS_AT_ONCE):
         some = keys[start : start + _BUCKETS_AT_ONCE]
-        listed = header.read_chunk_pages(await get_listings(leader, save, some))
+        listed = header.read_chunk_pages(await get_listings(leader, save, header, some))
         listed = listed[np.isin(listed.key, some)]
         # A chunk is listed in every bucket that it touches, and counts in the first.
         cut = bucketing[listed.tensor]

@@ -16,6 +16,7 @@ from shardline.agent.restore.peer_server import parts_of
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.format.lookup import Lookup
 from shardline.format.records import SaveId
+from shardline.format.segments import Segment
 from shardline.format.strips import Cutter
 from shardline.format.tables import pack_table, unpack_layout, unpack_table
 from shardline.limits import EXTENT_BYTES
@@ -25,27 +26,31 @@ from shardline.plan.restore.fetches import (
     NO_PARTITION,
     BlockRun,
     Fetch,
+    RunSet,
     by_section,
     plan_fetches,
     sections_of,
     size_of,
 )
 from shardline.plan.restore.overlaps import Overlaps, PlannedFetch
-from shardline.plan.restore.owners import DUE_MAX, Candidates, DemandedRuns, Partitions, no_partitions
+from shardline.plan.restore.owners import DUE_MAX, Partitions, candidates_of, no_partitions, partitions_for
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments
-from shardline.rpc.manifests import get_listings, get_manifest_header, get_pages
+from shardline.rpc.manifests import get_listings, get_manifest_header, get_pages, get_segments
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, cancel_all, in_thread, maybe_in_thread
 
 _HOLD_SECONDS = 0.5
 _RELOCATE_SECONDS = 0.25
+LOCATED_SECTIONS_MAX = 256
+"""A host that wants more asks only where those are that it will not get from an owner."""
 
 
 async def look_up(context: AgentContext, save: SaveId, layouts: list[bytes]) -> tuple[Lookup, Overlaps]:
-    lookup = Lookup(await get_manifest_header(context.leader, save), [unpack_layout(layout) for layout in layouts])
+    root = await get_manifest_header(context.leader, save)
+    lookup = Lookup(root, [unpack_layout(layout) for layout in layouts])
     keys = await in_thread(lookup.keys, await get_pages(context.leader, save, lookup.tensor_pages()))
-    return lookup, await in_thread(lookup.overlaps, await get_listings(context.leader, save, keys))
+    return lookup, await in_thread(lookup.overlaps, await get_listings(context.leader, save, root, keys))
 
 
 @contextlib.asynccontextmanager
@@ -76,10 +81,10 @@ def _hold_seconds(restore: api.RestoreId) -> float:
 class BlockFetcher:
     """One restore's supply of blocks on this host. `fetch` has the order in which their sources are tried."""
 
-    def __init__(self, context: AgentContext, save: SaveId, demands: DemandedRuns, timeout: float) -> None:
+    def __init__(self, context: AgentContext, save: SaveId, overlaps: Overlaps, timeout: float) -> None:
         self._context = context
         self._save = save
-        self._demands = demands
+        self._demands, self._parts = overlaps.demands, overlaps.parts
         self._peers = PeerClient(context, timeout)
         # An owner must give up on a slow reader well before the other readers give up on the owner.
         self._patience = min(KEEP_SECONDS, timeout / 8)
@@ -93,6 +98,9 @@ class BlockFetcher:
         """The partitions that this host wants, in order of `due_until`. The first still has bytes to be fetched."""
         self._has_advanced = Notifier()
         self._sections: list[tuple[int, int]] = []
+        """Those that the leader is asked to locate. The others are known only as `_unlocated` segments."""
+        self._all_sections = self._sections
+        self._unlocated: dict[int, Segment] = {}
         self._segments = Segments([], [])
         self._has_warm_caches = False
         self._located_at, self._locating = 0.0, asyncio.Lock()
@@ -103,12 +111,16 @@ class BlockFetcher:
         self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None], is_shared: bool = True
     ) -> list[Fetch]:
         hold = _hold_seconds(restore)
-        demand = api.Demand(restore, ranks, self.nonce, self._context.peer_address, pack_table(self._demands), hold)
+        own, *common = map(pack_table, self._parts)
+        demand = api.Demand(restore, ranks, self.nonce, self._context.peer_address, own, hold, common)
         while is_shared and not self._owners.is_ready:
-            self._owners = await self._context.leader.call(demand, api.Owners, held_seconds=hold)
+            owners = await self._context.leader.call(demand, api.Owners, held_seconds=hold)
+            if owners.batch:
+                whole = await self._context.leader.call(api.GetOwners(restore, owners.batch), api.Owners)
+                owners = replace(whole, is_resumed=owners.is_resumed)
+            self._owners = owners
             on_waiting()
-        partitions = unpack_table(Partitions, self._owners.partitions) if self._owners.partitions else no_partitions()
-        self._learn(restore, partitions)
+        partitions = self._learn(restore)
         fetches = plan_fetches(self._demands, partitions, np.random.default_rng(clock.new_id()), restore.world_size)
         self._wanted_of.clear()
         for fetch in fetches:
@@ -117,22 +129,28 @@ class BlockFetcher:
         self._unfinished = deque(
             sorted(self._left_of.keys() - {NO_PARTITION}, key=lambda row: self._partitions[row].due_until)
         )
-        needed = [fetch.runs for fetch in fetches] + [partition.runs for partition in self._own_partitions()]
-        self._sections = sections_of(run for runs in needed for run in runs)
+        owned = [run for partition in self._own_partitions() for run in partition.runs]
+        direct = [run for fetch in fetches if not self._is_for_many(fetch) for run in fetch.runs]
+        self._sections = self._all_sections = sections_of([*owned, *(run for fetch in fetches for run in fetch.runs)])
+        if sum(stop - first for first, stop in self._sections) > LOCATED_SECTIONS_MAX and any(
+            map(self._is_for_many, fetches)
+        ):
+            self._sections = sections_of(owned + direct)
+            self._unlocated = await get_segments(self._context.leader, self._save, self._all_sections)
         await self._locate()
         return fetches
 
     @contextlib.asynccontextmanager
     async def sharing(self, restore: api.RestoreId, ranks: Callable[[], list[int]]) -> AsyncIterator[None]:
         """During the `with` block, read this host's partitions ahead, and report its progress to the leader."""
-        jobs = [self._read_ahead(), self._report_progress(restore, ranks)] if self._partitions else []
+        jobs = [self._read_ahead(), self._report_progress(restore, ranks)] if self._owners.partitions else []
         tasks = [asyncio.create_task(job) for job in jobs]
         try:
             yield
         finally:
             await cancel_all(tasks)
             await self._peers.close()
-            if self._partitions:
+            if self._owners.partitions:
                 self._context.send_to_leader(api.Progress(restore, ranks(), DUE_MAX), api.Watermark)
 
     def finish(self, fetch: Fetch) -> None:
@@ -167,12 +185,14 @@ class BlockFetcher:
             request = self._request_for(fetch)
             for host in hosts:
                 if host == self._context.peer_address:
-                    if await self._read_here(request, planned, out):
+                    await self._locate_the_rest(fetch)
+                    if await self._read_here(self._request_for(fetch), planned, out):
                         return size
                     break  # this host's server has tried storage, perhaps with placements that are out of date
                 if await self._peers.fetch(host, request, planned, out):
                     return size
         # 3. Storage.
+        await self._locate_the_rest(fetch)
         await self._fetch_from_storage(planned, out)
         return size
 
@@ -220,7 +240,7 @@ class BlockFetcher:
         def position() -> int:
             return max(self._partitions[self._unfinished[0]].due_until - 1, 0) if self._unfinished else DUE_MAX
 
-        progress, hold = api.Progress(restore, [], position()), _hold_seconds(restore)
+        progress, hold = api.Progress(restore, [], position() if self._unfinished else 0), _hold_seconds(restore)
         while True:
             await asyncio.sleep(hold / 8)
             await self._has_advanced.until(lambda: position() != progress.position, 2 * hold)
@@ -228,15 +248,22 @@ class BlockFetcher:
             with contextlib.suppress(ShardlineError):
                 self._context.peer_server.release(restore, await self._context.leader.call(progress, api.Watermark))
 
-    def _learn(self, restore: api.RestoreId, partitions: Partitions) -> None:
+    def _learn(self, restore: api.RestoreId) -> Partitions:
+        """Return the partitions that this host reads from or owns."""
+        if not self._owners.partitions:
+            return no_partitions()
+        addresses, own = self._owners.addresses, self._context.peer_address
+        partitions = unpack_table(Partitions, self._owners.partitions)
+        partitions = partitions_for(partitions, self._demands, addresses.index(own) if own in addresses else -1)
         runs = list(zip(partitions.start.tolist(), partitions.stop.tolist(), strict=True))
-        candidates = unpack_table(Candidates, self._owners.candidates).hosts.tolist() if runs else []
+        candidates = candidates_of(partitions, len(addresses)).tolist()
         readers, due, until = partitions.readers.tolist(), partitions.due_from.tolist(), partitions.due_until.tolist()
         for first, stop in pairwise([*np.flatnonzero(run_starts(partitions.number)).tolist(), len(partitions)]):
             self._partitions[first] = Partition(
                 tuple(runs[first:stop]), readers[first], due[first], 0, until[first], restore
             )
-            self._owners_of[first] = [self._owners.addresses[host] for host in candidates[first]]
+            self._owners_of[first] = [addresses[host] for host in candidates[first]]
+        return partitions
 
     def _own_partitions(self) -> list[Partition]:
         return [
@@ -289,9 +316,17 @@ class BlockFetcher:
                 raise UnavailableError(str(self._locate_error)) from None
             raise
 
-    async def _locate(self) -> None:
+    async def _locate_the_rest(self, fetch: Fetch) -> None:
+        """Call this before reading what its owner would have."""
+        if self._unlocated and not RunSet(self._sections).covers(sections_of(fetch.runs)):
+            async with self._locating:
+                if self._unlocated:
+                    await self._locate(everything=True)
+
+    async def _locate(self, everything: bool = False) -> None:
+        sections = self._all_sections if everything else self._sections
         try:
-            located = await self._context.leader.call(api.Locate(self._save, self._sections), api.Placements)
+            located = await self._context.leader.call(api.Locate(self._save, sections), api.Placements)
         except UnavailableError as error:
             self._locate_error = error
             raise
@@ -299,5 +334,8 @@ class BlockFetcher:
             self._located_at = clock.now()
         self._locate_error = None
         self._context.peer_server.note_located(self._save, located)
-        self._segments = Segments(located.placements, located.first_sections)
+        self._sections, self._unlocated = sections, {} if everything else self._unlocated
+        known = {first: api.Placement(each, [], is_complete=False) for first, each in self._unlocated.items()}
+        known.update(zip(located.first_sections, located.placements, strict=True))
+        self._segments = Segments([known[first] for first in sorted(known)], sorted(known))
         self._has_warm_caches = any(placement.in_memory_at for placement in located.placements)

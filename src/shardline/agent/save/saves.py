@@ -69,6 +69,8 @@ class HostSaves:
         self._members = members
         self._report_status = report_status
         self._view: LaunchView | None = None
+        self._tallied: tuple[bytes, int] | None = None
+        """What the view said, if the last status had a tally."""
         self._partners: list[str] = []
         standing = Standing(
             lambda: not self.is_draining and all(each.left for each in members()),
@@ -187,12 +189,16 @@ class HostSaves:
         """Most snapshots are never uploaded, so their timelines are left out until then."""
         self.keeper.keep(self.parts())
         self._described += [part.attempt for part in self.parts() if part.attempt not in self._described]
-        return [
+        described = [
             part.describe(
                 self._host_trace(part) if part.upload or not part.attempt.is_snapshot else None, self.is_draining
             )
             for part in self.parts()
         ]
+        tallied = self._view.tallied if self._view else (b"", 0)
+        short = [self._uploader.tallied(each, tallied[0]) for each in described]
+        self._tallied = tallied if short != described else None
+        return short
 
     def conclude_saves(self, view: LaunchView) -> None:
         """Call this before sending the news of a snapshot's commit, so that the workers hear of commits in order."""
@@ -200,6 +206,9 @@ class HostSaves:
 
     def follow(self, view: LaunchView, partners: list[str]) -> None:
         self._view, self._partners = view, partners
+        if self._tallied not in (None, view.tallied):
+            self._tallied = None
+            self._report_status(True)
         for found in self.keeper.take_found(view.roster):
             self._adopt(found)
         # Return old arenas before announcing outcomes, so that a rank which waits for an outcome then has a free arena.

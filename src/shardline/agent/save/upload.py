@@ -6,6 +6,7 @@ from functools import partial
 from typing import NamedTuple, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from shardline.agent.context import AgentContext
 from shardline.agent.save.sealed import InMemory, SealedPart, require_not_overwritten
@@ -19,8 +20,10 @@ from shardline.plan.save import segment_starts
 from shardline.protocol.coordinator_api import (
     Fingerprints,
     GetUploadAssignment,
+    HostSave,
     LaunchId,
     NodeSet,
+    Tally,
     UploadAssignmentReply,
     UploadGrant,
     UploadResult,
@@ -87,6 +90,22 @@ class Uploader:
         samples, deviations = seal.fingerprints
         warm_address = self._keep_warm(save, sealed, written)
         return UploadResult(upload, [each.segment for each in written], samples, warm_address, deviations)
+
+    def tallied(self, told: HostSave, plan_digest: bytes) -> HostSave:
+        """Put tallies for this plan in the place of the fingerprints, as far as that can be done."""
+        assignment = self._assignments.get((plan_digest, told.layout_digest or b""))
+        if not (assignment and (weights := assignment.weights)):
+            return told
+
+        def tally_of(found: Fingerprints | Tally | None) -> Tally | None:
+            number = weights.tally(found[0]) if isinstance(found, tuple) and not found[1] else None
+            return None if number is None else Tally(plan_digest, number)
+
+        if tally := tally_of(told.fingerprints):
+            told = replace(told, fingerprints=tally)
+        if told.report and told.report.upload.plan_digest == plan_digest and (tally := tally_of(told.report.found)):
+            told = replace(told, report=replace(told.report, samples=b"", tally=tally))
+        return told
 
     async def _behind_restores(self, write: Callable[[], Coroutine[None, None, T]], stats: NodeStats) -> T:
         """A rescue pauses between sections. One that has stored nothing yet loses less by beginning anew."""

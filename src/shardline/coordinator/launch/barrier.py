@@ -18,6 +18,7 @@ from shardline.protocol.coordinator_api import (
     HostSave,
     PartFailure,
     SlowHost,
+    Tally,
     UploadGrant,
     UploadResult,
     Withdrawal,
@@ -43,7 +44,7 @@ class Part:
     holders: set[PartHolder] = field(default_factory=set)
     reports: dict[PartHolder, UploadResult] = field(default_factory=dict)
     """Each holder's last. A partner keeps repeating that of an earlier upload, which must not hide the owner's."""
-    fingerprints: Fingerprints | None = None
+    fingerprints: Fingerprints | Tally | None = None
     sealed_for: dict[PartHolder, bytes] = field(default_factory=dict)
     seals: dict[PartHolder, int] = field(default_factory=dict)
     failed_partners: dict[int, list[str]] = field(default_factory=dict)
@@ -164,6 +165,11 @@ class SaveBarrier:
         if self.unreported(upload):
             return None
         return [report for digest in self.layout_digests() if (report := self.parts[digest].report_of(upload))]
+
+    def forget_tallied_reports(self) -> None:
+        """Their parts count as not uploaded until their holders have sent the fingerprints."""
+        for part in self.parts.values():
+            part.reports = {holder: report for holder, report in part.reports.items() if not report.tally}
 
     def able_holders(self, part: Part, upload: UploadGrant | None = None) -> list[PartHolder]:
         """The holders whose copy is sound, and who have not already failed at this upload."""

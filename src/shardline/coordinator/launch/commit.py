@@ -1,17 +1,16 @@
 """Commits a save once its hosts have uploaded it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
-from shardline.coordinator import branches
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave, StateOnLeader
-from shardline.errors import DataLossError, NotSavedError
+from shardline.errors import DataLossError, InternalError, NotSavedError
 from shardline.format.manifest import Manifest, head_size
 from shardline.format.records import Checkpoint, Launch, Run, SaveId
 from shardline.format.timeline import pack_timeline
 from shardline.limits import SECTION_BYTES
-from shardline.protocol.coordinator_api import Fingerprints, UploadResult
+from shardline.protocol.coordinator_api import Fingerprints, Tally, UploadResult
 from shardline.runtime import clock
 from shardline.runtime.tasks import maybe_in_thread
 
@@ -26,9 +25,7 @@ async def commit(
     assert save.plan and save.upload
     plan, stored_as = save.plan, SaveId(run, save.upload.serial)
     _require_assigned(plan, reports)
-    found = [(report.samples, report.deviations) for report in reports]
-    warnings = await compare_copies(plan, found, save.barrier.has_latecomers)
-    await branches.release_ended(context.records, run)
+    warnings = await compare_copies(plan, [each.found for each in reports], save.barrier.has_latecomers)
 
     # The hosts' data is durable, so the manifest may now point to it.
     segments = [segment for report in reports for segment in report.segments]
@@ -54,12 +51,18 @@ async def commit(
     save.move(StateOnLeader.COMMITTED)
 
 
-async def compare_copies(plan: CachedPlan, found: list[Fingerprints], has_latecomers: bool) -> tuple[str, ...]:
+async def compare_copies(
+    plan: CachedPlan, found: Sequence[Fingerprints | Tally], has_latecomers: bool
+) -> tuple[str, ...]:
     """Raise unless the ranks' copies agree, and return the warnings.
 
     A snapshot must pass this before it is whole, so that none is held which its commit would refuse.
     """
-    samples, deviations = zip(*found, strict=True)
+    if len(fingerprints := [each for each in found if not isinstance(each, Tally)]) < len(found):
+        if not plan.tallies_cancel(found):
+            raise InternalError("The leader was about to pass over tallies that do not cancel.")
+        return ()
+    samples, deviations = zip(*fingerprints, strict=True)
     warnings = tuple(await maybe_in_thread(sum(map(len, samples)), plan.copy_check.compare, samples, deviations))
     if warnings and has_latecomers:
         # A rank that missed the previous attempt may be making it only now, and so have staged older state.

@@ -7,20 +7,23 @@ import asyncio
 import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cache
 
 import msgspec
 import numpy as np
 
 from shardline.errors import InvalidInputError
+from shardline.format.parsing import require
 from shardline.format.tables import pack_table, unpack_table
 from shardline.limits import MIB
 from shardline.plan.restore import owners
-from shardline.plan.restore.owners import DUE_MAX, Candidates, DemandedRuns, share_out
+from shardline.plan.restore.owners import DUE_MAX, DemandedRuns, HostDemand, share_out
 from shardline.protocol.coordinator_api import Demand, Owners, Progress, Watermark
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, in_thread, wait_for_event
 
-_OWNERS_PER_PARTITION = 3
+ANSWERED_HOSTS_MAX = 64
+"""More hosts than this fetch their answer with `GetOwners`, which a group of them sends only once."""
 _DEMANDS_BYTES_MAX = 64 * MIB
 _ANSWERS_SECONDS = 30.0
 _LINGERS_MAX = 6
@@ -43,39 +46,28 @@ def linger_seconds(world_size: int, checkpoint_size: int) -> float:
     return max(min(2 + world_size / 512, 0.5 + checkpoint_size / (8 * MIB)), for_its_size)
 
 
-def answer(demands: Sequence[Demand]) -> dict[int, Owners]:
-    """Return each host's answer by nonce.
+def answer(demands: Sequence[Demand]) -> tuple[Owners, set[int]]:
+    """Return the one answer for all hosts that share, and their nonces. A malformed demand is left out."""
+    common, sharers, hosts = list[DemandedRuns](), list[Demand](), list[HostDemand]()
 
-    A host that does not share, or sends a malformed demand, gets no partitions.
-    """
-    sharers, tables = [], []
+    @cache
+    def position_of(runs: bytes) -> int:
+        common.append(_unpack_runs(runs))
+        return len(common) - 1
+
     for demand in demands:
         with contextlib.suppress(InvalidInputError):
-            if (
-                demand.address
-                and demand.runs
-                and (table := unpack_table(DemandedRuns, demand.runs, _DEMANDS_BYTES_MAX)).are_sound()
-            ):
+            if demand.address and demand.runs:
+                hosts.append(HostDemand(_unpack_runs(demand.runs), tuple(map(position_of, demand.common))))
                 sharers.append(demand)
-                tables.append(table)
-    answers = {demand.nonce: Owners(is_ready=True) for demand in demands}
-    if len(sharers) < 2:
-        return answers
-    partitions, rows_by_host = share_out(tables)
-    # Each partition has its own fallbacks, so the partitions of a lost owner go to different hosts.
-    step = 1 + partitions.number * 0x9E3779B1 % (len(sharers) - 1)
-    others = (step[:, None] - 1 + np.arange(min(_OWNERS_PER_PARTITION, len(sharers)) - 1)) % (len(sharers) - 1) + 1
-    owners = np.column_stack([partitions.owner, (partitions.owner[:, None] + others) % len(sharers)])
-    for host, (demand, read) in enumerate(zip(sharers, rows_by_host, strict=True)):
-        is_told = partitions.owner == host
-        is_told[read] = True
-        if is_told.any():
-            theirs = owners[is_told]
-            is_named = np.bincount(theirs.ravel(), minlength=len(sharers)) > 0
-            addresses = [sharers[other].address for other in np.flatnonzero(is_named).tolist()]
-            candidates = Candidates((np.cumsum(is_named) - 1)[theirs])
-            answers[demand.nonce] = Owners(True, pack_table(partitions[is_told]), pack_table(candidates), addresses)
-    return answers
+    if len(sharers) < 2 or not len(partitions := share_out(hosts, common)):
+        return Owners(is_ready=True), set()
+    return Owners(True, pack_table(partitions), [each.address for each in sharers]), {each.nonce for each in sharers}
+
+
+def _unpack_runs(runs: bytes) -> DemandedRuns:
+    require((table := unpack_table(DemandedRuns, runs, _DEMANDS_BYTES_MAX)).are_sound(), "the runs are not in order")
+    return table
 
 
 @dataclass
@@ -99,10 +91,12 @@ class OwnerAssignment:
         self._is_complete = Notifier()
         self._assigned: dict[int, Owners] = {}
         """The answer that each rank was given, in case it asks again because its agent was restarted."""
+        self._large_answers: dict[int, Owners] = {}
         self._positions = np.zeros(world_size, np.int64)
         # A new leader knows no positions. It must not release any partition before the hosts have had time to report.
         self._heard_at = np.full(world_size, clock.now())
-        self._watermark = 0
+        self._watermark = self._slowest = 0
+        """The watermark cannot rise while this rank stays at it, so most reports need no look at the others."""
         self._has_risen = Notifier()
 
     async def ask(self, demand: Demand) -> Owners:
@@ -124,6 +118,9 @@ class OwnerAssignment:
         await wait_for_event(batch.is_answered, min(demand.hold_seconds, _ANSWERS_SECONDS))
         return batch.answers.get(demand.nonce) or Owners(is_ready=batch.is_answered.is_set())
 
+    def whole_answer(self, batch: int) -> Owners:
+        return self._large_answers.get(batch) or Owners(is_ready=False)
+
     async def hear(self, progress: Progress) -> Watermark:
         self._note(progress.ranks, progress.position)
         if progress.hold_seconds > 0:
@@ -134,8 +131,16 @@ class OwnerAssignment:
     def _note(self, ranks: list[int], position: int) -> None:
         now, ranks = clock.now(), [rank for rank in ranks if rank < self._world_size]
         self._positions[ranks], self._heard_at[ranks] = min(position, DUE_MAX), now
-        before, is_awaited = self._watermark, now - self._heard_at < SILENT_SECONDS_MAX
-        self._watermark = int(self._positions.min(where=is_awaited, initial=DUE_MAX))
+        slowest = self._slowest
+        is_still_behind = (
+            self._positions[slowest] == self._watermark and now - self._heard_at[slowest] < SILENT_SECONDS_MAX
+        )
+        if is_still_behind and (position >= self._watermark or not ranks):
+            return
+        awaited = np.where(now - self._heard_at < SILENT_SECONDS_MAX, self._positions, DUE_MAX)
+        before, self._watermark = self._watermark, int(awaited.min())
+        behind = np.flatnonzero(awaited == self._watermark)
+        self._slowest = int(behind[len(behind) // 2])  # hosts tend to report in order, so the first would move next
         if self._watermark > before:
             self._has_risen.fire()
 
@@ -155,11 +160,17 @@ class OwnerAssignment:
             await self._is_complete.until(lambda: len(self._ranks) >= self._world_size, left)
         self._forming = None
         try:
-            batch.answers = await in_thread(answer, list(batch.demands.values()))
+            shared, sharers = await in_thread(answer, list(batch.demands.values()))
+            if len(sharers) > ANSWERED_HOSTS_MAX:
+                self._large_answers[number := 1 + clock.new_id() // 2] = shared
+                shared = Owners(is_ready=True, batch=number)
+            ranks: dict[int, list[int]] = {0: [], DUE_MAX: []}
             for nonce, demand in batch.demands.items():
-                owners = batch.answers[nonce]
+                batch.answers[nonce] = owners = shared if nonce in sharers else Owners(is_ready=True)
                 self._assigned.update((rank, owners) for rank in demand.ranks if rank < self._world_size)
-                self._note(demand.ranks, 0 if owners.partitions else DUE_MAX)
+                ranks[0 if nonce in sharers else DUE_MAX] += demand.ranks
+            for position, some in ranks.items():
+                self._note(some, position)
         finally:
             batch.is_answered.set()
         await asyncio.sleep(_ANSWERS_SECONDS)

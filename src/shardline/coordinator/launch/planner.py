@@ -1,7 +1,7 @@
 """Keeps the layouts that a launch's hosts have sent, and the plan that was last made from them."""
 
 import operator
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave
@@ -10,11 +10,16 @@ from shardline.format.manifest import build_index
 from shardline.format.tables import unpack_host_layouts
 from shardline.limits import MIB
 from shardline.plan.save import plan_save
+from shardline.protocol.coordinator_api import Fingerprints, Tally
 from shardline.runtime.apart import call_apart
 from shardline.runtime.tasks import in_thread
 
 _APART_BYTES = 2 * MIB
 """Layouts of this size take about half a second to plan, and starting a process takes a quarter."""
+UNTALLIED_BYTES_MAX = MIB
+"""Fewer fingerprints than this cost the leader next to nothing, so hosts always send them."""
+_TALLIED_HERE_MAX = 512
+"""The leader tallies the fingerprints of this many hosts itself, which takes 50 ms."""
 
 
 class Planner:
@@ -22,6 +27,28 @@ class Planner:
         self.layouts: dict[bytes, bytes] = {}
         """By their digests."""
         self._last: CachedPlan | None = None
+        self._plans_made = 0
+        self._has_doubted = False
+
+    @property
+    def tallied(self) -> tuple[bytes, int]:
+        """See `LaunchView.tallied`."""
+        if self._last and self._last.copy_check.sample_bytes > UNTALLIED_BYTES_MAX and not self._has_doubted:
+            return self._last.digest, self._plans_made
+        return b"", 0
+
+    def can_compare(self, plan: CachedPlan, found: Sequence[Fingerprints | Tally]) -> bool:
+        """Whether the hosts have said enough of their copies. If not, `tallied` has changed, and they will say more.
+
+        Tallies that do not cancel tell nothing of the cause. A job whose copies have differed once is likely to do so
+        again, so from then on this leader has it send all its fingerprints.
+        """
+        plans = {each.plan_digest for each in found if isinstance(each, Tally)}
+        is_cheap = sum(not isinstance(each, Tally) for each in found) <= _TALLIED_HERE_MAX
+        if not plans or (plans == {plan.digest} and is_cheap and plan.tallies_cancel(found)):
+            return True
+        self._has_doubted |= self.tallied[0] in plans
+        return False
 
     async def plan(self, save: LeaderSave, live: Iterable[LeaderSave]) -> CachedPlan | None:
         """Give the save its plan. Return None while it lacks some rank, or some host has yet to send its layout.
@@ -40,6 +67,7 @@ class Planner:
                 layouts = {each: self.layouts[each] for each in digests}
                 is_large = sum(map(len, layouts.values())) > _APART_BYTES
                 self._last = await in_thread(call_apart if is_large else operator.call, make_plan, digest, layouts)
+                self._plans_made += 1
             save.plan = self._last
         return save.plan
 

@@ -8,8 +8,10 @@ Its outcome, "held" or "staged", is separate from its state, so that a slow mirr
 
 import asyncio
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from itertools import starmap
 from typing import NamedTuple
 
 from shardline.coordinator.launch import patience
@@ -24,7 +26,8 @@ from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.copies import CopyCheck
 from shardline.plan.ranks import name_ranks
 from shardline.plan.save import UploadAssignment
-from shardline.protocol.coordinator_api import SlowHost, SnapshotOutcome, UploadGrant
+from shardline.plan.tallies import cancel_out
+from shardline.protocol.coordinator_api import Fingerprints, SlowHost, SnapshotOutcome, Tally, UploadGrant
 from shardline.protocol.messages import as_shardline_error
 from shardline.states import transition
 
@@ -70,6 +73,17 @@ class CachedPlan(NamedTuple):
     @property
     def size(self) -> int:
         return sum(each.size for each in self.assignments.values())
+
+    def tallies_cancel(self, found: Sequence[Fingerprints | Tally]) -> bool:
+        """Whether this shows that all copies agree, though some hosts have sent only their tallies."""
+
+        def tally_of(host: int, told: Fingerprints | Tally) -> int | None:
+            if isinstance(told, Tally):
+                return told.number if told.plan_digest == self.digest else None
+            samples, deviations = told
+            return None if deviations else self.copy_check.weights(host).tally(samples)
+
+        return cancel_out(list(starmap(tally_of, enumerate(found))))
 
 
 @dataclass(eq=False)

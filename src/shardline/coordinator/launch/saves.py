@@ -44,7 +44,7 @@ class Saves:
         self.wake = wake
         self.mirroring = Mirroring(membership)
         self.schedule = schedule = snapshots.Schedule(membership, clock.now())
-        self._planner = planner = Planner()
+        self.planner = planner = Planner()
         self.ledger = ledger = Ledger(launch, membership, context)
         self.missing = Missing(ledger, membership, wake)
         self.search = Search(ledger, membership, context.background)
@@ -170,7 +170,7 @@ class Saves:
         elif save.state is StateOnLeader.UPLOADING:
             return await self.uploads.follow(save)
         elif save.state is StateOnLeader.STAGED and save.barrier.is_complete and not save.outcome:
-            await self._planner.plan(
+            await self.planner.plan(
                 save, self.ledger.live.values()
             )  # under a new leader, hosts may have yet to seal it
         return None
@@ -179,12 +179,14 @@ class Saves:
         barrier, now = save.barrier, clock.now()
         if outcome := save.refusal or barrier.failure:
             return outcome
-        if not (plan := await self._planner.plan(save, self.ledger.live.values())):
+        if not (plan := await self.planner.plan(save, self.ledger.live.values())):
             return self.intake.why_never_whole(save, now)
         if save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
             if plan.digest != barrier.plan_digest() or barrier.failure:  # a host has spoken during the planning
                 return None
             found = [barrier.parts[digest].fingerprints or (b"", {}) for digest in plan.assignments]
+            if not self.planner.can_compare(plan, found):
+                return self.intake.why_never_whole(save, now)
             await compare_copies(plan, found, barrier.has_latecomers)
         # This fences older launches, and tells later leaders to wait for the hosts. It is needed only once.
         if save.is_snapshot and not self.ledger.record.takes_snapshots:

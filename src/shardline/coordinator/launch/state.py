@@ -342,5 +342,6 @@ class LaunchState:
             roster=launch.roster,
             hindrance=self._records.fence.hindrance() or self._restores.hindrance,
             adopted=launch.adopted,
+            tallied=self.saves.planner.tallied,
             archive=self.archiving.look(clock.now()),
         )

@@ -68,6 +68,7 @@ class Uploads:
             np.packbits(assignment.uploads).tobytes(),
             np.packbits(assignment.hashes).tobytes(),
             assignment.first_segment,
+            plan.copy_check.weights(assignment.host) if self._planner.tallied[0] == plan.digest else None,
         )
 
     async def open(self, save: LeaderSave) -> SaveOutcome | None:
@@ -98,8 +99,11 @@ class Uploads:
             save.move(StateOnLeader.STAGED)
             return await self.open(save)
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
-            self._begin_commit(save, reports)
-            return None
+            assert save.plan
+            if self._planner.can_compare(save.plan, [each.found for each in reports]):
+                self._begin_commit(save, reports)
+                return None
+            save.barrier.forget_tallied_reports()
         # Nodes return from an outage one by one, and a segment stays on those that it has begun with.
         if save.is_snapshot and self._schedule.is_requested and save.is_sooner_anew(self._count_nodes()):
             token, closing = self._ledger.launch.token, SaveOutcome(save.attempt, "failed")

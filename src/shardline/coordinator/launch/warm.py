@@ -5,7 +5,7 @@ The leader asks on demand, since most saves are never restored.
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -24,13 +24,21 @@ _ASKED_AT_ONCE = 256
 
 
 class _Poll:
-    def __init__(self, client: Client, background: TaskScope, save: SaveId, keepers: Sequence[tuple[str, int]]) -> None:
+    def __init__(
+        self,
+        client: Client,
+        background: TaskScope,
+        save: SaveId,
+        keepers: Sequence[tuple[str, int]],
+        in_touch: set[str],
+    ) -> None:
         self.addresses = [address for address, _ in keepers]
         self.stops = np.cumsum([count for _, count in keepers])
-        self.willing: set[str] = set()
+        self.willing = {address for address in self.addresses if split_named(address)[1] in in_touch}
         self.last_news = clock.now()
         # A manifest of an earlier release has addresses without names, and none of its agents can still answer.
-        asks = (self._ask(client, save, address) for address in self.addresses if split_named(address)[0])
+        unknown = [address for address in self.addresses if address not in self.willing and split_named(address)[0]]
+        asks = (self._ask(client, save, address) for address in unknown)
         self.asking = background.spawn(run_all(asks, min(len(keepers), _ASKED_AT_ONCE)))
 
     async def _ask(self, client: Client, save: SaveId, address: str) -> None:
@@ -47,9 +55,14 @@ class WarmLookup:
         self._background = background
         self._polls: dict[SaveId, _Poll] = {}
 
-    def begin_asking(self, save: SaveId, keepers: Sequence[tuple[str, int]]) -> None:
+    def begin_asking(self, save: SaveId, keepers: Sequence[tuple[str, int]], in_touch: Callable[[], set[str]]) -> None:
+        """Each question takes a new connection. So of many agents, those that are in touch are taken to have the save.
+
+        If one has not, it tells its readers so at once. Only a lost host would keep them waiting.
+        """
         if save not in self._polls and keepers:
-            self._polls[save] = _Poll(self._client, self._background, save, keepers)
+            spared = in_touch() if len(keepers) > _ASKED_AT_ONCE else set()
+            self._polls[save] = _Poll(self._client, self._background, save, keepers, spared)
             self._background.spawn(self._expire(save))
 
     async def of(self, save: SaveId, segment_numbers: Sequence[int]) -> list[str]:

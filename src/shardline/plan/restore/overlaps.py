@@ -9,7 +9,7 @@ of any save. To the workers each strip is then a small chunk like any other.
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -19,12 +19,13 @@ from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Ints, Mask, c_strides, expand, product, run_starts, starts_of
 from shardline.plan.index import Listings
 from shardline.plan.restore.fetches import Fetch, by_section, size_of
-from shardline.plan.restore.owners import ADDRESS_MAX, STRIPS_FRACTION_MAX, Runs, demand_of, demands_of
+from shardline.plan.restore.owners import ADDRESS_MAX, STRIPS_FRACTION_MAX, DemandedRuns, Runs, demand_of, demands_of
 from shardline.plan.restore.pieces import Pieces, WantedBoxes
 from shardline.plan.restore.strips import Strips
 
 PIECES_AT_ONCE = 1 << 16
 """About 25 MiB while they are worked on. An ordinary restore has a fifth as many in all."""
+COMMON_PARTS_MAX, UNDIVIDED_RUNS_MAX = 4, 64
 _BYTES_PER_STRIP = 32
 """The estimated size of one strip's description in a request."""
 
@@ -51,22 +52,34 @@ class _Reached(Listings):
 
 
 class Overlaps:
-    def __init__(self, wanted: WantedBoxes, weights: Ints, listings: Iterable[Listings]) -> None:
+    def __init__(
+        self, wanted: WantedBoxes, weights: Ints, listings: Iterable[Listings], replicas: Ints | None = None
+    ) -> None:
         """`listings` are one table or more, and include every bucket that the boxes touch.
 
-        `weights` say how many pieces each piece of a box counts for in a round.
+        `weights` say how many pieces each piece of a box counts for in a round, and `replicas` how many it declares.
         """
         self._wanted = wanted
-        filled, demands, reached, full_sections = np.zeros(len(wanted.boxes), np.int64), [], [], []
+        filled, reached, full_sections = np.zeros(len(wanted.boxes), np.int64), [], []
+        # The first kind is that of the boxes which declare no replicas.
+        kinds = np.unique(np.append(1, filled + 1 if replicas is None else replicas), return_inverse=True)[1][1:]
+        kinds = np.minimum(kinds, COMMON_PARTS_MAX)
+        by_kind: list[list[DemandedRuns]] = [[] for _ in range(kinds.max(initial=0) + 1)]
         for part in (part for table in listings for part in wanted.select(table, PIECES_AT_ONCE)):
             pieces, row = wanted.find_pieces(part)
             np.add.at(filled, pieces.box, product(pieces.counts))
             counts = np.bincount(row, weights[pieces.box], len(part)).astype(np.int64) * (part.itemsize > 0)
-            demands.append(demand_of(pieces[pieces.itemsize > 0]))
+            for kind, demands in enumerate(by_kind):
+                demands.append(demand_of(pieces[(pieces.itemsize > 0) & (kinds[pieces.box] == kind)]))
             full_sections.append(_full_sections(part))
             reached.append(_Reached(**vars(part), pieces=counts)[counts > 0].narrowed())
         self.unfilled_boxes = np.flatnonzero(filled != wanted.boxes.volumes())
-        self.demands = demands_of(demands, np.concatenate(full_sections))
+        self.demands = demands_of(list(chain(*by_kind)), full := np.concatenate(full_sections))
+        self.parts = [self.demands]
+        """The same for the leader. Those after the first are for declared replicas, so other hosts have them too."""
+        is_dense = self.demands.size.sum() > STRIPS_FRACTION_MAX * (self.demands.stop - self.demands.start).sum()
+        if len(by_kind) > 1 and len(self.demands) > UNDIVIDED_RUNS_MAX and is_dense:
+            self.parts = [demands_of(each, full) for each in by_kind]
         chunks = _Reached.concatenate(reached)
         reached.clear()
         self._chunks = chunks[np.argsort(chunks.address)]

@@ -7,8 +7,10 @@ therefore large, so that the number of requests follows the number of partitions
 sections.
 """
 
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -43,6 +45,8 @@ _PARTITIONS_WORTHWHILE = 4096
 _REPLY_BYTES_MIN = 1 * MIB
 """Below about this, a request costs more than its bytes do."""
 _RUNS_AT_ONCE = 1 << 20
+_FALLBACKS = 2
+_TEAM_HOSTS_MAX = 512
 _SPARSE_RUNS_MAX = 4096
 _GAPS_FRACTION = 1 / 16
 _OPEN_GAPS_MAX = 1 << 16
@@ -70,10 +74,10 @@ class DemandedRuns(Runs):
         return self.size / (self.stop - self.start)
 
     def are_sound(self) -> bool:
-        edges = np.column_stack([self.start, self.stop]).ravel()
-        is_in_range = all(((column >= 0) & (column <= ADDRESS_MAX)).all() for column in self.columns())
-        is_rising = (self.start < self.stop).all() and (np.diff(edges) >= 0).all()
-        return bool(is_in_range and is_rising and not (edges % BLOCK_BYTES).any())
+        bits = int(np.bitwise_or.reduce(self.start | self.stop))
+        is_in_range = 0 <= bits | int(np.bitwise_or.reduce(self.size)) < ADDRESS_MAX
+        is_rising = (self.start < self.stop).all() and (self.stop[:-1] <= self.start[1:]).all()
+        return bool(is_in_range and is_rising and not bits % BLOCK_BYTES)
 
 
 @dataclass(frozen=True)
@@ -88,12 +92,38 @@ class Partitions(Runs):
     """The part of the restore in which readers should ask for it. One owner's partitions follow each other."""
 
 
-@dataclass(frozen=True)
-class Candidates(Table):
-    BY_AXIS = ("hosts",)
+class HostDemand(NamedTuple):
+    """All that one host wants. Its parts may have blocks in common."""
 
+    own: DemandedRuns
+    common: tuple[int, ...] = ()
+    """The positions of the parts that other hosts may have too, in a list that has each of those once."""
+
+
+@dataclass(frozen=True)
+class _Demands(DemandedRuns):
+    """Several parts, one after the other."""
+
+    part: Ints
     hosts: Ints
-    """For each row of some partitions, its owner and then its fallbacks."""
+    """How many have that part."""
+
+
+@dataclass(frozen=True)
+class _Reached(Table):
+    """Ranges of partitions that parts read from. Those of one part are disjoint."""
+
+    part: Ints
+    first: Ints
+    stop: Ints
+
+    def readers(self, partitions: int) -> Ints:
+        steps = np.bincount(self.first, minlength=partitions + 1) - np.bincount(self.stop, minlength=partitions + 1)
+        return np.cumsum(steps[:-1])
+
+
+_Parts = Sequence[tuple[DemandedRuns, int]]
+"""Each with the number of hosts that have it."""
 
 
 def no_partitions() -> Partitions:
@@ -116,46 +146,64 @@ def demands_of(demands: Sequence[DemandedRuns], full_sections: Ints) -> Demanded
     return _join(cells, np.searchsorted(_DENSITY_STEPS, cells.density()))
 
 
-def share_out(hosts: Sequence[DemandedRuns]) -> tuple[Partitions, list[Ints]]:
-    """Return the partitions, and for each host the rows of those that it reads from."""
-    shared, load = _shared_stretches(hosts)
+def share_out(hosts: Sequence[HostDemand], common: Sequence[DemandedRuns] = ()) -> Partitions:
+    """Its work grows with the distinct runs and the partitions, and not with how many of those each host reads."""
+    having = np.bincount([part for host in hosts for part in host.common], minlength=len(common)).tolist()
+    parts = [*((host.own, 1) for host in hosts), *zip(common, having, strict=True)]
+    shared, load = _shared_stretches(parts)
     if not len(shared):
-        return no_partitions(), [np.zeros(0, np.int64)] * len(hosts)
+        return no_partitions()
     cuts = _even_cuts(shared, load, len(hosts))
-    runs, number, read_by_host, size, load = _weigh_partitions(shared, cuts, hosts)
+    runs, number, reached, size, load = _weigh_partitions(shared, cuts, parts)
     # A partition that is part hot and part cold may be sent whole, and then costs up to three times what was foreseen.
     if (is_heavy := (load > load.sum() / len(hosts)) & (size > BLOCK_BYTES)).any():
         middles = (starts_of(size) + size // (2 * BLOCK_BYTES) * BLOCK_BYTES)[is_heavy]
-        runs, number, read_by_host, size, load = _weigh_partitions(shared, np.union1d(cuts, middles), hosts)
-    owner, readers = _assign(load, size, len(hosts)), np.bincount(np.concatenate(read_by_host), minlength=len(size))
-    rows = np.bincount(number)
-    first_row = starts_of(rows)
-    rows_by_host = [expand(first_row[partitions], rows[partitions])[1] for partitions in read_by_host]
+        runs, number, reached, size, load = _weigh_partitions(shared, np.union1d(cuts, middles), parts)
+    owner, readers = _assign(load, size, len(hosts)), _count_readers(reached, hosts, len(common), len(size))
     columns = (column[number] for column in (owner, readers, *_schedule(owner, size)))
-    return Partitions(runs.start, runs.stop, number, *columns), rows_by_host
+    return Partitions(runs.start, runs.stop, number, *columns)
 
 
-def _overlay(tables: Sequence[DemandedRuns], amount: Callable[[Floats], Floats]) -> tuple[Runs, Floats, Floats]:
+def partitions_for(partitions: Partitions, demands: Runs, host: int = -1) -> Partitions:
+    """Pick those that a host reads from or owns."""
+    touched = demands.start.searchsorted(partitions.stop) > demands.stop.searchsorted(partitions.start, "right")
+    return partitions[np.isin(partitions.number, partitions.number[touched]) | (partitions.owner == host)]
+
+
+def candidates_of(partitions: Partitions, hosts: int) -> Ints:
+    """For each row, its owner and then its fallbacks. The partitions of a lost owner go to different hosts."""
+    steps = (partitions.number[:, None] * 0x9E3779B1 + np.arange(min(_FALLBACKS, hosts - 1))) % (hosts - 1) + 1
+    return np.column_stack([partitions.owner, (partitions.owner[:, None] + steps) % hosts])
+
+
+def _batches(parts: _Parts) -> Iterator[_Demands]:
+    """The parts are taken a few at a time, since they can have millions of runs."""
+    for batch in batched_by_size(range(len(parts)), lambda part: len(parts[part][0].start), _RUNS_AT_ONCE):
+        tables, hosts = zip(*map(parts.__getitem__, batch), strict=True)
+        lengths = [len(each.start) for each in tables]
+        yield _Demands(*DemandedRuns.concatenate(tables).columns(), *np.repeat([batch, hosts], lengths, axis=1))
+
+
+def _overlay(parts: _Parts, amount: Callable[[Floats], Floats]) -> tuple[Runs, Floats, Floats]:
     """Cut at the edges of all runs. Return the stretches, how many runs cover each, and the sum of their amounts.
 
-    `amount` is given the runs' densities. The tables are taken a few at a time, since they can have millions of runs.
+    `amount` is given the runs' densities.
     """
-    batches = list(batched_by_size(tables, len, _RUNS_AT_ONCE))
     edges = np.zeros(0, np.int64)
-    for batch in batches:
-        edges = np.sort(np.concatenate([edges, *(side for each in batch for side in (each.start, each.stop))]))
+    for demands in _batches(parts):
+        edges = np.sort(np.concatenate([edges, demands.start, demands.stop]))
         edges = edges[run_starts(edges)]
     covers, sums = np.zeros((2, len(edges)))
-    for demands in map(DemandedRuns.concatenate, batches):
-        amounts = amount(demands.density())
+    for demands in _batches(parts):
+        amounts = amount(demands.density()) * demands.hosts
         for sign, position in ((1, np.searchsorted(edges, demands.start)), (-1, np.searchsorted(edges, demands.stop))):
-            covers += sign * np.bincount(position, minlength=len(edges))
+            covers += sign * np.bincount(position, demands.hosts, len(edges))
             sums += sign * np.bincount(position, amounts, len(edges))
     return Runs(edges[:-1], edges[1:]), np.cumsum(covers)[:-1], np.cumsum(sums)[:-1]
 
 
 def _add_up(overlapping: Sequence[DemandedRuns]) -> DemandedRuns:
-    runs, covers, density = _overlay(overlapping, lambda density: density)
+    runs, covers, density = _overlay([(each, 1) for each in overlapping], lambda density: density)
     size = np.round(np.maximum(density, 0) * (runs.stop - runs.start)).astype(np.int64)
     return DemandedRuns(runs.start, runs.stop, size)[covers > 0]
 
@@ -198,9 +246,9 @@ def _fraction_sent(density: Floats) -> Floats:
     return np.where(density > STRIPS_FRACTION_MAX, 1, density)
 
 
-def _shared_stretches(hosts: Sequence[DemandedRuns]) -> tuple[Runs, Ints]:
+def _shared_stretches(parts: _Parts) -> tuple[Runs, Ints]:
     """Return the stretches worth sharing, and about how many bytes serving each of them moves."""
-    stretches, readers, demand = _overlay(hosts, _fraction_sent)
+    stretches, readers, demand = _overlay(parts, _fraction_sent)
     lengths = stretches.stop - stretches.start
     is_shared = readers > 1
     island = np.cumsum(run_starts(is_shared.astype(np.int64))) - 1
@@ -250,24 +298,42 @@ def _cut_into_partitions(shared: Runs, cuts: Ints) -> tuple[Runs, Ints]:
     return Runs(start, start + np.diff(edges)), number
 
 
-def _weigh_partitions(
-    shared: Runs, cuts: Ints, hosts: Sequence[DemandedRuns]
-) -> tuple[Runs, Ints, Sequence[Ints], Ints, Ints]:
-    """Return the runs, each run's partition, each host's partitions to read, and each partition's size and load."""
+def _weigh_partitions(shared: Runs, cuts: Ints, parts: _Parts) -> tuple[Runs, Ints, _Reached, Ints, Ints]:
+    """Return the runs, each run's partition, those that each part reads from, and each partition's size and load."""
     runs, number = _cut_into_partitions(shared, cuts)
-    read_by_host, sent_by_host = zip(*(_sent_of_partitions(demands, runs, number) for demands in hosts), strict=True)
     size = np.bincount(number, runs.stop - runs.start).astype(np.int64)
-    sent = np.bincount(np.concatenate(read_by_host), np.concatenate(sent_by_host), len(size)).astype(np.int64)
-    return runs, number, read_by_host, size, size + sent
+    reached, sent = zip(*(_sent_of_partitions(demands, runs, size) for demands in _batches(parts)), strict=True)
+    return runs, number, _Reached.concatenate(reached), size, size + np.round(sum(sent)).astype(np.int64)
+
+
+def _count_readers(reached: _Reached, hosts: Sequence[HostDemand], common: int, partitions: int) -> Ints:
+    """A host counts once for a partition that several of its parts read from."""
+    counts = np.bincount(reached.part, minlength=len(hosts) + common)
+    firsts, alike = starts_of(counts), defaultdict[tuple[int, ...], list[int]](list)
+    for number, host in enumerate(hosts):
+        alike[host.common].append(number)
+
+    def readers_among(parts: list[int]) -> Ints:
+        return reached[expand(firsts[parts], counts[parts])[1]].readers(partitions)
+
+    readers = np.zeros(partitions, np.int64)
+    for parts, members in alike.items():
+        readers += np.where(readers_among([len(hosts) + part for part in parts]), len(members), readers_among(members))
+    return readers
 
 
 def _assign(load: Ints, size: Ints, hosts: int) -> Ints:
-    """Give each partition, largest first, to the host where it adds least to the imbalance of load and of memory."""
-    costs = np.column_stack([load / load.sum(), size / size.sum()])
-    totals, owners = np.zeros((hosts, 2)), np.empty(len(costs), np.int64)
-    for partition in np.argsort(-costs.sum(axis=1), kind="stable"):
-        owners[partition] = owner = np.argmin(totals @ costs[partition])
-        totals[owner] += costs[partition]
+    """Give each partition, largest first, to the host where it adds least to the imbalance of load and of memory.
+
+    Many hosts are first divided into teams, and the partitions are dealt to those in turn.
+    """
+    costs, teams = np.column_stack([load / load.sum(), size / size.sum()]), -(-hosts // _TEAM_HOSTS_MAX)
+    totals = [np.zeros((len(range(team, hosts, teams)), 2)) for team in range(teams)]
+    owners = np.empty(len(costs), np.int64)
+    for turn, partition in enumerate(np.argsort(-costs.sum(axis=1), kind="stable").tolist()):
+        team, cost = turn % hosts % teams, costs[partition]
+        totals[team][member := totals[team].dot(cost).argmin()] += cost
+        owners[partition] = team + teams * member
     return owners
 
 
@@ -280,12 +346,30 @@ def _schedule(owner: Ints, size: Ints) -> tuple[Ints, Ints]:
     return due_from, due_until
 
 
-def _sent_of_partitions(demands: DemandedRuns, runs: Runs, number: Ints) -> tuple[Ints, Floats]:
-    """The partitions that a host reads from, and how many bytes of each `plan_fetches` will ask for."""
-    first = np.searchsorted(runs.stop, demands.start, "right")
-    demand, row = expand(first, np.searchsorted(runs.start, demands.stop) - first)
-    lengths = np.minimum(demands.stop[demand], runs.stop[row]) - np.maximum(demands.start[demand], runs.start[row])
-    firsts = np.flatnonzero(run_starts(number[row]))
-    density = demands.density()[demand]
-    touched, wanted, sent = (np.add.reduceat(lengths * each, firsts) for each in (1, density, _fraction_sent(density)))
-    return number[row[firsts]], np.where(touched > EXTENT_BYTES, sent, touched * _fraction_sent(wanted / touched))
+def _sent_of_partitions(demands: _Demands, runs: Runs, size: Ints) -> tuple[_Reached, Floats]:
+    """The partitions that the parts read from, and how many bytes of each `plan_fetches` will ask for.
+
+    With the partitions laid end to end, a demand has an end in two of them at most, and covers those between.
+    """
+    lengths, edges = runs.stop - runs.start, np.cumsum([0, *size.tolist()])
+
+    def position_of(address: Ints) -> Ints:
+        row = np.maximum(runs.start.searchsorted(address, "right") - 1, 0)
+        position: Ints = starts_of(lengths)[row] + np.clip(address - runs.start[row], 0, lengths[row])
+        return position
+
+    start, stop = position_of(demands.start), position_of(demands.stop)
+    demands, start, stop = demands[stop > start], start[stop > start], stop[stop > start]
+    first, last = edges.searchsorted(start, "right") - 1, edges.searchsorted(stop) - 1
+    fraction = _fraction_sent(density := demands.density()) * demands.hosts * (last > first)
+    steps = np.bincount(first + 1, fraction, len(edges)) - np.bincount(last, fraction, len(edges))
+
+    ends, row = np.column_stack([first, last]).ravel(), np.arange(len(demands)).repeat(2)
+    overlaps = np.column_stack([np.minimum(stop, edges[first + 1]) - start, (stop - edges[last]) * (last > first)])
+    firsts = np.flatnonzero(is_new := run_starts(demands.part[row], ends))
+    shares = 1, density[row], _fraction_sent(density)[row]
+    touched, wanted, sent = (np.add.reduceat(overlaps.ravel() * each, firsts) for each in shares)
+    sent = np.where(touched > EXTENT_BYTES, sent, touched * _fraction_sent(wanted / touched))
+    at_ends = np.bincount(ends[firsts], sent * demands.hosts[row[firsts]], len(size))
+    reached = _Reached(demands.part, first + ~is_new[::2], last + 1)
+    return reached[reached.stop > reached.first], at_ends + np.cumsum(steps[:-1]) * size
