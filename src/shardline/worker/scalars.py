@@ -13,13 +13,15 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from shardline.format.values import pack_value
-from shardline.plan.boxes import VALUE, Ints, starts_of
+from shardline.plan.boxes import EMPTY_LIST, VALUE, Ints, starts_of
 from shardline.state.names import same_name_error
 from shardline.state.recording import Recorder
 from shardline.state.tree import TREES, RankEntry
 from shardline.worker.state import AnyCopy, Box, FlatState, PerRank, State, TupleItems, notes_on
 
 SCALAR_TYPES = frozenset((bool, int, float, str, type(None)))
+_NO_BOXES: list[object] = []
+"""Stands for every empty list."""
 _MANY_KEYS = 64
 """The names of a dict with fewer keys are as quick to build as to look up."""
 
@@ -38,6 +40,7 @@ class _Boxes(NamedTuple):
 
     names: list[list[str]]
     sizes: list[int]
+    """Negative for an empty list."""
     boxes: list[Box]
     name_set: set[str]
 
@@ -88,6 +91,14 @@ class Scalars:
             self._names.append(names)
         return others
 
+    def take_empty_lists(self, entries: dict[str, Any]) -> dict[str, Any]:
+        """Return the other entries. A rank may have one for each of the thousands of experts that it does not hold."""
+        if names := [name for name, value in entries.items() if type(value) is list and not value]:
+            self._names.append(names)
+            self._values += repeat(_NO_BOXES, len(names))
+            return {name: value for name, value in entries.items() if type(value) is not list or value}
+        return entries
+
     def _take_from_large(self, prefix: str, keys: list[str], values: list[Any]) -> dict[str, Any]:
         types = list(map(type, values))
         within_tuples = chain.from_iterable(compress(values, map(is_, types, repeat(tuple))))
@@ -116,12 +127,14 @@ class Scalars:
                 pack_plain(name, value)
             raise
         memory, lengths = np.frombuffer(b"".join(packed), np.uint8), np.array(list(map(len, packed)), np.int64)
-        kept, sizes = self._boxes, lengths[numbers].tolist()
+        signed = np.where([value is _NO_BOXES for value in values], -lengths, lengths)
+        kept, sizes = self._boxes, signed[numbers].tolist()
         if (kept.names, kept.sizes) != (self._names, sizes):
             names = list(chain.from_iterable(self._names))
             if len(name_set := set(names)) < len(names):
                 raise same_name_error(Counter(names).most_common(1)[0][0])
-            boxes = [Box(name, VALUE, (), (), (), size) for name, size in zip(names, sizes, strict=True)]
+            pairs = zip(names, sizes, strict=True)
+            boxes = [Box(name, VALUE if size > 0 else EMPTY_LIST, (), (), (), abs(size)) for name, size in pairs]
             kept = self._boxes = _Boxes(self._names, sizes, boxes, name_set)
         if clashes := kept.name_set.intersection(other_names):
             raise same_name_error(min(clashes))
@@ -148,7 +161,7 @@ class FlatToSave(FlatState):
 
     def _descend(self, prefix: str, parent: Any) -> None:
         self._recorder.add(prefix, tuple(parent) if isinstance(parent, TupleItems) else parent)
-        super()._descend("", self._scalars.take_from(prefix, parent))
+        super()._descend("", self._scalars.take_empty_lists(self._scalars.take_from(prefix, parent)))
 
 
 def tree_entries(trees: Mapping[str, bytes], values: Sequence[Any] = (), positions: bytes = b"") -> dict[str, Any]:

@@ -18,11 +18,17 @@ from shardline import Shard
 from shardline.bench.meters import peak_memory_bytes
 from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB
 from shardline.plan.restore.fetches import NO_PARTITION, Fetch, plan_fetches, size_of
-from shardline.plan.restore.owners import STRIPS_FRACTION_MAX, DemandedRuns, demands_of, share_out
+from shardline.plan.restore.owners import (
+    STRIPS_FRACTION_MAX,
+    DemandedRuns,
+    HostDemand,
+    demands_of,
+    partitions_for,
+    share_out,
+)
 from shardline.rpc.host_channel import agent_pid, agent_traffic
 
-WHOLE = tensor_of(1, (2048, 8192))  # 64 MiBfrom shardline.plan.restore.owners import HostDemand, partitions_for
-
+WHOLE = tensor_of(1, (2048, 8192))  # 64 MiB
 HOSTS = 8
 
 
