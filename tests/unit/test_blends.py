@@ -57,7 +57,9 @@ def stored(arrays: Sequence[Any], replicas: int, per_host: int) -> Any:
         plan.copy_check.compare(*zip(*reports, strict=True))
     except InvalidInputError as error:
         assert "'w' differs between ranks" in str(error)
+        assert not plan.tallies_cancel(reports)
         return None
+    assert plan.tallies_cancel(reports)
     return box
 
 

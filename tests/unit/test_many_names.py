@@ -1,5 +1,6 @@
 """The leader plans what many ranks have in common only once, and still finds every mistake that they can make."""
 
+import os
 import time
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -13,16 +14,18 @@ from hypothesis import strategies as st
 from shardline import PerRank, Shard
 from shardline.agent.save.host_layout import HostLayout
 from shardline.coordinator.launch.planner import make_plan
-from shardline.errors import DataLossError, InvalidInputError
+from shardline.errors import DataLossError, InvalidInputError, UnavailableError
 from shardline.format.tables import pack_host_layout, unpack_host_layouts, unpack_layout
 from shardline.plan.boxes import Tensor
 from shardline.plan.bundles import Bundle, BundledLayout, Contents
 from shardline.plan.layout import THIN_SLICES
 from shardline.plan.rows import PlannedRows
 from shardline.plan.save import plan_save
+from shardline.plan.series import Series
+from shardline.runtime.apart import call_apart
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.staging import Copy, Stager
-from shardline.worker.state import layout_of
+from shardline.worker.state import Box, layout_of
 
 COPY_THREAD = CopyThread()
 WHOLE = np.arange(12 * 5).reshape(12, 5)
@@ -30,7 +33,7 @@ WHOLE = np.arange(12 * 5).reshape(12, 5)
 
 @pytest.fixture(autouse=True, scope="module")
 def every_slice_is_thin() -> Iterator[None]:
-    with mock.patch("shardline.plan.layout.THIN_SLICES", 1):
+    with mock.patch("shardline.plan.layout.THIN_SLICES", 1), mock.patch("shardline.plan.series.ROWS_MIN", 1):
         yield
 
 
@@ -54,9 +57,14 @@ def verdict(copies: list[Copy], per_host: int) -> list[str] | str:
             rows = np.union1d(np.flatnonzero(share.hashes), np.flatnonzero(host.is_bundled))
             host.add_fingerprints(found, [copies[rank].arena for rank in host.ranks], rows, step=1)
             reports.append(host.report(found))
-        return plan.copy_check.compare(*zip(*reports, strict=True))
     except InvalidInputError as error:
         return str(error)
+    try:
+        said = plan.copy_check.compare(*zip(*reports, strict=True))
+    except InvalidInputError as error:
+        said = str(error)
+    assert plan.tallies_cancel(reports) == (said == [])
+    return said
 
 
 def verdict_box_by_box(copies: list[Copy]) -> list[str] | str:
@@ -93,13 +101,20 @@ def states(draw: st.DrawFn) -> list[dict[str, Any]]:
         slips = [rows(start, stop, plus=1), rows(start, stop - 1), rows(max(start - 1, 0), stop), rows(0, 12)]
         state = {name: draw(st.sampled_from(values)) for name, values in choices.items()}
         state |= {"w": draw(st.sampled_from([rows(start, stop)] * 20 + slips)), "rng": PerRank(rank)}
+        size = max(count, parts)
+        number, copies, plus = draw(
+            st.sampled_from([(rank, size, 0)] * 20 + [(0, size, 0), (rank, size, 1), (0, 1, 0)])
+        )
+        state |= {name: Shard(WHOLE + plus, WHOLE.shape, (0, 0), number, copies) for name in ("a", "z")}
         made.append({name: value for name, value in state.items() if value is not None})
     return made
 
 
 @settings(max_examples=300)
 @given(states(), st.integers(1, 4))
-def test_bundles_and_joins_change_no_error_and_no_warning(job: list[dict[str, Any]], per_host: int) -> None:
+def test_bundles_series_joins_and_tallies_change_no_error_and_no_warning(
+    job: list[dict[str, Any]], per_host: int
+) -> None:
     copies = stage(job)
     assert verdict(copies, per_host) == verdict_box_by_box(copies)
 
@@ -185,3 +200,52 @@ def test_malformed_bundles_are_refused(bundles: list[Bundle]) -> None:
     layout = BundledLayout([], layout_of([], 0)[0].boxes, bundles)
     with pytest.raises(InvalidInputError, match="Malformed"):
         make_plan(b"", {b"": pack_host_layout(layout)})
+
+
+def experts(rank, ranks=12):
+    return {f"{rank % 3}.{number}": Shard(WHOLE, WHOLE.shape, (0, 0), rank // 3, ranks // 3) for number in range(50)}
+
+
+def test_replicas_that_many_ranks_hold_alike_are_read_once():
+    assert planned_rows([experts(rank) for rank in range(12)]) == 3 * 50
+
+
+def test_a_rank_whose_tensors_have_changed_places_is_found():
+    job = [
+        {name: Shard(WHOLE + (name == "ab"[rank == 3]), WHOLE.shape, (0, 0), rank, 4) for name in "ab"}
+        for rank in range(4)
+    ]
+    assert str(verdict(stage(job), 2)).startswith("'a' differs between ranks 0, 3,")
+
+
+def one_box(replica=0):
+    return layout_of([Box("w", "int8", (2,), (0,), (2,), 1, replica, 2)], 0)[0]
+
+
+@pytest.mark.parametrize(
+    "series",
+    [
+        Series(1, 0, 0, one_box()),
+        Series(0, -1, 0, one_box()),
+        Series(0, 0, 2, one_box()),
+        Series(0, 0, 1, one_box(replica=1)),
+        Series(0, 0, 0, layout_of([], 0)[0]),
+    ],
+)
+def test_malformed_series_are_refused(series):
+    nothing = BundledLayout([], layout_of([], 0)[0].boxes)
+    with mock.patch("shardline.format.tables.take_series", lambda _: (nothing, [series])):
+        packed = pack_host_layout(nothing)
+    with pytest.raises(InvalidInputError, match="Malformed"):
+        make_plan(b"", {b"": packed})
+
+
+def test_another_process_gives_the_same_plan_and_the_same_errors():
+    layouts = {host.digest: host.layout for host in pack(stage([experts(rank) for rank in range(12)]), 4)}
+    here, apart = make_plan(b"", layouts), call_apart(make_plan, b"", layouts)
+    assert apart.page_index == here.page_index and apart.copy_check.weights(1) == here.copy_check.weights(1)
+    layouts.popitem()
+    with pytest.raises(InvalidInputError, match="No rank holds replica 3 of the 4"):
+        call_apart(make_plan, b"", layouts)
+    with pytest.raises(UnavailableError, match="ended with status 9"):
+        call_apart(os._exit, 9)

@@ -1,0 +1,63 @@
+"""What only a large job does, with the limits lowered so that three hosts do it too."""
+
+import pytest
+
+from shardline.agent.save.host_layout import HostLayout
+from shardline.coordinator.launch.save import CachedPlan
+from simulation.cases.test_snapshots import FOR_GOOD, SHAPE, drill, outcomes, restored_step, start
+from simulation.drills import LOSSES, Plot
+from simulation.programs import Action
+from simulation.scale import as_if_large
+from simulation.scenario import play
+
+
+@pytest.fixture(autouse=True)
+def verdicts(monkeypatch):
+    """Whether the tallies cancelled, each time that the leader added some up."""
+    found, real = [], CachedPlan.tallies_cancel
+    monkeypatch.setattr(CachedPlan, "tallies_cancel", lambda *args: found.append(real(*args)) or found[-1])
+    with as_if_large():
+        yield found
+
+
+def spoil_reports_of_the_last_host(monkeypatch, spoil):
+    real = HostLayout.report
+    monkeypatch.setattr(
+        HostLayout, "report", lambda host, found: real(host, spoil(host, found) if 2 in host.ranks else found)
+    )
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_a_restart_resumes_from_the_newest_held_snapshot_after(loss):
+    drill(Plot(loss))
+
+
+@pytest.mark.parametrize(("verb", "good"), [("save", "committed"), ("snapshot", "held")])
+def test_copies_that_begin_to_differ_fail_the_step_though_the_hosts_had_sent_only_tallies(
+    monkeypatch, verdicts, verb, good
+):
+    async def script(cluster, history):
+        job = start(cluster, history, [*[Action(verb, after_seconds=1)] * 3, FOR_GOOD])
+        assert await outcomes(job, 2) == [good] * 2 and verdicts and all(verdicts)
+        spoil_reports_of_the_last_host(monkeypatch, lambda _, found: found + (1 << 32))
+        assert (await outcomes(job, 3))[-1] == "failed" and not verdicts[-1]
+        job.kill()
+        assert await restored_step(cluster, history) == 2
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize(("verb", "good"), [("save", "committed"), ("snapshot", "held")])
+def test_tallies_that_do_not_cancel_cost_no_step_whose_copies_agree(monkeypatch, verdicts, verb, good):
+    """One host leaves out the hashes that the others have taken."""
+
+    def without_hashes(host, found):
+        found[: len(host)] = 0
+        return found
+
+    async def script(cluster, history):
+        job = start(cluster, history, [*[Action(verb, after_seconds=1)] * 4, FOR_GOOD])
+        assert await outcomes(job, 4) == [good] * 4 and verdicts == [False]
+
+    spoil_reports_of_the_last_host(monkeypatch, without_hashes)
+    play(script, SHAPE)
