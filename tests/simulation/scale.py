@@ -7,7 +7,7 @@ surplus copies are deleted shrink as well, or a storm would be over before eithe
 
 import contextlib
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from unittest.mock import patch
 
 from shardline.format.segments import Segment
@@ -50,9 +50,21 @@ def _units(section_blocks: int) -> dict[str, float]:
 @contextlib.contextmanager
 def scaled_down(section_blocks: int) -> Iterator[None]:
     """Give each section that many blocks, and the other units sizes to match. With 0, change nothing."""
+    with _changed(_units(section_blocks) if section_blocks else {}):
+        yield
+
+
+def as_if_large() -> contextlib.AbstractContextManager[None]:
+    """Have any job send series and tallies, divide its demands, and fetch its owners and segments apart."""
+    limits = "UNTALLIED_BYTES_MAX", "UNDIVIDED_RUNS_MAX", "ANSWERED_HOSTS_MAX", "LOCATED_SECTIONS_MAX"
+    return _changed(dict.fromkeys(limits, 0) | {"plan.series.ROWS_MIN": 1, "SECTIONS_PER_PAGE": 3, "FEW_READERS": 1})
+
+
+@contextlib.contextmanager
+def _changed(constants: Mapping[str, float]) -> Iterator[None]:
     modules = {name: module for name, module in sys.modules.items() if name.startswith("shardline.")}
     with contextlib.ExitStack() as undo:
-        for path, value in _units(section_blocks).items() if section_blocks else ():
+        for path, value in constants.items():
             where, _, name = path.rpartition(".")
             owners = [module for each, module in modules.items() if each.endswith(where) and name in vars(module)]
             if not owners:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
-import numpy as np
+import msgspec
 
 from shardline.coordinator import branches
 from shardline.coordinator.arrivals import Arrivals
@@ -25,6 +25,7 @@ from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.status.traces import TraceBuilder
 from shardline.coordinator.tickets import Tickets
 from shardline.errors import InvalidInputError, LaunchError, NotFoundError, PinExpiredError, UnavailableError
+from shardline.format.manifest import SEGMENT_PAGES, Manifest
 from shardline.format.migration import OBSOLETE_KEYS
 from shardline.format.records import (
     RUN_KEY_PREFIX,
@@ -48,8 +49,10 @@ T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
-_OfLaunch = api.HostStatus | api.Watch | api.GetUploadAssignment | api.Demand | api.Progress | api.PutTrace
-_OfManifest = api.GetManifestHeader | api.GetPages | api.GetListings | api.Locate | api.Describe
+_OfLaunch = (
+    api.HostStatus | api.Watch | api.GetUploadAssignment | api.Demand | api.GetOwners | api.Progress | api.PutTrace
+)
+_OfManifest = api.GetManifestHeader | api.GetPages | api.Locate | api.Describe
 _Listing = api.ListSteps | api.ListHeld | api.Find | api.GetTrace | api.ListCheckpoints | operator_api.AwaitRescue
 _OfOperator = (
     operator_api.GetTicket
@@ -159,6 +162,8 @@ class Handlers(abc.ABC):
                 return self._launch_state(request.launch).saves.uploads.upload_assignment(request)
             case api.Demand(restore):
                 return await self._launch_state(restore.launch).demand(request)
+            case api.GetOwners(restore):
+                return self._launch_state(restore.launch).owners(request)
             case api.Progress(restore):
                 return await self._launch_state(restore.launch).progress(request)
             case api.PutTrace(operation):
@@ -173,18 +178,15 @@ class Handlers(abc.ABC):
         manifest = loan.manifest if loan else await self._manifest_store.manifest(save)
         match request:
             case api.GetManifestHeader():
-                keepers.begin_asking(save, manifest.keepers)
-                return api.ManifestHeaderReply(manifest.index.root.header())
+                keepers.begin_asking(save, manifest.keepers, partial(self._agents_in_touch, save.run))
+                return api.ManifestHeaderReply(manifest.index.root)
             case api.GetPages(numbers=numbers):
-                return api.Pages(_pick(manifest.index.pages, numbers))
-            case api.GetListings(keys=keys):
-                numbers = manifest.index.root.pages_of_keys(np.frombuffer(keys, "<i8", len(keys) // 8))
-                return api.Pages(_pick(manifest.index.pages, numbers))
+                return api.Pages(_pages(manifest, loan, numbers))
             case api.Locate(sections=sections):
                 numbers = manifest.segments_with(sections)
                 if loan:
                     return api.Placements(loan.locate(numbers), manifest.first_sections[numbers].tolist())
-                keepers.begin_asking(save, manifest.keepers)
+                keepers.begin_asking(save, manifest.keepers, partial(self._agents_in_touch, save.run))
                 warm_addresses = await keepers.of(save, numbers)
                 placements = await self._manifest_store.locate(save, numbers)
                 for placement, warm_address in zip(placements, warm_addresses, strict=True):
@@ -193,6 +195,10 @@ class Handlers(abc.ABC):
             case api.Describe():
                 codes = Counter(f"{each.k}+{each.m}" for each in manifest.segments)
                 return api.Described(codes, manifest.timeline, self._records.run(save.run).parent)
+
+    def _agents_in_touch(self, run: str) -> set[str]:
+        launches = (state.saves.membership for launch, state in self._launch_states.items() if launch.run == run)
+        return {address for each in launches for address in each.addresses(in_touch_at=clock.now())}
 
     async def _find_held(self, save: SaveId) -> tuple[SaveId, Loan | None]:
         """Once a snapshot is committed, the commit answers for it. Both have the same addresses."""
@@ -389,8 +395,18 @@ def _needs_watching(run: Run, launch: Launch) -> bool:
     return bool(launch.open or launch.pins or launch.follower) or rules.may_have_staged_work(run, launch)
 
 
-def _pick(parts: list[T], numbers: list[int]) -> list[T]:
-    """Return these parts. Repeats are refused, since a small request could then ask for a reply of any size."""
-    if len(set(numbers)) < len(numbers) or max(numbers, default=-1) >= len(parts):
+def _pages(manifest: Manifest, loan: Loan | None, numbers: list[int]) -> list[bytes]:
+    """Repeats are refused, since a small request could then ask for a reply of any size."""
+    stored, made = manifest.index.pages, manifest.segment_pages
+    if len(set(numbers)) < len(numbers) or any(len(stored) <= number < SEGMENT_PAGES for number in numbers):
         raise NotFoundError("The manifest has no such part, or one was asked for twice.")
-    return [parts[number] for number in numbers]
+    for number in numbers:
+        if number >= SEGMENT_PAGES and number not in made:
+            rows = manifest.segments_on(number)
+            segments = (
+                [each.segment for each in loan.locate(rows)] if loan else [manifest.segments[row] for row in rows]
+            )
+            made[number] = msgspec.msgpack.encode(
+                dict(zip(manifest.first_sections[rows].tolist(), segments, strict=True))
+            )
+    return [stored[number] if number < SEGMENT_PAGES else made[number] for number in numbers]

@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from shardline.format.following import Cursor
-from shardline.format.manifest import ManifestHeader
+from shardline.format.manifest import Root
 from shardline.format.records import (
     Attempt,
     Checkpoint,
@@ -26,6 +26,8 @@ from shardline.format.records import (
 from shardline.format.segments import RandomId, Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
+from shardline.plan.restore.overlaps import COMMON_PARTS_MAX
+from shardline.plan.tallies import Weights
 from shardline.protocol.messages import Failure, Message
 from shardline.protocol.node_api import Origin
 from shardline.protocol.scope import MARK_CHARACTERS, Scope
@@ -92,6 +94,17 @@ class UploadGrant(msgspec.Struct, frozen=True):
     plan_digest: bytes
 
 
+class Tally(msgspec.Struct, frozen=True, gc=False):
+    """Stands for all `Fingerprints` of a part, under one plan. See plan/tallies.py."""
+
+    plan_digest: bytes
+    number: int
+
+
+Fingerprints = tuple[bytes, dict[int, dict[Rank, bytes]]]
+"""The `samples` and `deviations` of a part."""
+
+
 class UploadResult(msgspec.Struct):
     """A host's uploads are durable."""
 
@@ -102,10 +115,13 @@ class UploadResult(msgspec.Struct):
     """The address at which the host serves these segments from its warm cache. Empty if it does not."""
     deviations: dict[int, dict[Rank, bytes]] = {}
     """`samples` has each bundle as its first rank holds it. These are the copies that differ, by bundle and rank."""
+    tally: Tally | None = None
+
+    @property
+    def found(self) -> Fingerprints | Tally:
+        return self.tally or (self.samples, self.deviations)
 
 
-Fingerprints = tuple[bytes, dict[int, dict[Rank, bytes]]]
-"""The `samples` and `deviations` of a part."""
 SnapshotOutcome = Literal["held", "staged"]
 Withdrawal = Literal["restore", "earlier step"]
 """What a rank has gone back to while its save still lacked others, which might now join it with a second try.
@@ -164,7 +180,7 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """It reaches the leader no later than the host's report or its mirror, so before the step is committed or held."""
     previous: list[Attempt | None] = []
     """The call that each of the ranks had made before this one, without repeats. A mirror does not know them."""
-    fingerprints: Fingerprints | None = None
+    fingerprints: Fingerprints | Tally | None = None
     """A snapshot's. They come with its `layout_digest`, until the host hears that the snapshot is whole."""
     sealed_for: bytes = b""
     """The digest of the plan, once this host has the whole part sealed, and in its files if it keeps any."""
@@ -374,6 +390,8 @@ class LaunchView(msgspec.Struct):
     held_back: str = ""
     """A sentence that names the hosts which hold the launch's snapshots back, if any do."""
     archive: ArchiveView | None = None
+    tallied: tuple[bytes, int] = (b"", 0)
+    """The plan for which a `Tally` will do, and a count of plans. After a change, hosts that have sent one report anew."""
     awaited: Cursor | None = None
     """A follower with this cursor need not ask yet."""
 
@@ -404,6 +422,7 @@ class UploadAssignmentReply(Message):
     hashes: bytes
     """The same, for the boxes that the agent must hash because they have copies."""
     first_segment: int
+    weights: Weights | None = None
 
 
 class GetManifestHeader(Message):
@@ -413,20 +432,12 @@ class GetManifestHeader(Message):
 
 
 class ManifestHeaderReply(Message):
-    header: ManifestHeader
+    header: Root
 
 
 class GetPages(Message):
     save: SaveId
     numbers: list[Natural]
-
-
-class GetListings(Message):
-    """Answered by the `Pages` that list the chunks of these buckets."""
-
-    save: SaveId
-    keys: bytes
-    """Rising, as little-endian int64."""
 
 
 class Pages(Message):
@@ -488,16 +499,26 @@ class Demand(Message):
     runs: bytes | None
     """The packed `DemandedRuns`. None while the host is still planning, which makes the others wait a little longer."""
     hold_seconds: Seconds
+    common: Annotated[list[bytes], msgspec.Meta(max_length=COMMON_PARTS_MAX)] = []
+    """Further runs, in parts that other hosts are likely to send too."""
+
+
+class GetOwners(Message):
+    """Answered by the whole `Owners`, or by one that is not ready if this leader has no such batch."""
+
+    restore: RestoreId
+    batch: int
 
 
 class Owners(Message):
-    """The partitions that a host reads from or owns, with their owners. The host reads all else from storage."""
+    """All partitions, with their owners. A host picks its own, and reads all else from storage."""
 
     is_ready: bool
     partitions: bytes = b""
-    candidates: bytes = b""
-    """For each row of the partitions, its owner and then its fallbacks, as positions in `addresses`."""
     addresses: list[str] = []
+    """Of the hosts that share. An owner is a position in this list."""
+    batch: int = 0
+    """Unless it is 0, the two fields before it are left out, and `GetOwners` has them."""
     is_resumed: bool = False
     """These ranks were given the same partitions before, and the owners may already have counted them as readers."""
 

@@ -161,8 +161,10 @@ def test_strips_that_would_take_hours_to_cut_are_refused() -> None:
 @given(demands)
 def test_one_host_that_wants_nonsense_does_not_spoil_the_sharing_of_others(data: bytes) -> None:
     restore, tables = example_of(api.RestoreId), [pack_table(WANTS), pack_table(WANTS), data]
-    answers = owners.answer([api.Demand(restore, [n], n, f"host:{n}", runs, 0) for n, runs in enumerate(tables)])
-    assert all(answer.is_ready for answer in answers.values())
+    answer, sharers = owners.answer(
+        [api.Demand(restore, [n], n, f"host:{n}", runs, 0) for n, runs in enumerate(tables)]
+    )
+    assert answer.is_ready and (not sharers or sharers >= {0, 1})
 
 
 def test_compression_bombs() -> None:
@@ -356,7 +358,8 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
                 api.Progress(restore, [0], 1),
                 api.GetPages(save, [0, 1]),
                 api.GetManifestHeader(save),
-                api.GetListings(save, (1 << 32).to_bytes(8, "little") + bytes(range(8))),
+                api.GetPages(save, [1 << 32, 1 + (1 << 32)]),
+                example_of(api.GetOwners),
                 api.Locate(save, [(0, 1)]),
                 api.PutTrace(api.OperationId(reader, "restore", 1, 0), host_trace),
                 api.GetTrace("victim", "restore"),

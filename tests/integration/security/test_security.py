@@ -46,7 +46,7 @@ from shardline.rpc.host_channel import agent_address, unix_socket
 FOR_JOBS = {
     "coordinator": {
         "HostStatus", "Watch", "GetUploadAssignment", "Demand", "GetPages", "Locate", "ListSteps", "Find",
-        "ListCheckpoints", "WhichStore", "PutTrace", "GetTrace", "Describe", "GetManifestHeader", "GetListings",
+        "ListCheckpoints", "WhichStore", "PutTrace", "GetTrace", "Describe", "GetManifestHeader", "GetOwners",
         "Heartbeat", "Relay", "Progress", "AwaitRescue", "ListHeld", "KeepStep", "StartFrom",
         # A job with an archive copies its own checkpoints.
         "GetHistory", "LocateManifest", "OpenCopy", "CommitCopy", "NoteCopy",

@@ -136,7 +136,7 @@ class HostRestore:
             readers[number].finish()
         if len(lookup.errors) == len(readers):
             return
-        source = BlockFetcher(self._context, self._save, overlaps.demands, min(reader.timeout for reader in readers))
+        source = BlockFetcher(self._context, self._save, overlaps, min(reader.timeout for reader in readers))
         ranks = [reader.rank for reader in readers]
         block_fetches = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress, is_shared))
         self._span_recorder.begin("fetching")

@@ -22,6 +22,7 @@ from shardline.format.records import Launch, Pin
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
     Demand,
+    GetOwners,
     HostStatus,
     HostStatusReply,
     LaunchId,
@@ -166,6 +167,10 @@ class LaunchState:
     async def demand(self, demand: Demand) -> Owners:
         owner_assignment = self._owner_assignment(demand.restore)
         return await owner_assignment.ask(demand) if owner_assignment else Owners(is_ready=True)
+
+    def owners(self, request: GetOwners) -> Owners:
+        owner_assignment = self._owner_assignment(request.restore)
+        return owner_assignment.whole_answer(request.batch) if owner_assignment else Owners(is_ready=True)
 
     async def progress(self, progress: Progress) -> Watermark:
         owner_assignment = self._owner_assignment(progress.restore)

@@ -19,10 +19,8 @@ from shardline.protocol.scope import Scope
 _OF_NO_RUN = api.WhichStore | api.Heartbeat | api.Relay | api.ListCheckpoints | node_api.Ping
 """The coordinator checks what a `Relay` carries, and filters the answer to `ListCheckpoints`."""
 _LISTINGS = api.ListSteps | api.ListHeld | api.Find | api.GetTrace | operator_api.AwaitRescue | copy_api.GetHistory
-_OF_MANIFESTS = (
-    api.GetManifestHeader | api.GetPages | api.GetListings | api.Locate | api.Describe | copy_api.LocateManifest
-)
-_OF_RESTORES = api.Watch | api.Demand | api.Progress | api.PutTrace
+_OF_MANIFESTS = api.GetManifestHeader | api.GetPages | api.Locate | api.Describe | copy_api.LocateManifest
+_OF_RESTORES = api.Watch | api.Demand | api.GetOwners | api.Progress | api.PutTrace
 _OF_BYTES = node_api.GetRecords | node_api.Inspect | peer_api.GetBlocks | peer_api.IsWarm
 _READS = _LISTINGS | _OF_MANIFESTS | _OF_RESTORES | _OF_BYTES
 
