@@ -6,7 +6,7 @@ from shardline.agent.save.host_layout import HostLayout
 from shardline.coordinator.launch.save import CachedPlan
 from simulation.cases.test_snapshots import FOR_GOOD, SHAPE, drill, outcomes, restored_step, start
 from simulation.drills import LOSSES, Plot
-from simulation.programs import Action
+from simulation.programs import Action, Model
 from simulation.scale import as_if_large
 from simulation.scenario import play
 
@@ -16,6 +16,7 @@ def verdicts(monkeypatch):
     """Whether the tallies cancelled, each time that the leader added some up."""
     found, real = [], CachedPlan.tallies_cancel
     monkeypatch.setattr(CachedPlan, "tallies_cancel", lambda *args: found.append(real(*args)) or found[-1])
+    monkeypatch.setattr("simulation.cases.test_snapshots.MODEL", Model("main", has_replicas=True))
     with as_if_large():
         yield found
 
