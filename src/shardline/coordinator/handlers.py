@@ -13,6 +13,7 @@ import msgspec
 
 from shardline.coordinator import branches
 from shardline.coordinator.arrivals import Arrivals
+from shardline.coordinator.batches import serve_each, with_one_view
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.choice import list_newest
 from shardline.coordinator.launch.keeping import Keeping
@@ -39,7 +40,7 @@ from shardline.format.records import (
 )
 from shardline.format.timeline import pack_timeline
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
-from shardline.protocol import archive_api, copy_api, operator_api
+from shardline.protocol import archive_api, copy_api, group_api, operator_api
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
 from shardline.rpc.connection import Connection
@@ -65,8 +66,9 @@ _OfOperator = (
 
 _JobsChange = api.KeepStep | api.StartFrom
 _OfCopy = copy_api.GetHistory | copy_api.LocateManifest | copy_api.ToTarget
+_OfGroup = group_api.Batch | group_api.FindCombiner
 
-JobRequest = _OfLaunch | _JobsChange | _OfManifest | _Listing | _OfCopy | archive_api.Request
+JobRequest = _OfLaunch | _OfGroup | _JobsChange | _OfManifest | _Listing | _OfCopy | archive_api.Request
 Request = JobRequest | _OfOperator
 
 PIN_SECONDS = 600.0
@@ -127,6 +129,8 @@ class Handlers(abc.ABC):
     async def serve(self, request: Request) -> Message:
         if isinstance(request, _OfLaunch):
             return await self._serve_launch(request)
+        if isinstance(request, _OfGroup):
+            return await self._serve_group(request)
         if isinstance(request, archive_api.Request):
             return await self._launch_state(request.launch).archiving.serve(request)
         if isinstance(request, _OfManifest):
@@ -147,6 +151,14 @@ class Handlers(abc.ABC):
     async def _confirm(self) -> None:
         """Without this, a deposed leader would answer from outdated records."""
         await self._records.fence.confirm()
+
+    async def _serve_group(self, request: _OfGroup) -> Message:
+        if isinstance(request, group_api.FindCombiner):
+            membership = self._launch_state(request.launch).saves.membership
+            return group_api.Combining(membership.find_combiner(request, clock.now()))
+        if watches := [each for each in request.requests if isinstance(each, api.Watch)]:
+            return with_one_view(await asyncio.gather(*map(self._launch_state(watches[0].launch).watch, watches)))
+        return await serve_each(request.requests, self.serve)
 
     async def _serve_launch(self, request: _OfLaunch) -> Message:
         match request:
