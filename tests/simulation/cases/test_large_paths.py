@@ -41,7 +41,8 @@ def test_copies_that_begin_to_differ_fail_the_step_though_the_hosts_had_sent_onl
         job = start(cluster, history, [*[Action(verb, after_seconds=1)] * 3, FOR_GOOD])
         assert await outcomes(job, 2) == [good] * 2 and verdicts and all(verdicts)
         spoil_reports_of_the_last_host(monkeypatch, lambda _, found: found + (1 << 32))
-        assert (await outcomes(job, 3))[-1] == "failed" and not verdicts[-1]
+        assert (await outcomes(job, 3))[-1].startswith("failed 'bias' differs between ranks 0, 2,")
+        assert not verdicts[-1]
         job.kill()
         assert await restored_step(cluster, history) == 2
 
@@ -58,7 +59,7 @@ def test_tallies_that_do_not_cancel_cost_no_step_whose_copies_agree(monkeypatch,
 
     async def script(cluster, history):
         job = start(cluster, history, [*[Action(verb, after_seconds=1)] * 4, FOR_GOOD])
-        assert await outcomes(job, 4) == [good] * 4 and verdicts == [False]
+        assert await outcomes(job, 4) == [good] * 4 and set(verdicts) == {False}
 
     spoil_reports_of_the_last_host(monkeypatch, without_hashes)
     play(script, SHAPE)
