@@ -37,7 +37,7 @@ def test_every_request_is_allowed_for_its_own_run_alone():
     assert allowed(Scope(("Example", "exam", "example-*"))) == set()
     assert allowed(READER) == {
         "ListSteps", "ListHeld", "Find", "GetTrace", "AwaitRescue", "GetHistory", "GetManifestHeader", "GetPages",
-        "GetOwners", "Locate", "Describe", "LocateManifest", "GetRecords", "Inspect", "GetBlocks", "IsWarm",
+        "Locate", "Describe", "LocateManifest", "GetRecords", "Inspect", "GetBlocks", "IsWarm",
     }  # fmt: skip
 
 
