@@ -36,7 +36,7 @@ def _gist_of(save: HostSave) -> bytes:
 
 
 def _is_kept(save: HostSave, view: LaunchView) -> bool:
-    """Whether it is of a whole snapshot, and the leader knows as much of its outcome as this host does."""
-    if save.failure or not (own := save.status):
+    """Whether it is of a whole snapshot at rest, and the leader knows as much of its outcome as this host does."""
+    if save.failure or (view.upload and view.upload.attempt == save.attempt) or not (own := save.status):
         return False
     return any(each.attempt == save.attempt and own.outcome in (None, each.outcome) for each in view.snapshots)

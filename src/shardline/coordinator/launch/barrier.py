@@ -204,6 +204,7 @@ class SaveBarrier:
 
     def forget_tallied_reports(self) -> None:
         """Their parts count as not uploaded until their holders have sent the fingerprints."""
+        self._unreported = None
         for part in self.parts.values():
             part.reports = {holder: report for holder, report in part.reports.items() if not report.tally}
 
