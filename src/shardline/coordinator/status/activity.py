@@ -44,7 +44,7 @@ class Activity:
         for launch, session in self._launch_states.items():  # a newer launch's first snapshot ends those of the older
             if snapshots := [each for each in session.saves.ledger.uncommitted_snapshots() if each.outcome == "held"]:
                 held[launch.run] = snapshots[-1]
-                if has_lost_a_mirror(snapshots[-1], session.saves.membership):
+                if has_lost_a_mirror(snapshots[-1]):
                     del held[launch.run]
         for name, run in sorted(self._records.runs.items()):
             if rules.is_removed(run):
