@@ -1,6 +1,7 @@
 """An excuse must end with its cause, or it hides every later violation of its kind."""
 
 import asyncio
+from pathlib import Path
 from types import SimpleNamespace
 from typing import cast
 
@@ -10,9 +11,10 @@ from shardline.errors import CatalogLostError, ShardlineError
 from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints
 from shardline.rpc.client import Client
 from simulation.auditor import Auditor
-from simulation.cluster import TOKEN, Cluster, Shape
+from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.copies import COPY, rehearsed
-from simulation.disk import Drive, Folder
+from simulation.disk import Drive, Folder, Mount
+from simulation.drills import keeps_a_last_copy
 from simulation.etcd import MEMBERS
 from simulation.history import History
 from simulation.loop import Loop
@@ -20,6 +22,8 @@ from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program
 from simulation.progress import Progress
 from simulation.scenario import play
+from simulation.snapshot_checks import launches_on
+from simulation.stories import tell
 
 MODEL = Model("main")
 
@@ -98,3 +102,41 @@ def test_only_a_cut_between_the_reader_and_a_coordinator_excuses_an_expired_pin(
     reader = SimpleNamespace(errors=["PinExpiredError()"], launch=SimpleNamespace(hosts={"host0"}))
     progress = SimpleNamespace(_cluster=cluster)
     assert Progress._was_pin_too_short(cast(Progress, progress), cast(Job, reader)) == is_excused
+
+
+def test_a_dead_save_is_excused_only_on_a_node_that_has_set_its_record_aside() -> None:
+    async def script(story):
+        await story.begin(keep_last=1)
+        before = story.files("node0")
+        await story.commit(keep_last=1)
+        await asyncio.sleep(5)
+        story.kill("node0", "node1")
+        for name in ("node0", "node1"):
+            Mount(story.cluster.drives[name]).make_folder(Path(ROOT, "saves", MODEL.run, "1"))
+        (files := Mount(story.cluster.drives["node0"])).make_folder(aside := Path(ROOT, "aside"))
+        (file := files.create(aside / "old")).append(memoryview(before[f"{ROOT}/notes/run.{MODEL.run}"]))
+        file.sync(), file.close(), files.sync_folder(aside), files.sync_folder(aside.parent)
+        assert list(story.auditor.garbage(["node0", "node1"])) == [f"{ROOT}/saves/{MODEL.run}/1 on node1"]
+
+    tell(script, Shape(domains=3))
+
+
+def test_a_stopping_agent_is_excused_only_while_it_has_the_last_copy_of_a_stranded_part() -> None:
+    async def script(story):
+        await story.begin()
+        cluster, job = story.cluster, story.job(Action("restore"), Action("snapshot"), Action("save", 999), ranks=4)
+        assert await job.changed.until(lambda: job.outcomes == ["held"] * 4, 30)
+        ranks = {
+            host: {part.ranks[0] for part in launches_on(cluster, host)[-1].saves.parts()} for host in cluster.hosts
+        }
+        lost = [host for host in cluster.hosts if 0 in ranks[host]]
+        first, second = (host for host in cluster.hosts if host not in lost)
+        cluster.stop_agent(first), cluster.stop_agent(second)
+        assert not keeps_a_last_copy(cluster, first)
+        for host in lost:
+            cluster.power_off(host)
+        job.kill()
+        await asyncio.sleep(60)
+        assert cluster.is_alive(f"agent@{first}") and keeps_a_last_copy(cluster, first)
+
+    tell(script, Shape(domains=3, hosts=4))

@@ -128,12 +128,14 @@ async def unless_pinned_anew(
 ) -> None:
     """Answer a question about a snapshot in memory. If the ranks fall back meanwhile, answer with the new pin."""
 
-    def is_over(pin: Pin) -> bool:
-        return pin.round > request.round or bool(pin.refusal)
+    def is_over() -> bool:
+        """A deposed leader's view may lack the pin too, but then it does not count the restore as answered."""
+        view, number = launch.view, request.number
+        is_answered = view is not None and view.restores > number and number not in view.unasked
+        return is_answered and all(pin.round > request.round or pin.refusal for pin in _pins(launch, number))
 
     async def watch() -> None:
-        # A view may be a deposed leader's, and lack the pin. Only a pin that is there can call the reading off.
-        while not await launch.changed.until(lambda: any(map(is_over, _pins(launch, request.number))), _LOOK_SECONDS):
+        while not await launch.changed.until(is_over, _LOOK_SECONDS):
             if launch.view and launch.view.awaits_upload and not (launch.trouble or launch.view.hindrance):
                 call.still_waiting(None)
 

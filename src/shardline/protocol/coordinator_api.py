@@ -82,6 +82,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """As the worker names it, or else its agent."""
     switch: Name = ""
     """From the scheduler. It stands in for a rack that nobody has named."""
+    connections: int = 0
+    """How often the worker has called an agent. What an earlier agent says of it is out of date."""
     follows: bool = False
     """Whether the worker is in a loop over `follow`."""
 
@@ -374,6 +376,8 @@ class LaunchView(msgspec.Struct):
     successor: Successor | None = None
     is_forgotten: bool = False
     """The catalog has no record of the launch, so it can pin nothing for a restore."""
+    is_urgent: bool = False
+    """Some agent that holds a part of the `upload` must stop. So no host lets a restore go first."""
     barred_sequence: int = 0
     """An agent that must stop does not wait for this snapshot or for older ones.
 

@@ -235,6 +235,7 @@ class WorkerProtocol:
 
     def repeat(self) -> None:
         """Tell a new agent all that its predecessor was told."""
+        self.member.connections += 1
         self._send(api.Hello(self._launch, self.member, clock.monotonic_offset(), self.archive), None)
         for flight in self.flights.all():
             if flight.staged:

@@ -321,3 +321,15 @@ def test_a_rescue_gives_way_to_a_restore_and_a_live_job_does_not(is_dead, serves
         assert (min(puts) < 9, max(puts) > 9) == (bool(serves_from) or not is_dead, is_dead)
 
     play(script, SHAPE)
+
+
+def test_no_host_s_rescue_gives_way_while_another_host_must_stop(upload_seconds):
+    async def script(cluster, history):
+        upload_seconds[0] = 1
+        await crash_after_step_3(cluster, history)
+        cluster.stop_agent("host1")
+        with cluster.living_agents()["host0"]._context.link.serving_a_restore(MIB):
+            await asyncio.sleep(3)
+            assert commits(history) == [1, 3]
+
+    play(script, SHAPE)

@@ -73,7 +73,7 @@ class HostSaves:
         """What the view said, if the last status had a tally."""
         self._partners: list[str] = []
         standing = Standing(
-            lambda: not self.is_draining and all(each.left for each in members()),
+            lambda: not self._is_urgent() and all(each.left for each in members()),
             lambda: any(part.upload and part.state is StateOnHost.UPLOADING for part in self.mirrors.parts),
         )
         self._uploader = Uploader(context, launch, lambda: self._view.nodes if self._view else NodeSet({}, 0), standing)
@@ -446,6 +446,9 @@ class HostSaves:
 
     def _host_trace(self, part: HostSaveState) -> HostTrace | None:
         return part.host_trace(self._context.host, {each.rank for each in self._members()})
+
+    def _is_urgent(self) -> bool:
+        return self.is_draining or bool(self._view and self._view.is_urgent)
 
     def _has_everyone(self, part: HostSaveState) -> bool:
         return all(member.rank in part.stagings for member in self._members() if not member.left)

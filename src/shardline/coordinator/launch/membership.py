@@ -72,6 +72,9 @@ class Membership:
         """Take in a member, or news of one. Return the reason if it does not belong."""
         holder = self.members.get(member.rank)
         is_holder = holder is not None and holder.nonce == member.nonce
+        has_ended = member.left and not member.has_hung_up
+        if holder and is_holder and member.connections < holder.connections and not has_ended:
+            return ""
         if member.left and not member.epoch and self.digest is None:
             if is_holder:
                 del self.members[member.rank]
@@ -178,6 +181,11 @@ class Membership:
             for agent in self._agents.values():
                 agent.heard_until = max(agent.heard_until, min(agent.heard_until + seconds, now))
         return self._stalled_seconds
+
+    def seconds_awake(self, since: float, now: float) -> float:
+        """The time since then, without the leader's last stall."""
+        self.stalled_seconds(now)
+        return now - since - (self._last_stall_seconds if self._last_stall_ended > since else 0)
 
     def silence(self, agent: int, now: float) -> float:
         self.stalled_seconds(now)

@@ -269,7 +269,7 @@ class LaunchState:
         token = self._id.token
         await self._restores.advance()
         if launch := self._launch:
-            are_gone = clock.now() - self._workers_heard > self._pin_seconds
+            are_gone = self._membership.seconds_awake(self._workers_heard, clock.now()) > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
             self._owner_assignments = {key: each for key, each in self._owner_assignments.items() if key[0] in numbers}
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
@@ -342,6 +342,7 @@ class LaunchState:
             commit_failure=self.saves.ledger.commit_failure,
             successor=self._successor(launch),
             is_forgotten=bool(fenced) and self._launch is None,
+            is_urgent=bool(opened and opened.stopping_agents),
             barred_sequence=self.saves.ledger.unawaited_sequence(clock.now()),
             summons=self.saves.missing.summons,
             roster=launch.roster,
