@@ -76,6 +76,22 @@ So the new coordinator probably still gives the lost host `LOST_HOST_SECONDS` to
 
 **SIGTERM** lost no step, but two of five restarts took 84 and 94 s. The first of those took 35.5 s when it was run again on a later commit, and the cause was not found.
 
+## After the fixes
+
+ae2ce5bf and bf282827 ran in turn, three times each, with the new seed 77123 and 20 jobs side by side on 32 cores. So each cell has 15 failures. The cores waited 21 to 152 s for the VM's host in a run.
+
+| Row | Before | After | The change |
+|---|---|---|---|
+| `sigterm` | 32 to 114 s, nine over 70 s. Five lost 4 steps, and three lost 1. | 31 to 44 s. None lost a step. | [A rescue does not begin anew on a doubt](bugs/notice-spent-on-two-commits.md). |
+| `folder-host` | 6.6 to 17.8 s, four over 16 s | 6.6 to 9.7 s, and once each 12.1 and 15.2 s | A restore of `"held"` no longer waits 10 s for a newer snapshot if the held one is committed before it asks. |
+| `sick` | 14.4 to 24.5 s; at worst 1.94, 2.24 and 2.57 times `host` | 12.3 to 17.3 s; at worst 1.51, 1.64 and 1.76 times | The sick host and its partner both counted as slow, so chance chose whom the spare asked. One that the restart leaves out is no longer asked. |
+| `host` | 9.1 to 12.2 s | 8.9 to 11.3 s | None |
+
+The two slow runs of `folder-host` were not traced. Losing the coordinator's whole rack still costs 10 s more, since several silent hosts could have held a newer snapshot.
+
+`sick` still misses its target. In `traffic.txt`, the partner serves the spare while it sends its own mirror again to a second host, which takes 7 s of its link.
+It now begins no such mirror once the restart waits, but one that has begun goes on. That change, and that no host gives way under notice, came after bf282827 and were not timed on an idle machine. With the second, one `sigterm` on busy cores took 33.6 s.
+
 ## What the scaling distorts
 
 - A part is one section, so nodes cannot share their links out section by section. With eight times the bytes and the speed, the one run of a lost host took 33.5 s.

@@ -1,9 +1,26 @@
 # `make faults` on 022a1c9a
 
-`make faults FIRST=52000000` ran on 28 cores, and was stopped before its end. **It failed.** The results are those after 16 minutes.
+`make faults FIRST=52000000` ran on 28 cores, and was stopped before its end. **It failed.**
 
-- The soaks on SQLite and with warm restores passed. The one on etcd had reached step 912 of 1,000.
-- The first history run had 1,071 faults, 3,462 commits and three violations. None has been traced.
-  - One store on etcd made no commit and restore within 120 s after its faults. Three of its etcd members' processes had ended by themselves.
+- The soaks on SQLite and with warm restores passed. The one on etcd failed, since a member's memory went from 107.8 to 116.3 MB. The records were still growing when the soak sized the entries that fill etcd's log. That may be the cause, but it was not shown.
+- The first history run had 1,071 faults, 3,462 commits and three violations.
+  - One store on etcd made no commit and restore within 120 s after its faults. One member had panicked on a full disk and was rejoining, and under a second later another's disk was emptied. That is the open bug of `test_etcd_outlasts_the_loss_of_one_disk_while_another_member_rejoins`.
   - Twice, a launch's second restore gave an earlier launch's commit, though a snapshot of its own was held. In the one record that was read, a rank had died, and the other three restored with no warning. The rule may be wrong for a launch's own restore, which only reads.
-- Three seeds of the simulator failed. 52000030: a restart was not over after 45 s. 52003271: a dead save was still on a node after 45 s. 52000378: `tests/simulation/doubts.py` raised `KeyError`, and the check of redundancy then failed too.
+- Seven seeds of the simulator failed.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 52004680 | An adopted snapshot with no mirror was dropped for a newer one that needed a lost host. That lost steps. | The newer one must be at hand. |
+| 52000030 | A pause of the leader counted against a pin. The reader of the snapshot was not told that its pin had expired, and waited until its timeout. | The pause does not count, and the reader raises. |
+| 52004620 | A dead agent's last status came late, and took a rank from its successor. The restore then seemed to have a host that was cut off. | A worker numbers its connections. |
+| 52000378, 52003626 | `recover --force` made a clone's node a voter, since that node had lost the store's record. The leader then refused its own voter. | The node's other copies show where it comes from. |
+| 52003271, 52003627 | The checks were wrong. | [They were replaced](../replaced-tests/after-the-long-run.md). |
+
+## Fresh seeds since
+
+Each run adds a fifth as many seeds with no servers.
+
+| Tree | Seeds | Faults | Commits | Violations |
+|---|---|--:|--:|---|
+| bf282827 | 500 from 53000000 | 65,910 | 6,891 | 53000446, the expired pin again; 53000053 with no servers, a wrong check |
+| f979ad88, with the fixes of 52000030 and 52004620 | 500 from 53001000 | 68,974 | 6,388 | None |
