@@ -28,6 +28,7 @@ __all__ = [
 
 _OVERRAN = "On rank {}, the local copy failed: overran"
 _SCHEDULING_SECONDS = 0.5
+_TOTALS = {"saves committed", "restores", "slips: saves committed", "slips: restores"}
 _RESTORE_KB = 1500
 """Bytes come a restore at a time, in lumps of about this size."""
 _RATES = re.compile(r"(\S+: )?(saves committed(, overlapped)?|restores|kB from \w+)( during a fault)?")
@@ -64,8 +65,11 @@ def unmet_cases(counts: Counter[str], stores: int) -> list[str]:
 
 
 def narrow_rates(counts: Counter[str], deviations: float) -> list[str]:
-    """Return the floors on commits, restores and bytes that are not exceeded by that many standard deviations."""
-    rates = {name: least for name, least in _floors(counts).items() if _RATES.fullmatch(name)}
+    """Return the floors on commits, restores and bytes that are not exceeded by that many standard deviations.
+
+    The totals are left out. They are large enough to be judged once, and still grow after the last fault.
+    """
+    rates = {name: least for name, least in _floors(counts).items() if _RATES.fullmatch(name) and name not in _TOTALS}
     margins = {name: deviations * sqrt(least * (_RESTORE_KB if "kB" in name else 1)) for name, least in rates.items()}
     return [name for name, least in rates.items() if counts[name] < least + margins[name]]
 
