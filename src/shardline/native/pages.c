@@ -5,7 +5,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
-#define COLLAPSE 25 /* MADV_COLLAPSE, which older headers lack */
+enum { POPULATE_WRITE = 23, COLLAPSE = 25 }; /* for `madvise`; older headers lack them */
 
 /* Each row of the table is the argument of one `ioctl`. */
 void control_each(int descriptor, unsigned long request, int64_t *table, int64_t rows, int64_t columns,
@@ -17,4 +17,16 @@ void control_each(int descriptor, unsigned long request, int64_t *table, int64_t
 void collapse_each(const int64_t *starts, int64_t count, int64_t size) {
     for (int64_t i = 0; i < count; i++)
         if (madvise((void *)starts[i], size, COLLAPSE) && (errno == ENOMEM || errno == EBUSY)) return;
+}
+
+/* The kernel makes a huge page of shared memory only where there is a small one. */
+void fill_with_huge_pages(char *start, int64_t size, int64_t huge_page_bytes) {
+    for (int64_t at = 0; at < size; at += huge_page_bytes)
+        if (madvise(start + at, 1, POPULATE_WRITE)) return;
+    madvise(start, size, COLLAPSE);
+}
+
+/* Returns an error's number, or 0. */
+int map_over(void *start, int64_t size, int descriptor) {
+    return mmap(start, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, descriptor, 0) == MAP_FAILED ? errno : 0;
 }

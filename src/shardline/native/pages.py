@@ -1,11 +1,15 @@
 """Many system calls at once. Beside a busy thread, Python would wait 5 ms after each to get the GIL back."""
 
+import mmap
+import os
 from ctypes import c_int, c_int64, c_ulong, c_void_p
 
 import numpy as np
 
 from shardline.native.copy import Ints
-from shardline.native.library import kernels
+from shardline.native.library import kernels, pointer_to
+
+HUGE_PAGE_BYTES = mmap.PAGESIZE**2 // 8
 
 
 def control_each(descriptor: int, request: int, *fields: Ints | int) -> Ints:
@@ -25,3 +29,23 @@ def collapse_each(starts: Ints, size: int) -> None:
     """Have the kernel move each range to a huge page. That changes no byte and no address, whatever lies there."""
     starts = np.ascontiguousarray(starts, np.int64)
     kernels.collapse_each(c_void_p(starts.ctypes.data), c_int64(len(starts)), c_int64(size))
+
+
+def map_aligned(descriptor: int) -> memoryview:
+    """Map a whole file where its huge pages can be mapped whole. Python's `mmap` takes no address, so lay it over one."""
+    if (size := os.fstat(descriptor).st_size) < HUGE_PAGE_BYTES:
+        return memoryview(mmap.mmap(descriptor, 0))
+    with open(os.memfd_create("margin"), "rb", 0) as empty:  # Unlike anonymous memory, this counts against no limit.
+        os.ftruncate(empty.fileno(), size + HUGE_PAGE_BYTES)
+        wider = memoryview(mmap.mmap(empty.fileno(), 0))
+    view = wider[-pointer_to(wider) % HUGE_PAGE_BYTES :][:size]
+    if error := kernels.map_over(c_void_p(pointer_to(view)), c_int64(size), descriptor):
+        raise OSError(error, os.strerror(error))
+    return view
+
+
+def fill_with_huge_pages(shared: memoryview) -> None:
+    """Take the huge pages that lie wholly in this memory, if the kernel (6.1 or later) has some. No byte changes."""
+    pages = shared[-pointer_to(shared) % HUGE_PAGE_BYTES :]
+    if size := len(pages) - len(pages) % HUGE_PAGE_BYTES:
+        kernels.fill_with_huge_pages(c_void_p(pointer_to(pages)), c_int64(size), c_int64(HUGE_PAGE_BYTES))

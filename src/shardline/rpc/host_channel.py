@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import hashlib
-import mmap
 import os
 import select
 import signal
@@ -19,6 +18,7 @@ import msgspec
 from shardline.errors import AuthenticationError, StagingError
 from shardline.limits import KIB, RETRY_SECONDS
 from shardline.native.library import pointer_to
+from shardline.native.pages import fill_with_huge_pages, map_aligned
 from shardline.protocol.agent_api import AgentTraffic, GetTraffic
 from shardline.protocol.messages import Message
 from shardline.rpc import host_proof
@@ -52,7 +52,7 @@ class SharedMemory:
         return memory.mapped()
 
     def mapped(self) -> Self:
-        self.view = memoryview(mmap.mmap(self.fd, 0))
+        self.view = map_aligned(self.fd)
         self.pointer = pointer_to(self.view)
         return self
 
@@ -77,7 +77,7 @@ class Arena(SharedMemory):
         arena = cls(blank.detach())
         arena.is_file = True
         os.ftruncate(arena.fd, size)
-        arena.allocate(size - _GENERATION.size, _GENERATION.size)
+        arena._reserve(size - _GENERATION.size, _GENERATION.size)
         return arena.mapped()
 
     @classmethod
@@ -93,6 +93,11 @@ class Arena(SharedMemory):
         return int(_GENERATION.unpack_from(self.view, self.capacity)[0])
 
     def allocate(self, start: int, size: int) -> None:
+        """Call this before the first write. Small pages cost ten times as much to take, to map again and to free."""
+        fill_with_huge_pages(self.view[start : start + size])
+        self._reserve(start, size)
+
+    def _reserve(self, start: int, size: int) -> None:
         """A write to a page for which the file system has no room would kill the process with SIGBUS."""
         try:
             if self.is_file and size:

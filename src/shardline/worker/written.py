@@ -21,7 +21,7 @@ from functools import cache, partial
 import numpy as np
 
 from shardline.limits import KIB
-from shardline.native.pages import collapse_each, control_each
+from shardline.native.pages import HUGE_PAGE_BYTES, collapse_each, control_each
 from shardline.plan.boxes import Ints, Mask, expand, product
 from shardline.runtime.threads import start_daemon
 from shardline.worker.logs import log
@@ -32,7 +32,6 @@ _GAP_BYTES_MAX = 64 * KIB
 """A range may span this much between two boxes. Each page there that the program writes costs it a fault."""
 _RANGES_MAX = 4096
 """Each can split a mapping in three, and a process may have only 65,530 mappings."""
-HUGE_PAGE_BYTES = mmap.PAGESIZE**2 // 8
 COLLAPSER = "shardline-huge-pages"
 
 _USERFAULTFD = {"x86_64": 323, "aarch64": 282}.get(platform.machine())

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from typing import TypeVar
@@ -11,12 +10,13 @@ from msgspec.structs import replace
 
 from shardline.agent.context import AgentContext
 from shardline.agent.restore.sources import BlockFetcher, asking_others_to_wait, look_up
+from shardline.agent.restore.window import Window
 from shardline.agent.tracing import SpanRecorder
 from shardline.agent.worker_channel import Call
 from shardline.errors import DataLossError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import dump_columns
-from shardline.limits import EXTENT_BYTES, MIB
+from shardline.limits import MIB
 from shardline.plan.batches import batched_by_size
 from shardline.plan.restore import owners
 from shardline.plan.restore.fetches import BlockRun, RunSet, size_of
@@ -104,10 +104,6 @@ class HostRestore:
         """The last plan that each was sent."""
         self._had_before = {reader: RunSet(reader.runs_sent) for reader in readers}
         self._is_resumed = any(reader.runs_sent for reader in readers)
-        # A worker that is left behind or has hung up may still copy from a slot, and would get wrong bytes if it were
-        # reused. So a slot is reused only after all have confirmed their copy. Unwritten slots take no memory.
-        self._slots = range(0, (1 + len(readers)) * EXTENTS_AT_ONCE * EXTENT_BYTES, EXTENT_BYTES)
-        self._free_slots = deque(self._slots)
         self._progress_told_at = clock.now()
 
     async def run(self) -> None:
@@ -140,23 +136,25 @@ class HostRestore:
         ranks = [reader.rank for reader in readers]
         block_fetches = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress, is_shared))
         self._span_recorder.begin("fetching")
-        window = SharedMemory.create("window", self._slots.stop)
+        # A worker that is left behind or has hung up may still copy from a slot, and would get wrong bytes if it were
+        # reused. So a slot is reused only after all have confirmed their copy, and there are spare ones.
+        window = Window((1 + len(readers)) * EXTENTS_AT_ONCE)
         async with source.sharing(self._restore, lambda: [reader.rank for reader in self._readers]):
             # Rounds are planned on the event loop, since malloc would keep that much memory again for each thread.
             for fetches, pieces in overlaps.rounds(block_fetches, source.is_from_peer):
                 if all(reader.is_finished for reader in self._readers):
                     break
                 for reader, plan in zip(readers, lookup.by_reader(pieces), strict=True):
-                    self._send_plan(reader, source.nonce, plan, fetches, window)
+                    self._send_plan(reader, source.nonce, plan, fetches, window.memory)
                 await self._deliver_round(source, fetches, window)
 
-    async def _deliver_round(self, source: BlockFetcher, fetches: list[PlannedFetch], window: SharedMemory) -> None:
+    async def _deliver_round(self, source: BlockFetcher, fetches: list[PlannedFetch], window: Window) -> None:
         async def deliver(batch: list[PlannedFetch]) -> None:
-            slot = offset = self._free_slots.popleft()
+            slot = offset = await window.take(sum(fetch.size for fetch in batch))
             fill = BlocksReady([])
             for fetch in batch:
                 if any(self._lacks(reader, fetch) for reader in self._readers):
-                    size = await self._persist(partial(source.fetch, fetch, window.view[offset:]))
+                    size = await self._persist(partial(source.fetch, fetch, window.memory.view[offset:]))
                     for start, stop in fetch.ranges:
                         fill.ranges.append(Placed(start, stop, offset))
                         offset += stop - start
@@ -165,7 +163,7 @@ class HostRestore:
                     self._tell_progress()
                 source.finish(fetch.fetch)
             if await self._hand_over(fill):
-                self._free_slots.appendleft(slot)
+                window.give_back(slot)
 
         await run_all(map(deliver, _batches(fetches)), EXTENTS_AT_ONCE)
 

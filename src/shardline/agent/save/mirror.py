@@ -114,7 +114,7 @@ class Mirrors:
         self._landing[arena] += 1
         try:
             async with sending_keepalives(connection):
-                if arena.is_file and address + size > self._allocated.get(arena, 0):
+                if address + size > self._allocated.get(arena, 0):
                     await maybe_in_thread(size, arena.allocate, address, size)
                 await connection.fetch_payload(into, arriving.advance)
         finally:
