@@ -26,6 +26,7 @@ from shardline.format.segments import (
 )
 from shardline.format.values import pack_value, unpack_value
 from shardline.limits import BLOCK_BYTES
+from shardline.native.library import crc64, isal, pointer_to
 from shardline.tiers.nodes.placement import choose_code, nodes_to_code_for
 
 
@@ -182,3 +183,10 @@ def test_a_manifest_of_another_version_is_refused() -> None:
     packed = pack_manifest(Manifest([], Index(Root(1, [], [], []), [])))
     with pytest.raises(VersionError, match=f"format {packed[0] + 1}"):
         unpack_manifest(bytes([packed[0] + 1]) + packed[1:])
+
+
+def test_a_folded_checksum_is_the_library_s_at_every_size_and_alignment() -> None:
+    data = memoryview((draw := random.Random(0)).randbytes(2 * BLOCK_BYTES))
+    for size in [*range(1, 1300), BLOCK_BYTES, BLOCK_BYTES + 8]:
+        part, seed = data[draw.randrange(64) :][:size], draw.getrandbits(64)
+        assert crc64(part, seed) == isal().crc64_ecma_refl(seed, pointer_to(part), size)

@@ -1,6 +1,5 @@
 """Cuts strips out of blocks, and lays them end to end."""
 
-import ctypes
 import zlib
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
@@ -11,7 +10,7 @@ from shardline.format.parsing import require
 from shardline.format.tables import unpack_table
 from shardline.limits import EXTENT_BYTES, SECTION_BYTES
 from shardline.native.copy import Copies
-from shardline.native.library import isal, pointer_to
+from shardline.native.library import crc64, pointer_to
 from shardline.plan.boxes import c_strides, starts_of
 from shardline.plan.restore.fetches import BlockRun
 from shardline.plan.restore.owners import ADDRESS_MAX
@@ -61,6 +60,4 @@ def unpack_strips(data: bytes, runs: int) -> Strips:
 def checksum_strips(segment_id: int, runs: Sequence[BlockRun], description: bytes, packed: memoryview) -> bytes:
     """The seed ties the checksum to one segment and request, so that intact bytes meant for another fail it."""
     seed = segment_id ^ zlib.crc32(description + repr(tuple(runs)).encode())
-    crc64 = isal().crc64_ecma_refl
-    crc64.argtypes, crc64.restype = (ctypes.c_uint64, ctypes.c_void_p, ctypes.c_uint64), ctypes.c_uint64
-    return int(crc64(seed, pointer_to(packed), len(packed))).to_bytes(8, "little")
+    return crc64(packed, seed).to_bytes(8, "little")

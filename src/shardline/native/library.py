@@ -30,12 +30,14 @@ def isal() -> ctypes.CDLL:
     library = ctypes.CDLL(str(path))
     library.crc64_ecma_refl.argtypes = [ctypes.c_uint64, ctypes.c_void_p, ctypes.c_uint64]
     library.crc64_ecma_refl.restype = ctypes.c_uint64
+    kernels.folded_crc64.argtypes, kernels.folded_crc64.restype = library.crc64_ecma_refl.argtypes, ctypes.c_uint64
     kernels.bind_isal(library.crc64_ecma_refl, library.ec_encode_data)
     return library
 
 
-def crc64(memory: Memory) -> int:
-    return int(isal().crc64_ecma_refl(0, pointer_to(memory), len(memory)))
+def crc64(memory: Memory, seed: int = 0) -> int:
+    isal()
+    return int(kernels.folded_crc64(seed, pointer_to(memory), len(memory)))
 
 
 def pointer_to(memory: Memory) -> int:

@@ -32,7 +32,7 @@ def collapse_each(starts: Ints, size: int) -> None:
 
 
 def map_aligned(descriptor: int) -> memoryview:
-    """Map a whole file where its huge pages can be mapped whole. Python's `mmap` takes no address, so lay it over one."""
+    """Map a file at the edge of a huge page. Python's `mmap` takes no address, so lay the file over a wider one."""
     if (size := os.fstat(descriptor).st_size) < HUGE_PAGE_BYTES:
         return memoryview(mmap.mmap(descriptor, 0))
     with open(os.memfd_create("margin"), "rb", 0) as empty:  # Unlike anonymous memory, this counts against no limit.

@@ -120,9 +120,11 @@ class ArenaSlot:
 
     def arena_for_copy(self, size: int, deadline: float) -> Arena:
         arena = self._arena_of(size)
-        if (untouched := arena.capacity - self._touched_bytes) and untouched > available_bytes() / _SHARES:
+        if (untouched := arena.capacity - self._touched_bytes) and untouched > min(
+            available_bytes() / _SHARES, _TOUCHED_AT_ONCE
+        ):
             self._touch(arena, deadline)
-        else:  # with so much to spare, the copy may touch the pages as it goes
+        else:  # the copy may touch so few pages as it goes
             self._allocate_the_rest(arena)
         return arena
 
