@@ -206,9 +206,11 @@ class Worker:
                         case api.RestorePlan() as plan if filling:
                             filling.begin(plan, memory)
                         case api.BlocksReady() as fill if filling:
-                            filling.copy(fill)
+                            runs = len(filling.copied)
+                            filling.copy(fill, memory)
                             if channel is self._link:
-                                self._send(api.Copied(question.call), None)
+                                is_declined = fill.loan is not None and len(filling.copied) == runs
+                                self._send(api.Copied(question.call, is_declined), None)
                         case content if isinstance(content, kind):
                             return content
                     if not timeout.expired():

@@ -1,3 +1,4 @@
+import ctypes
 import itertools
 import random
 from typing import Any
@@ -185,8 +186,9 @@ def test_a_manifest_of_another_version_is_refused() -> None:
         unpack_manifest(bytes([packed[0] + 1]) + packed[1:])
 
 
-def test_a_folded_checksum_is_the_library_s_at_every_size_and_alignment() -> None:
+def test_the_chosen_checksum_is_the_portable_one_at_every_size_and_alignment() -> None:
+    portable = ctypes.CFUNCTYPE(*[ctypes.c_uint64] * 4)(("crc64_ecma_refl_base", isal()))
     data = memoryview((draw := random.Random(0)).randbytes(2 * BLOCK_BYTES))
     for size in [*range(1, 1300), BLOCK_BYTES, BLOCK_BYTES + 8]:
         part, seed = data[draw.randrange(64) :][:size], draw.getrandbits(64)
-        assert crc64(part, seed) == isal().crc64_ecma_refl(seed, pointer_to(part), size)
+        assert crc64(part, seed) == portable(seed, pointer_to(part), size)

@@ -137,7 +137,7 @@ def checksum_blocks(seal: int, address: int, spans: Ints) -> NDArray[np.uint64]:
     """Return the checksums of a sealed part's blocks from `address` on, as every segment of that part stores them."""
     segment = Segment(0, int(spans[:, 1].sum()), 1, 1, seal, address)
     checksums, consumed = np.empty(len(segment.blocks), np.uint64), np.array(spans, np.int64, order="C")
-    kernels.checksum_blocks(_header(segment), _at(consumed), _at(checksums))
+    kernels.checksum_blocks(header_of(segment), _at(consumed), _at(checksums))
     return checksums
 
 
@@ -148,7 +148,7 @@ def encode(segment: Segment, spans: Ints, records: Sequence[memoryview], section
     _require(all(len(each) == segment.records_size(blocks) for each in records))
     tables = _tables(segment.k, tuple(range(segment.k)), tuple(range(segment.k, segment.width)))
     consumed, bounds = np.array(spans, np.int64, order="C"), (c_int64(blocks.start), c_int64(blocks.stop))
-    kernels.encode_blocks(_header(segment), segment.m, *bounds, tables, _at(consumed), _pointers(records))
+    kernels.encode_blocks(header_of(segment), segment.m, *bounds, tables, _at(consumed), _pointers(records))
 
 
 def recode(
@@ -186,7 +186,7 @@ def gather(segment: Segment, spans: Ints, blocks: Blocks, out: memoryview, check
     _require(int(spans[:, 1].sum()) == segment.plain_size(range(blocks[0], blocks[-1] + 1)))
     found = None if checksums is None else ctypes.create_string_buffer(8 * SECTION_BLOCKS)
     table = np.asarray(spans, np.int64).tobytes()
-    kernels.gather_blocks(_header(segment), *_numbers(blocks), table, c_void_p(pointer_to(out)), found)
+    kernels.gather_blocks(header_of(segment), *_numbers(blocks), table, c_void_p(pointer_to(out)), found)
     return found is None or found.raw[: 8 * len(blocks)] == checksums
 
 
@@ -216,7 +216,7 @@ def check(segment: Segment, index: int, blocks: Blocks, records: Memory) -> Mask
     """Say which of these records of fragment `index` are intact."""
     _require(len(records) == segment.records_size(blocks) and segment.has(blocks))
     intact = np.empty(len(blocks), np.bool_)
-    kernels.check_records(_header(segment), index, *_numbers(blocks), c_void_p(pointer_to(records)), _at(intact))
+    kernels.check_records(header_of(segment), index, *_numbers(blocks), c_void_p(pointer_to(records)), _at(intact))
     return intact
 
 
@@ -228,7 +228,7 @@ def decode(segment: Segment, blocks: Blocks, records: Mapping[int, memoryview], 
     _require(len(out) >= segment.plain_size(blocks) and segment.has(blocks))
     decoded = Decoded(np.empty(len(blocks), np.uint64), np.empty(len(blocks), np.bool_))
     kernels.decode_blocks(
-        _header(segment),
+        header_of(segment),
         (c_int64 * segment.k)(*indexes),
         _tables(segment.k, indexes, tuple(index for index in range(segment.k) if index not in records)),
         _pointers([records[index] for index in indexes]),
@@ -246,7 +246,7 @@ class ArrivingBlocks:
         _require(len(data) == segment.plain_size(blocks) and min(blocks) >= 0 and max(blocks) in segment.blocks)
         self._data, self._done = data, 0
         self._found = np.empty(len(blocks), np.uint64)
-        self._which = _header(segment), _numbers(blocks)[0]
+        self._which = header_of(segment), _numbers(blocks)[0]
         self._where = c_void_p(pointer_to(data)), _at(self._found)
 
     def advance(self, size: int) -> None:
@@ -300,7 +300,7 @@ def _require(sizes_fit: bool) -> None:
         raise ValueError("The buffers do not fit the segment.")
 
 
-def _header(segment: Segment) -> bytes:
+def header_of(segment: Segment) -> bytes:
     isal()
     seal = segment.id if segment.seal is None else segment.seal
     return struct.pack("QqqQq", segment.id, segment.size, segment.k, seal, segment.address // BLOCK_BYTES)

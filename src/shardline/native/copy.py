@@ -8,6 +8,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
+from shardline.limits import BLOCK_BYTES
 from shardline.native.library import kernels
 
 Ints = NDArray[np.int64]
@@ -18,6 +19,7 @@ _TABLE = (c_void_p, c_int64, c_int)
 kernels.copy_boxes.argtypes = [*_TABLE, c_double]
 kernels.copy_range.argtypes, kernels.copy_range.restype = [*_TABLE, *[c_int64] * 3], None
 kernels.fingerprint_boxes.argtypes = [*_TABLE, c_void_p, c_uint64, c_double, c_void_p]
+kernels.copy_lent.argtypes = [c_void_p, c_int, c_void_p, c_void_p, c_int64, c_int, c_void_p, c_void_p]
 kernels.sample_size.argtypes, kernels.sample_size.restype = [c_int64, c_int64], c_int64
 kernels.sampled_positions.argtypes = [c_int64, c_int64, c_uint64, c_void_p]
 
@@ -95,6 +97,12 @@ class Copies:
     def run_from(self, start: int, stop: int, memory: int) -> None:
         """Copy only the bytes whose sources lie in [start, stop), a range that is now at `memory`."""
         kernels.copy_range(*self._arguments, start, stop, memory)
+
+    def run_from_file(self, segment: bytes, blocks: Ints, descriptor: int, places: Ints) -> bool:
+        """native/loans.c has the columns."""
+        scratch, (table, _, dimensions) = np.empty(BLOCK_BYTES, np.uint8), self._arguments
+        source = blocks.tobytes(), len(blocks), descriptor, places.tobytes()
+        return bool(kernels.copy_lent(table, dimensions, segment, *source, scratch.ctypes.data))
 
     def fingerprints(self, modes: Ints, seed: int, deadline: float) -> NDArray[np.uint64] | None:
         """Return a fingerprint of each source box, or None once `time.monotonic()` passes the deadline.

@@ -28,16 +28,16 @@ def isal() -> ctypes.CDLL:
     if path is None:
         raise ImportError("ISA-L is missing. Install pyeclib's wheel, or the system's libisal.")
     library = ctypes.CDLL(str(path))
-    library.crc64_ecma_refl.argtypes = [ctypes.c_uint64, ctypes.c_void_p, ctypes.c_uint64]
-    library.crc64_ecma_refl.restype = ctypes.c_uint64
-    kernels.folded_crc64.argtypes, kernels.folded_crc64.restype = library.crc64_ecma_refl.argtypes, ctypes.c_uint64
-    kernels.bind_isal(library.crc64_ecma_refl, library.ec_encode_data)
+    kernels.checksum_bytes.argtypes = [ctypes.c_uint64, ctypes.c_void_p, ctypes.c_uint64]
+    kernels.checksum_bytes.restype = ctypes.c_uint64
+    checksum = library.crc64_ecma_refl_by16_10 if kernels.has_wide_multiply() else library.crc64_ecma_refl
+    kernels.bind_isal(checksum, library.ec_encode_data)
     return library
 
 
 def crc64(memory: Memory, seed: int = 0) -> int:
     isal()
-    return int(kernels.folded_crc64(seed, pointer_to(memory), len(memory)))
+    return int(kernels.checksum_bytes(seed, pointer_to(memory), len(memory)))
 
 
 def pointer_to(memory: Memory) -> int:

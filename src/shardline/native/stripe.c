@@ -9,11 +9,22 @@
 #define TRAILER_BYTES 16
 #define WHOLE_BLOCK WIDTH_MAX /* stands for a fragment's index in the checksum of a block */
 
-extern uint64_t (*isal_crc64)(uint64_t seed, const uint8_t *bytes, uint64_t size);
-uint64_t folded_crc64(uint64_t seed, const uint8_t *bytes, uint64_t size);
+static uint64_t (*crc64)(uint64_t seed, const uint8_t *bytes, uint64_t size);
 static void (*multiply)(int size, int sources, int targets, const uint8_t *tables, uint8_t **in, uint8_t **out);
 
-void bind_isal(void *crc64_ecma_refl, void *ec_encode_data) { isal_crc64 = crc64_ecma_refl, multiply = ec_encode_data; }
+void bind_isal(void *crc64_ecma_refl, void *ec_encode_data) { crc64 = crc64_ecma_refl, multiply = ec_encode_data; }
+
+/* Whether ISA-L's widest CRC can run. On some of AMD's processors it chooses one that takes twice as long. */
+int has_wide_multiply(void) {
+#ifdef __x86_64__
+    return __builtin_cpu_supports("avx512vbmi2") && __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512bw") &&
+           __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("vpclmulqdq");
+#else
+    return 0;
+#endif
+}
+
+uint64_t checksum_bytes(uint64_t seed, const uint8_t *bytes, uint64_t size) { return crc64(seed, bytes, size); }
 
 typedef struct {
     uint64_t id;
@@ -37,7 +48,7 @@ static uint64_t seed(uint64_t id, uint64_t block, int index) { return id ^ (bloc
 static uint64_t block_seed(const Segment *segment, int64_t block) { return seed(segment->seal, segment->first_block + block, WHOLE_BLOCK); }
 
 static uint64_t record_checksum(const Segment *segment, int64_t block, int index, const uint8_t *bytes, int64_t size) {
-    return folded_crc64(seed(segment->id, block, index), bytes, size);
+    return crc64(seed(segment->id, block, index), bytes, size);
 }
 
 static uint64_t load(const uint8_t *bytes) {
@@ -70,7 +81,7 @@ void encode_blocks(const Segment *segment, int m, int64_t first, int64_t stop, c
                 spans->bytes += size, spans->size -= size;
             }
             memset(cells[i] + wanted, 0, cell - wanted);
-            block_checksum = folded_crc64(block_checksum, cells[i], wanted);
+            block_checksum = crc64(block_checksum, cells[i], wanted);
             left -= wanted;
         }
         multiply(cell, k, m, tables, cells, cells + k);
@@ -88,7 +99,7 @@ void checksum_blocks(const Segment *segment, Span *spans, uint64_t *checksums) {
         for (int64_t left = block_bytes(segment, block), size; left; left -= size) {
             while (spans->size == 0) spans++;
             size = spans->size < left ? spans->size : left;
-            checksums[block] = folded_crc64(checksums[block], spans->bytes, size);
+            checksums[block] = crc64(checksums[block], spans->bytes, size);
             spans->bytes += size, spans->size -= size;
         }
     }
@@ -123,7 +134,7 @@ void decode_blocks(const Segment *segment, const int64_t *indexes, const uint8_t
         if (missing) multiply(cell, k, missing, tables, cells, lost);
         if (block != out) memcpy(out, block, size);
         checksums[n] = load(cells[0] + cell);
-        intact[n] = folded_crc64(block_seed(segment, numbers[n]), out, size) == checksums[n];
+        intact[n] = crc64(block_seed(segment, numbers[n]), out, size) == checksums[n];
         /* An intact record with another checksum was coded from other bytes, and we cannot tell which are the writer's. */
         for (int i = 1; i < k; i++)
             if (load(cells[i] + cell) != checksums[n] &&
@@ -134,7 +145,7 @@ void decode_blocks(const Segment *segment, const int64_t *indexes, const uint8_t
 
 void checksum_listed(const Segment *segment, const int64_t *numbers, int64_t first, int64_t stop, const uint8_t *blocks, uint64_t *checksums) {
     for (int64_t n = first; n < stop; n++)
-        checksums[n] = folded_crc64(block_seed(segment, numbers[n]), blocks + n * BLOCK_BYTES, block_bytes(segment, numbers[n]));
+        checksums[n] = crc64(block_seed(segment, numbers[n]), blocks + n * BLOCK_BYTES, block_bytes(segment, numbers[n]));
 }
 
 /* `spans` hold all bytes from the first of these blocks to the last. With `checksums`, it takes those of the copies. */

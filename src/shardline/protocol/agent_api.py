@@ -4,6 +4,7 @@ import msgspec
 
 from shardline.format.following import Cursor
 from shardline.format.records import Attempt, Natural, Parent, Pin, ResumePoint, SaveOutcome, Want
+from shardline.format.segments import Segment
 from shardline.plan.boxes import Tensor
 from shardline.protocol.coordinator_api import (
     CommitFailure,
@@ -203,6 +204,8 @@ class Copied(Message):
     """The worker is done with the oldest `BlocksReady` that it had not confirmed."""
 
     call: int
+    is_declined: bool = False
+    """That was a loan which the worker could not use, so it needs those blocks through the window."""
 
 
 class Follows(Message):
@@ -305,11 +308,25 @@ class Placed(msgspec.Struct, array_like=True):
     offset: int
 
 
+class Loan(msgspec.Struct, array_like=True):
+    """Blocks in the arena whose descriptor comes with the message. Nobody has checked them."""
+
+    segment: Segment
+    address: int
+    """That of the segment in the save."""
+    blocks: tuple[int, ...]
+    places: list[tuple[int, int]]
+    """The offsets and sizes that hold the blocks, end to end."""
+    checksums: bytes
+
+
 class BlocksReady(Message):
     ranges: list[Placed]
     runs: list[tuple[int, int]] = []
     """The addresses in the save that these come from. They hold all that the worker wants of those addresses."""
     plan: PlanId = PlanId()
+    loan: Loan | None = None
+    """With one, the ranges are not in the window."""
 
 
 class BlocksCopied(Message):

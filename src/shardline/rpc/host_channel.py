@@ -56,6 +56,9 @@ class SharedMemory:
         self.pointer = pointer_to(self.view)
         return self
 
+    def for_reading(self) -> "SharedMemory":
+        return SharedMemory(os.open(f"/proc/self/fd/{self.fd}", os.O_RDONLY))
+
     def detach(self) -> int:
         """Give the descriptor to the caller, who must close it."""
         fd, self.fd = self.fd, -1

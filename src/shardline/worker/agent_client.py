@@ -160,10 +160,12 @@ class AgentClient:
                     case api.Waiting(Failure() as failure):
                         why = failure.error()
                     case content:
+                        runs_before = len(runs := ask.copied if isinstance(ask, api.Read) else [])
                         if not isinstance(content, api.Waiting):
                             yield content, memory
                         if isinstance(content, api.BlocksReady):  # the caller is back for more, so it has copied this
-                            self._confirm_copy(ask.call, channel)
+                            is_declined = content.loan is not None and len(runs) == runs_before
+                            self._confirm_copy(api.Copied(ask.call, is_declined), channel)
                             losses.clear()
                         why, deadline = silence, time.monotonic() + timeout
         finally:
@@ -218,9 +220,9 @@ class AgentClient:
     def _end_asking(self, ask: api.Ask) -> None:
         self._ask = None if self._ask is ask else self._ask
 
-    def _confirm_copy(self, call: int, channel: Channel[api.FromAgent] | None) -> None:
+    def _confirm_copy(self, copied: api.Copied, channel: Channel[api.FromAgent] | None) -> None:
         """Tell only the agent that sent the blocks. A new agent would overwrite blocks that are not copied yet."""
-        self.locked(lambda: channel is self._channel and self.send(api.Copied(call)))
+        self.locked(lambda: channel is self._channel and self.send(copied))
 
     def _hang_up(self) -> None:
         if self._channel:

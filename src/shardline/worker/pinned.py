@@ -259,12 +259,12 @@ class Pinned:
     def _read(self, target: RestoreTarget, is_aside: bool = False) -> None:
         layout = pack_layout(target.layout)
         read = partial(api.Read, number=self.number, serial=self.serial, layout=layout, timeout=self._timeout)
-        for content, window in self._ask(partial(read, copied=target.copied, is_aside=is_aside, round=self.pin.round)):
+        for content, memory in self._ask(partial(read, copied=target.copied, is_aside=is_aside, round=self.pin.round)):
             match content:
                 case api.RestorePlan():
-                    target.begin(content, window)
+                    target.begin(content, memory)
                 case api.BlocksReady():
-                    target.copy(content)
+                    target.copy(content, memory)
                 case api.BlocksCopied():
                     target.end(content)
                     break

@@ -17,6 +17,7 @@ from shardline.worker.aliases import Aliases, Filled, one_object_error
 from shardline.worker.device_target import DeviceTarget, WindowLocks
 from shardline.worker.devices import DeviceArray
 from shardline.worker.fitting import Conversion, as_saved
+from shardline.worker.loans import copy_lent
 from shardline.worker.receipts import Receipts
 from shardline.worker.state import Box, FlatState, State, ValueRef, layout_of, locate
 
@@ -95,8 +96,13 @@ class RestoreTarget:
         self._copies = Copies.of(pieces.address, targets, pieces.itemsize, pieces.counts, pieces.strides, strides)
         self._finder = PieceFinder(pieces)
 
-    def copy(self, fill: BlocksReady) -> None:
+    def copy(self, fill: BlocksReady, arena: SharedMemory | None = None) -> None:
+        """A loan that adds nothing to `copied` is declined. A device declines all, since only the window is locked."""
         self._receipts.require_plan(fill.plan)
+        if fill.loan:
+            if arena and not self._devices and copy_lent(fill.loan, arena, self._copies, self._finder):
+                self._receipts.add(fill)
+            return
         for placed in fill.ranges:
             rows = self._finder.within(placed.start, placed.stop)
             if rows.stop > rows.start:

@@ -177,14 +177,14 @@ def test_a_worker_still_copying_from_a_dead_agent_does_not_hurry_the_new_one(
 ) -> None:
     whole, copy, is_replaced = tensor_of(1, LARGE), RestoreTarget.copy, threading.Event()
 
-    def copy_slowly(filling: RestoreTarget, fill: BlocksReady) -> None:
+    def copy_slowly(filling: RestoreTarget, fill: BlocksReady, *arena) -> None:
         if not is_replaced.is_set():
             time.sleep(1)  # the old agent fills its window
             stop_agent(cluster.store, "host-0", cluster.token)
             eventually(has_new_window)
             is_replaced.set()
         time.sleep(0.1)
-        copy(filling, fill)
+        copy(filling, fill, *arena)
 
     def has_new_window() -> bool:
         with contextlib.suppress(AssertionError):  # no agent yet

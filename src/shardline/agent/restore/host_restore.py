@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from typing import TypeVar
@@ -22,10 +23,10 @@ from shardline.plan.restore import owners
 from shardline.plan.restore.fetches import BlockRun, RunSet, size_of
 from shardline.plan.restore.overlaps import PlannedFetch
 from shardline.plan.restore.pieces import PieceFinder, Pieces
-from shardline.protocol.agent_api import BlocksCopied, BlocksReady, Placed, PlanId, RestorePlan
+from shardline.protocol.agent_api import BlocksCopied, BlocksReady, Loan, Placed, PlanId, RestorePlan
 from shardline.protocol.coordinator_api import RestoreId
 from shardline.protocol.messages import Failure, as_shardline_error
-from shardline.rpc.host_channel import SharedMemory
+from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, run_all
 from shardline.tiers.interface import EXTENTS_AT_ONCE
@@ -33,6 +34,12 @@ from shardline.tiers.interface import EXTENTS_AT_ONCE
 T = TypeVar("T")
 
 _BATCH_BYTES_MAX = 2 * MIB
+_SLOTS = EXTENTS_AT_ONCE * 3 // 2
+"""The fetches go on while the workers copy from a few more slots."""
+_BATCHES_AT_ONCE = 4 * EXTENTS_AT_ONCE
+"""A loan needs no slot, so each worker can have its next ones waiting."""
+_BORROWERS_MAX = 2
+"""Each worker checks a lent block for itself. For more of them it costs less to check it once, in the window."""
 _STRAGGLER_SECONDS = 10.0
 _RETRY_SECONDS = 0.5
 _DATA_LOSS_TRIES = 5
@@ -43,43 +50,47 @@ class Reader:
     """One worker's call to fill its arrays."""
 
     def __init__(
-        self, call: Call, rank: int, layout: bytes, timeout: float, runs_sent: list[BlockRun], is_aside: bool = False
+        self, call: Call, rank: int, layout: bytes, timeout: float, runs_copied: list[BlockRun], is_aside: bool = False
     ) -> None:
         self.call = call
         self.rank = rank
         self.layout = layout
         self.timeout = timeout
         self.is_aside = is_aside
-        self.runs_sent = runs_sent
-        """The worker has copied its part of these, from this agent or an earlier one, or is about to."""
+        self.runs_copied = runs_copied
+        """The worker has copied its part of these, from this agent or an earlier one."""
         self.is_finished = self.is_left_behind = False
         self.changed = Notifier()
-        self.fills_sent = self.fills_copied = 0
+        self.takes_loans = True
+        self._unconfirmed = deque[tuple[list[BlockRun], asyncio.Future[bool]]]()
 
-    def copied(self) -> None:
-        self.fills_copied += 1
-        self.changed.fire()
+    def fill(self, fill: BlocksReady, arena: SharedMemory | None) -> asyncio.Future[bool]:
+        """Tell the worker to copy these blocks. The result is whether it has."""
+        self.call.answer(fill, arena)
+        self._unconfirmed.append((fill.runs, has_copied := asyncio.get_running_loop().create_future()))
+        return has_copied
+
+    def copied(self, is_declined: bool) -> None:
+        if self._unconfirmed:
+            runs, has_copied = self._unconfirmed.popleft()
+            has_copied.set_result(not is_declined)
+            self.takes_loans &= not is_declined
+            self.runs_copied += [] if is_declined else runs
+        if self.is_left_behind:
+            self.changed.fire()
 
     def finish(self) -> None:
         self.is_finished = True
+        while self._unconfirmed:
+            self._unconfirmed.pop()[1].set_result(False)
         self.changed.fire()
 
     def fall_behind(self) -> None:
         self.is_left_behind = True
         self.changed.fire()
 
-    async def fill(self, fill: BlocksReady) -> bool:
-        """Tell the worker to copy these blocks, and return whether it did so in time."""
-        self.call.answer(fill)
-        self.runs_sent += fill.runs
-        self.fills_sent = number = self.fills_sent + 1
-        await self.changed.until(lambda: self.fills_copied >= number or self.is_finished, _STRAGGLER_SECONDS)
-        return self.fills_copied >= number
-
     async def until_finished_or_due_again(self) -> None:
-        await self.changed.until(
-            lambda: self.is_finished or (self.is_left_behind and self.fills_copied == self.fills_sent), None
-        )
+        await self.changed.until(lambda: self.is_finished or (self.is_left_behind and not self._unconfirmed), None)
         self.is_left_behind = False
 
 
@@ -102,8 +113,8 @@ class HostRestore:
         self._finders: dict[Reader, PieceFinder] = {}
         self._plans: dict[Reader, PlanId] = {}
         """The last plan that each was sent."""
-        self._had_before = {reader: RunSet(reader.runs_sent) for reader in readers}
-        self._is_resumed = any(reader.runs_sent for reader in readers)
+        self._had_before = {reader: RunSet(reader.runs_copied) for reader in readers}
+        self._is_resumed = any(reader.runs_copied for reader in readers)
         self._progress_told_at = clock.now()
 
     async def run(self) -> None:
@@ -138,7 +149,7 @@ class HostRestore:
         self._span_recorder.begin("fetching")
         # A worker that is left behind or has hung up may still copy from a slot, and would get wrong bytes if it were
         # reused. So a slot is reused only after all have confirmed their copy, and there are spare ones.
-        window = Window((1 + len(readers)) * EXTENTS_AT_ONCE)
+        window = Window((1 + len(readers)) * _SLOTS)
         async with source.sharing(self._restore, lambda: [reader.rank for reader in self._readers]):
             # Rounds are planned on the event loop, since malloc would keep that much memory again for each thread.
             for fetches, pieces in overlaps.rounds(block_fetches, source.is_from_peer):
@@ -150,22 +161,43 @@ class HostRestore:
 
     async def _deliver_round(self, source: BlockFetcher, fetches: list[PlannedFetch], window: Window) -> None:
         async def deliver(batch: list[PlannedFetch]) -> None:
-            slot = offset = await window.take(sum(fetch.size for fetch in batch))
-            fill = BlocksReady([])
-            for fetch in batch:
-                if any(self._lacks(reader, fetch) for reader in self._readers):
-                    size = await self._persist(partial(source.fetch, fetch, window.memory.view[offset:]))
-                    for start, stop in fetch.ranges:
-                        fill.ranges.append(Placed(start, stop, offset))
-                        offset += stop - start
-                    fill.runs += fetch.fetch.runs
-                    self._span_recorder.size += size
-                    self._tell_progress()
-                source.finish(fetch.fetch)
-            if await self._hand_over(fill):
-                window.give_back(slot)
+            if len(batch) == 1 and await self._lend(source, batch[0]):
+                return
+            async with slots:
+                slot = offset = await window.take(sum(fetch.size for fetch in batch))
+                fill = BlocksReady([])
+                async with fetching:
+                    for fetch in batch:
+                        if any(self._lacks(reader, fetch) for reader in self._readers):
+                            self._count(await self._persist(partial(source.fetch, fetch, window.memory.view[offset:])))
+                            for start, stop in fetch.ranges:
+                                fill.ranges.append(Placed(start, stop, offset))
+                                offset += stop - start
+                            fill.runs += fetch.fetch.runs
+                        source.finish(fetch.fetch)
+                if await self._hand_over(fill, self._takers([(each.start, each.stop) for each in fill.ranges])):
+                    window.give_back(slot)
 
-        await run_all(map(deliver, _batches(fetches)), EXTENTS_AT_ONCE)
+        slots, fetching = asyncio.Semaphore(_SLOTS), asyncio.Semaphore(EXTENTS_AT_ONCE)
+        await run_all(map(deliver, _batches(fetches)), min(len(fetches), _BATCHES_AT_ONCE))
+
+    async def _lend(self, source: BlockFetcher, fetch: PlannedFetch) -> bool:
+        """Have the workers copy the blocks straight from this host's arena, and return whether all have done so."""
+
+        async def offer(loan: Loan, arena: Arena) -> bool:
+            takers = [reader for reader in self._takers(fetch.ranges) if self._lacks(reader, fetch)]
+            if not 0 < len(takers) <= _BORROWERS_MAX or not all(reader.takes_loans for reader in takers):
+                return False
+            fill = BlocksReady([Placed(*each, 0) for each in fetch.ranges], list(fetch.fetch.runs), loan=loan)
+            try:
+                return await self._hand_over(fill, takers, arena.for_reading())
+            except OSError:  # There is no descriptor to spare.
+                return False
+
+        if size := await source.lend(fetch, offer):
+            self._count(size)
+            source.finish(fetch.fetch)
+        return size > 0
 
     def _send_plan(
         self, reader: Reader, series: int, pieces: Pieces, fetches: list[PlannedFetch], window: SharedMemory
@@ -183,16 +215,23 @@ class HostRestore:
                         plan.spared_runs += fetch.fetch.runs
                 reader.call.answer(plan, None if last else window)
 
-    async def _hand_over(self, fill: BlocksReady) -> bool:
-        """Have the workers copy the blocks, and return whether all have done so, which frees the slot."""
-        ranges = [(each.start, each.stop) for each in fill.ranges]
-        readers = [reader for reader in self._readers if not reader.is_finished and self._is_for(reader, ranges)]
-        have_kept_up = await asyncio.gather(*(each.fill(replace(fill, plan=self._plans[each])) for each in readers))
-        for reader, has_kept_up in zip(readers, have_kept_up, strict=True):
-            if not has_kept_up and not reader.is_finished and reader in self._readers:
+    async def _hand_over(self, fill: BlocksReady, readers: list[Reader], arena: SharedMemory | None = None) -> bool:
+        """Have the workers copy the blocks, and return whether all have done so in time."""
+        copies = {each: each.fill(replace(fill, plan=self._plans[each]), arena) for each in readers}
+        if copies:
+            await asyncio.wait(copies.values(), timeout=_STRAGGLER_SECONDS)
+        for reader, has_copied in copies.items():
+            if not has_copied.done() and reader in self._readers:
                 self._readers.remove(reader)
                 reader.fall_behind()
-        return all(have_kept_up)
+        return all(has_copied.done() and has_copied.result() for has_copied in copies.values())
+
+    def _takers(self, ranges: Sequence[BlockRun]) -> list[Reader]:
+        return [reader for reader in self._readers if not reader.is_finished and self._is_for(reader, ranges)]
+
+    def _count(self, size: int) -> None:
+        self._span_recorder.size += size
+        self._tell_progress()
 
     def _lacks(self, reader: Reader, fetch: PlannedFetch) -> bool:
         if reader.is_finished or self._had_before[reader].covers(fetch.fetch.runs):

@@ -10,7 +10,7 @@ from itertools import pairwise
 import numpy as np
 
 from shardline.agent.restore.cache import KEEP_SECONDS, CachedPartition, PartitionCache
-from shardline.agent.save.warm_cache import InPlace, WarmCache
+from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import DataLossError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.parsing import require
 from shardline.format.records import SaveId
@@ -79,15 +79,18 @@ class PeerServer:
             await connection.send(Queued())
 
         _check(request)
+        run = request.save.run
         if self._is_warm(request):
             async with contextlib.AsyncExitStack() as stack:
                 keepalives = sending_keepalives(connection, PEER_KEEPALIVE_SECONDS)
                 async with keepalives if self._warm_buffers.are_all_lent else contextlib.nullcontext():
                     buffer = await stack.enter_async_context(self._warm_buffers.borrow())
                 connection.silence_seconds = CONTROL_SECONDS  # others wait for their turn
-                if request.strips is None and (found := self.in_place(request)):
+                placement, blocks = request.segments.find(request.wanted)
+                if request.strips is None and (found := self._warm_cache.locate(run, placement.segment, blocks)):
                     await connection.send(Served(found.checksums), *(payload := found.views()))
-                    self._traffic.bytes_out += sum(map(len, payload))
+                    self._traffic.bytes_out += (size := sum(map(len, payload)))
+                    self.count_warm(run, size)
                     return
                 # A reader checks blocks against the writer's checksums itself, but it cannot check strips.
                 if checksums := await self._read_own_warm_cache(
@@ -120,12 +123,6 @@ class PeerServer:
             else:
                 parts, size = [part for _, part in cached.parts(request.wanted)], size_of(request.wanted)
                 await maybe_in_thread(size, np.concatenate, parts, 0, np.asarray(out[:size]))
-
-    def in_place(self, request: GetBlocks) -> InPlace | None:
-        placement, blocks = request.segments.find(request.wanted)
-        if found := self._warm_cache.locate(request.save.run, placement.segment, blocks):
-            self._count_warm(request.save.run, placement.segment.plain_size(blocks))
-        return found
 
     async def read_ahead(
         self, save: SaveId, partitions: Iterable[Partition], segments: Callable[[], Segments], since: float
@@ -173,10 +170,10 @@ class PeerServer:
         placement, blocks = request.segments.find(request.wanted)
         data = out[: placement.segment.plain_size(blocks)]
         if checksums := await self._warm_cache.read(request.save.run, placement.segment, blocks, data, must_verify):
-            self._count_warm(request.save.run, len(data))
+            self.count_warm(request.save.run, len(data))
         return checksums
 
-    def _count_warm(self, run: str, size: int) -> None:
+    def count_warm(self, run: str, size: int) -> None:
         self._traffic.bytes_warm[run] = self._traffic.bytes_warm.get(run, 0) + size
 
     async def _send(self, request: GetBlocks, connection: Connection, parts: _Parts, checksums: bytes) -> None:

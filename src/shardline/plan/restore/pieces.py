@@ -135,3 +135,6 @@ class PieceFinder:
     def within(self, start: int, stop: int) -> slice:
         first = bisect_right(self._reach, start)
         return slice(first, max(first, bisect_left(self._starts, stop)))
+
+    def within_each(self, starts: Ints, stops: Ints) -> tuple[Ints, Ints]:
+        return np.searchsorted(self._reach, starts, "right"), np.searchsorted(self._starts, stops)

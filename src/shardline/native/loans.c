@@ -1,0 +1,38 @@
+/* Copies a worker's pieces out of an arena, by way of a block that stays in the cache. See worker/loans.py. */
+
+#include <stdint.h>
+#include <unistd.h>
+
+void checksum_listed(const void *segment, const int64_t *numbers, int64_t first, int64_t stop, const uint8_t *blocks, uint64_t *checksums);
+void copy_range(const int64_t *table, int64_t rows, int dimensions, int64_t start, int64_t stop, int64_t memory);
+
+typedef struct {
+    int64_t number, address, size;
+    int64_t position; /* among the bytes of all places */
+    uint64_t checksum;
+    int64_t first_row, stop_row; /* of the copies that may want some of it */
+} Block;
+
+typedef struct {
+    int64_t offset, size;
+} Place;
+
+/* Returns 0 at the first block that is unreadable or damaged, of which it copies nothing. */
+int copy_lent(const int64_t *table, int dimensions, const void *segment, const Block *block, int64_t count, int arena,
+              const Place *place, uint8_t *scratch) {
+    for (int64_t place_start = 0; count--; block++) {
+        for (int64_t done = 0, size; done < block->size; done += size) {
+            int64_t at = block->position + done;
+            while (place_start + place->size <= at) place_start += place++->size;
+            size = place_start + place->size - at;
+            size = pread(arena, scratch + done, size < block->size - done ? size : block->size - done, place->offset + at - place_start);
+            if (size <= 0) return 0;
+        }
+        uint64_t found;
+        checksum_listed(segment, &block->number, 0, 1, scratch, &found);
+        if (found != block->checksum) return 0;
+        copy_range(table + block->first_row * (3 + 3 * dimensions), block->stop_row - block->first_row, dimensions, block->address,
+                   block->address + block->size, (int64_t)scratch);
+    }
+    return 1;
+}
