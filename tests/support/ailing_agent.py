@@ -32,10 +32,10 @@ class Tampering:
         await self._connection.send(message, payload)
 
 
-async def trickle(write: Any, _: int, slices: Any) -> None:
-    data = memoryview(b"".join(part for parts in slices for part in parts))
+async def trickle(connection: Connection, head: memoryview, parts: Any) -> None:
+    data = memoryview(b"".join([head, payload := b"".join(parts), connection._sent.tag(payload)]))
     for start in range(0, len(data), 1024):
-        await write(len(part := data[start : start + 1024]), iter([[part]]))
+        await connection.write(data[start : start + 1024])
         await asyncio.sleep(0.1)
 
 
@@ -51,7 +51,7 @@ async def serve_badly(peer_server: PeerServer, request: GetBlocks, connection: A
         await connection.send(Queued())
         await asyncio.sleep(0.2)
     if ailment == "crawling":
-        connection._write = partial(trickle, connection._write)
+        connection._write_payload = partial(trickle, connection)
     if ailment == "corrupting":
         connection = Tampering(connection)
     await serve(peer_server, request, connection)

@@ -26,7 +26,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, SECTION_BYTES, SEGMENT_SECTIONS_MAX
-from shardline.native.library import Memory, isal, kernels, pointer_to
+from shardline.native.library import Memory, OnArrival, isal, kernels, pointer_to
 from shardline.plan.boxes import Ints, Mask, starts_of
 
 _TRAILER_BYTES = 16
@@ -244,21 +244,16 @@ class ArrivingBlocks:
 
     def __init__(self, segment: Segment, blocks: Blocks, data: memoryview) -> None:
         _require(len(data) == segment.plain_size(blocks) and min(blocks) >= 0 and max(blocks) in segment.blocks)
-        self._data, self._done = data, 0
-        self._found = np.empty(len(blocks), np.uint64)
-        self._which = header_of(segment), _numbers(blocks)[0]
-        self._where = c_void_p(pointer_to(data)), _at(self._found)
-
-    def advance(self, size: int) -> None:
-        """The first `size` bytes have arrived."""
-        stop = len(self._found) if size >= len(self._data) else size // BLOCK_BYTES
-        if stop > self._done:
-            kernels.checksum_listed(*self._which, c_int64(self._done), c_int64(stop), *self._where)
-            self._done = stop
+        numbers, self._found = _numbers(blocks)[0], np.empty(len(blocks), np.uint64)
+        pointers = pointer_to(numbers), pointer_to(data), self._found.ctypes.data
+        context = ctypes.create_string_buffer(
+            header_of(segment) + struct.pack("6q", len(blocks), len(data), 0, *pointers)
+        )
+        self.advance = OnArrival(kernels.checksum_arrived, context, len(data), (numbers, data, self._found))
 
     def checksums(self) -> bytes:
         """Call this once all have arrived."""
-        self.advance(len(self._data))
+        self.advance(self.advance.size)
         return self._found.tobytes()
 
 

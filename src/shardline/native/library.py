@@ -5,10 +5,24 @@ import ctypes.util
 import importlib.util
 from functools import cache
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import numpy as np
 
 Memory = memoryview | bytearray | bytes
+
+
+class OnArrival(NamedTuple):
+    """A C function that checks `size` bytes as they arrive. It gets its context, and how many are still to come."""
+
+    function: Any
+    context: ctypes.Array[ctypes.c_char]
+    size: int
+    owner: object
+    """It keeps alive what the context points to."""
+
+    def __call__(self, arrived: int) -> None:
+        self.function(self.context, ctypes.c_int64(max(self.size - arrived, 0)))
 
 
 def _origin(module: str) -> Path:

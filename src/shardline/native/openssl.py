@@ -9,7 +9,7 @@ import ssl
 import threading
 import weakref
 from collections.abc import Callable
-from ctypes import POINTER, byref, c_char_p, c_int, c_int64, c_long, c_size_t, c_uint64, c_ulong, c_void_p
+from ctypes import byref, c_char_p, c_int, c_long, c_size_t, c_uint64, c_ulong, c_void_p
 from functools import cache, partial
 from pathlib import Path
 from typing import Any
@@ -25,6 +25,7 @@ _IGNORE_UNEXPECTED_EOF = 0x80
 _SECURITY_LEVEL_MIN = 2  # It refuses RSA keys below 2,048 bits, which OpenSSL 3.0 allows by default.
 _VERIFY_PEER, _REQUIRE_CERTIFICATE = 0x1, 0x2
 _PEM = 1
+_CALL_BYTES_MAX = 1 << 30
 _NO_PASSWORD = c_char_p(b"")
 
 _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the arguments
@@ -60,6 +61,10 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the argument
 }
 
 
+Mover = Callable[[int, Any, Any], object]
+"""A function of pump.c that lacks only its first arguments: the socket, the session and the place for an error."""
+
+
 class CertificateRefusedError(ConnectionError):
     """One end does not trust the other's certificate."""
 
@@ -70,8 +75,6 @@ def _library() -> ctypes.CDLL:
     for name, (result, *arguments) in _SIGNATURES.items():
         function = getattr(library, name)
         function.restype, function.argtypes = result, arguments
-    kernels.move_records.restype = c_int64
-    kernels.move_records.argtypes = [c_void_p, c_void_p, c_void_p, c_int, c_void_p, c_int64, c_int, POINTER(c_int)]
     return library
 
 
@@ -115,6 +118,10 @@ class Session:
         weakref.finalize(self, self._library.SSL_free, self._handle).atexit = False
         _require(self._library.SSL_set_fd(self._handle, socket))
         (self._library.SSL_set_accept_state if is_server else self._library.SSL_set_connect_state)(self._handle)
+        self._for_reading, self._for_writing = (
+            (c_void_p * 3)(*(ctypes.cast(each, c_void_p) for each in (move, self._library.SSL_get_error, self._handle)))
+            for move in (self._library.SSL_read, self._library.SSL_write)
+        )
         self._failure: Callable[[], OSError] | None = None
         """Makes the error anew. A stored error would form a cycle with its traceback, and keep the caller's buffer."""
         self._lock = threading.Lock()
@@ -140,31 +147,36 @@ class Session:
         library.i2d_X509(certificate, byref(c_void_p(ctypes.addressof(encoded))))
         return encoded.raw
 
-    def read(self, into: memoryview, patience_ms: int) -> int:
+    def read(self, into: memoryview) -> int:
         if into.readonly:
             raise TypeError("cannot receive into read-only memory")
-        self.has_pending = False
-        count = self._move(self._library.SSL_read, into, patience_ms)
-        self.has_pending = count == len(into) and bool(self._library.SSL_has_pending(self._handle))
-        return count
+        return self._move(into, is_reading=True)
 
-    def write(self, data: memoryview, patience_ms: int) -> int:
+    def write(self, data: memoryview) -> int:
         """OpenSSL may have kept a part of what follows the bytes that it has taken, so pass the same bytes next."""
-        return self._move(self._library.SSL_write, data, patience_ms)
+        return self._move(data, is_reading=False)
 
-    def _move(self, move: Any, memory: memoryview, patience_ms: int) -> int:
+    def run(self, mover: Mover, is_reading: bool) -> None:
+        """Raise if it has not moved all its bytes."""
         if self._failure:
             raise self._failure()
-        self._library.ERR_clear_error()
-        code, why = c_int(), self._library.SSL_get_error
-        arguments = self._handle, self._socket, pointer_to(memory), len(memory), patience_ms, code
+        library, code = self._library, c_int()
+        library.ERR_clear_error()
         with self._lock:
-            count = int(kernels.move_records(move, why, *arguments))
-        if code.value and not count:
-            raise self._error_for(code.value)
+            mover(self._socket, self._for_reading if is_reading else self._for_writing, byref(code))
+            if is_reading:
+                self.has_pending = not code.value and bool(library.SSL_has_pending(self._handle))
         if code.value:
-            self._error_for(code.value)  # The caller gets these bytes first, and a failure at its next call.
-        return count
+            raise self._error_for(code.value)
+
+    def _move(self, memory: memoryview, is_reading: bool) -> int:
+        counts, which = [0], (c_void_p(pointer_to(memory)), min(len(memory), _CALL_BYTES_MAX))
+        try:
+            self.run(lambda *session: counts.append(kernels.move_records(*session, *which)), is_reading)
+        except OSError:
+            if not counts[-1]:  # Otherwise the caller gets these bytes first, and a failure at its next call.
+                raise
+        return counts[-1]
 
     def _error_for(self, code: int) -> OSError:
         """Call this on the thread on which the call failed, since each thread has its own queue of errors."""

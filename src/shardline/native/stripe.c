@@ -148,6 +148,20 @@ void checksum_listed(const Segment *segment, const int64_t *numbers, int64_t fir
         checksums[n] = crc64(block_seed(segment, numbers[n]), blocks + n * BLOCK_BYTES, block_bytes(segment, numbers[n]));
 }
 
+typedef struct {
+    Segment segment;
+    int64_t count, size, done;
+    const int64_t *numbers;
+    const uint8_t *blocks;
+    uint64_t *checksums;
+} Arriving;
+
+void checksum_arrived(Arriving *arriving, int64_t left) {
+    int64_t stop = left ? (arriving->size - left) / BLOCK_BYTES : arriving->count;
+    checksum_listed(&arriving->segment, arriving->numbers, arriving->done, stop, arriving->blocks, arriving->checksums);
+    arriving->done = stop;
+}
+
 /* `spans` hold all bytes from the first of these blocks to the last. With `checksums`, it takes those of the copies. */
 void gather_blocks(const Segment *segment, const int64_t *numbers, int64_t count, const Span *spans, uint8_t *out, uint64_t *checksums) {
     int64_t span_start = numbers[0] * BLOCK_BYTES;

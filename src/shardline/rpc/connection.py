@@ -11,7 +11,7 @@ import socket
 import struct
 import termios
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -19,11 +19,12 @@ import msgspec
 from shardline.errors import InvalidInputError
 from shardline.format.parsing import parse
 from shardline.limits import BULK_BYTES, KIB, MESSAGE_BYTES_MAX
+from shardline.native.library import OnArrival
 from shardline.native.openssl import Context
 from shardline.protocol.messages import Continue, Message, Payload, Proceed, Received
 from shardline.protocol.scope import Scope
 from shardline.rpc.auth.tags import TAG_BYTES, RunningTag, Tagger, require_same
-from shardline.rpc.pump import Inflow, OnArrival, Outflow, Pump, tagged_slices
+from shardline.rpc.pump import Inflow, Outflow
 from shardline.rpc.streams import PlainStream, Stream, TlsStream
 from shardline.runtime.tasks import in_thread
 
@@ -72,6 +73,7 @@ class Connection:
         self._reading: asyncio.Future[None] | None = None
         self._is_listening = False
         self._pumped = 0
+        self._on_thread = asyncio.Lock()
         self.use_keys(_NO_KEY, _NO_KEY)
         self.silence_seconds = silence_seconds
         self.unread = 0
@@ -100,12 +102,15 @@ class Connection:
                 await self._until_ready(select.POLLOUT if stream.session.wants_to_write else select.POLLIN)
 
     async def send(self, message: Message, *payload: memoryview) -> None:
+        if self._on_thread.locked():  # A keepalive goes between two turns. In TLS it would hold up the loop until then.
+            async with self._on_thread:
+                pass
         message = _flip_secret(message, self._sent)
         body, payload_size, tag = msgspec.msgpack.encode(message), sum(map(len, payload)), self._sent.tag
         header = _HEADER.pack(len(body), payload_size)
         head = memoryview(b"".join([header, tag(header), body, tag(body)]))
         if payload_size:
-            await self._write(len(head) + payload_size + TAG_BYTES, tagged_slices(head, payload, self._sent.begin()))
+            await self._write_payload(head, payload)
         else:
             await self.write(head)
 
@@ -151,7 +156,14 @@ class Connection:
             await asyncio.sleep(pause := min(2 * pause, 0.05))
 
     async def write(self, data: memoryview) -> None:
-        await self._write(len(data), iter([[data]]))
+        if len(data) >= BULK_BYTES:
+            return await self._pump_out(Outflow(self._stream, [data]))
+        while data:
+            try:
+                data = data[self._stream.send(data) :]
+            except BlockingIOError:
+                await self._until_ready(select.POLLOUT)
+        return None
 
     async def read(self, size: int) -> bytearray:
         if size > _READ_AHEAD_BYTES:
@@ -212,7 +224,7 @@ class Connection:
         if not self._ahead:
             with contextlib.suppress(BlockingIOError):  # The tag has mostly come by now, which spares a wait.
                 self._ahead += self._stream.receive(TAG_BYTES)
-        require_same(await self.read(TAG_BYTES), tag.finish())
+        require_same(await self.read(TAG_BYTES), await tag.finish(into))
 
     async def _read_into(
         self, into: memoryview, tag: RunningTag | None = None, on_arrival: OnArrival | None = None
@@ -225,13 +237,17 @@ class Connection:
             elif not await self._turn(pump):
                 await self._until_read_ahead()
 
-    async def _write(self, size: int, slices: Iterator[Sequence[memoryview]]) -> None:
-        pump = Outflow(self._stream, size, slices)
+    async def _write_payload(self, head: memoryview, payload: Sequence[memoryview]) -> None:
+        tag = self._sent.begin()
+        tail = bytearray(TAG_BYTES) if tag.gmac else await tag.finish(*payload)
+        await self._pump_out(Outflow(self._stream, [head, *payload, memoryview(tail)], tag))
+
+    async def _pump_out(self, pump: Outflow) -> None:
         while pump.left:
             if not await self._turn(pump):
                 await self._until_ready(select.POLLOUT)
 
-    async def _turn(self, pump: Pump) -> bool:
+    async def _turn(self, pump: Inflow | Outflow) -> bool:
         """Return False if the socket must be waited for."""
         left = pump.left
         try:
@@ -240,7 +256,8 @@ class Connection:
             else:
                 if isinstance(pump, Inflow):
                     self._stop_listening()
-                await in_thread(pump.turn, True)
+                async with self._on_thread:
+                    await in_thread(pump.turn, True)
         except BlockingIOError:
             return False
         finally:

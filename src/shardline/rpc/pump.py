@@ -4,100 +4,84 @@ A pump decides nothing, and holds a thread only for one short turn at a time. Be
 the socket, times the transfer out or cancels it. So no stalled or idle connection costs a thread, and a cancelled call,
 which waits for the turn to end, has let go of its buffers when it returns.
 
-Each pass over a slice is one call that holds no GIL. journal/the-pump.md says why they are not all one call.
+A turn is one call of native/pump.c. journal/the-pump.md has what it gains.
 """
 
-import time
-from abc import ABC, abstractmethod
-from collections import deque
-from collections.abc import Callable, Iterator, Sequence
-from itertools import islice
+import ctypes
+from collections.abc import Sequence
+from ctypes import byref, c_int64, c_void_p
 
-from shardline.limits import MIB
+import numpy as np
+
+from shardline.native.library import OnArrival as OnArrival
+from shardline.native.library import kernels, pointer_to
 from shardline.rpc.auth.tags import RunningTag
-from shardline.rpc.streams import PATIENCE_MS, Stream
+from shardline.rpc.streams import Stream
 from shardline.rpc.window import ReceiveWindow
 
-SLICE_BYTES = 2 * MIB
-"""A smaller slice stays in a faster cache, but each has to queue for the GIL."""
-_PARTS_AT_ONCE = 1024  # the most that one `sendmsg` takes
-
-OnArrival = Callable[[int], None]
-"""Is told, on any thread, how many bytes of a payload are in place. They may yet turn out to be forged."""
+_PATIENCE_MS = 20
 
 
-class Pump(ABC):
-    def __init__(self, stream: Stream, size: int) -> None:
-        self._stream = stream
-        self.left = size
+class _Flow(ctypes.Structure):
+    _fields_ = (
+        ("unmoved", c_void_p),
+        ("left", c_int64),
+        ("gmac", c_void_p),
+        ("untagged", c_void_p),
+        ("left_untagged", c_int64),
+        ("check", c_void_p),
+        ("context", c_void_p),
+    )
 
-    def turn(self, patient: bool) -> None:
-        """Move some bytes. Raise BlockingIOError once the socket keeps the pump waiting."""
-        give_up = time.monotonic() + PATIENCE_MS / 1000
-        while count := self._move(patient):
-            self.left -= count
-            if not (patient and self.left and time.monotonic() < give_up):
-                return
-        raise ConnectionResetError("the connection was closed")
 
-    @abstractmethod
-    def _move(self, patient: bool) -> int: ...
+class Pump:
+    """It holds all the memory that its flow points to, so none of that can be unmapped under a turn."""
+
+    def __init__(self, stream: Stream, parts: Sequence[memoryview], tag: RunningTag | None) -> None:
+        self._stream, self._parts, self._tag = stream, parts, tag
+        self._unmoved = np.array([(pointer_to(part), len(part)) for part in parts if part], np.int64)
+        gmac = ctypes.addressof(tag.gmac) if tag and tag.gmac else None
+        self._flow = _Flow(self._unmoved.ctypes.data, sum(map(len, parts)), gmac)
+
+    @property
+    def left(self) -> int:
+        return int(self._flow.left)
 
 
 class Outflow(Pump):
-    def __init__(self, stream: Stream, size: int, slices: Iterator[Sequence[memoryview]]) -> None:
-        super().__init__(stream, size)
-        self._slices = slices
-        self._parts = deque[memoryview]()
+    def __init__(self, stream: Stream, parts: Sequence[memoryview], tag: RunningTag | None = None) -> None:
+        """A tag's `gmac` takes all parts but the first and the last, and its result is written to the last."""
+        super().__init__(stream, parts, tag)
+        if self._flow.gmac:
+            self._untagged = self._unmoved[1:].copy()
+            self._flow.untagged, self._flow.left_untagged = self._untagged.ctypes.data, sum(map(len, parts[1:-1]))
 
-    def _move(self, patient: bool) -> int:
-        if not (parts := self._parts):
-            parts += next(self._slices)
-        count = rest = self._stream.send(list(islice(parts, _PARTS_AT_ONCE)), patient)
-        while parts and rest >= len(parts[0]):
-            rest -= len(parts.popleft())
-        if rest:
-            parts[0] = parts[0][rest:]
-        return count
+    def turn(self, patient: bool) -> None:
+        """Raise BlockingIOError if the socket keeps the pump waiting. Only a thread may be `patient`."""
+        self._stream.run(lambda *stream: kernels.pump_out(*stream, byref(self._flow), _PATIENCE_MS * patient), False)
 
 
 class Inflow(Pump):
     def __init__(self, stream: Stream, into: memoryview, tag: RunningTag | None, on_arrival: OnArrival | None) -> None:
-        super().__init__(stream, len(into))
-        self._into, self._tag, self._on_arrival = into, tag, on_arrival
-        self._window = ReceiveWindow(stream.socket)
+        if into.readonly or (on_arrival and on_arrival.size != len(into)):
+            raise ValueError("The buffer does not fit the payload.")
+        super().__init__(stream, [into], tag)
+        self._window, self._on_arrival = ReceiveWindow(stream.socket), on_arrival
+        if on_arrival:
+            self._flow.check = ctypes.cast(on_arrival.function, c_void_p)
+            self._flow.context = ctypes.addressof(on_arrival.context)
 
     def take(self, ahead: bytearray) -> None:
         """Take what the event loop has read from the socket."""
-        if count := min(len(ahead), self.left):
-            self._into[-self.left :][:count] = ahead[:count]
-            del ahead[:count]
-            self._digest(count)
-            self.left -= count
+        count = min(len(ahead), self.left)
+        self._parts[0][-self.left :][:count] = ahead[:count]
+        del ahead[:count]
+        kernels.note_arrival(byref(self._flow), c_int64(count))
 
-    def _move(self, patient: bool) -> int:
-        count = self._stream.receive_into(self._into[-self.left :][:SLICE_BYTES], patient)
-        self._window.note(count)
-        self._digest(count)
-        return count
-
-    def _digest(self, count: int) -> None:
-        if self._tag:
-            self._tag.add(self._into[-self.left :][:count])
-        if self._on_arrival:
-            self._on_arrival(len(self._into) - self.left + count)
-
-
-def tagged_slices(head: memoryview, payload: Sequence[memoryview], tag: RunningTag) -> Iterator[list[memoryview]]:
-    """Yield the head, the payload and its tag. Each slice is read for the tag just before it is sent."""
-    parts, room = [head], SLICE_BYTES
-    for rest in payload:
-        while rest:
-            if not room:
-                yield parts
-                parts, room = [], SLICE_BYTES
-            part, rest = rest[:room], rest[room:]
-            tag.add(part)
-            parts.append(part)
-            room -= len(part)
-    yield [*parts, memoryview(tag.finish())]
+    def turn(self, patient: bool) -> None:
+        left = self.left
+        try:
+            self._stream.run(lambda *stream: kernels.pump_in(*stream, byref(self._flow), _PATIENCE_MS * patient), True)
+        finally:
+            if self.left < left:
+                self._window.note(left - self.left)

@@ -1,39 +1,30 @@
-"""A socket's bytes, plain or encrypted. A call that can move none raises BlockingIOError.
+"""A socket's bytes, plain or encrypted. No call waits, and one that can move none raises BlockingIOError."""
 
-Only a `patient` call, which is made on a thread, may wait for the socket, and then only for a moment.
-"""
-
+import os
 import socket
-import struct
-import time
-from collections.abc import Sequence
+from ctypes import byref, c_int
 
-from shardline.native.openssl import Context, Session
-
-PATIENCE_MS = 20
-_THREAD_PATIENCE = struct.pack("ll", 0, 1000 * PATIENCE_MS)  # seconds and microseconds
-_DONT_WAIT, _WAIT_ALL = int(socket.MSG_DONTWAIT), int(socket.MSG_WAITALL)
+from shardline.native.openssl import Context, Mover, Session
 
 
 class PlainStream:
     pending = False
 
     def __init__(self, sock: socket.socket) -> None:
-        # One system call can then move a whole payload, and its thread needs the GIL only once.
-        sock.setblocking(True)
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, _THREAD_PATIENCE)
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, _THREAD_PATIENCE)
+        sock.setblocking(False)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.socket = sock
 
-    def send(self, parts: Sequence[memoryview], patient: bool) -> int:
-        return self.socket.sendmsg(parts, (), _WAIT_ALL if patient else _DONT_WAIT)
+    def send(self, data: memoryview) -> int:
+        return self.socket.send(data)
 
     def receive(self, most: int) -> bytes:
-        return self.socket.recv(most, _DONT_WAIT)
+        return self.socket.recv(most)
 
-    def receive_into(self, into: memoryview, patient: bool) -> int:
-        return self.socket.recv_into(into, 0, _WAIT_ALL if patient else _DONT_WAIT)
+    def run(self, mover: Mover, is_reading: bool) -> None:
+        mover(self.socket.fileno(), None, byref(error := c_int()))
+        if error.value:
+            raise OSError(error.value, os.strerror(error.value))
 
 
 class TlsStream:
@@ -52,26 +43,15 @@ class TlsStream:
             raise ConnectionResetError("the connection was closed")
         return self._session
 
-    def send(self, parts: Sequence[memoryview], patient: bool) -> int:
-        sent, give_up = 0, time.monotonic() + PATIENCE_MS / 1000 * patient
-        for part in parts:
-            try:
-                count = self.session.write(part, max(0, int(1000 * (give_up - time.monotonic()))))
-            except OSError:
-                if sent:  # The next call meets the same error.
-                    break
-                raise
-            sent += count
-            if count < len(part):
-                break
-        return sent
+    def send(self, data: memoryview) -> int:
+        return self.session.write(data)
 
     def receive(self, most: int) -> bytes:
         record = memoryview(bytearray(most))
-        return bytes(record[: self.receive_into(record, patient=False)])
+        return bytes(record[: self.session.read(record)])
 
-    def receive_into(self, into: memoryview, patient: bool) -> int:
-        return self.session.read(into, PATIENCE_MS * patient)
+    def run(self, mover: Mover, is_reading: bool) -> None:
+        self.session.run(mover, is_reading)
 
 
 Stream = PlainStream | TlsStream

@@ -356,12 +356,12 @@ def test_a_flood_of_key_updates_does_not_hold_the_event_loop(folders: dict[str, 
         for _ in range(20):
             assert client._library.SSL_key_update(ctypes.c_void_p(client._handle), 0)
             client.shake_hands()
-        client.write(memoryview(b"hello"), 0)
+        client.write(memoryview(b"hello"))
         into = memoryview(bytearray(5))
         for _ in range(20):
             with pytest.raises(BlockingIOError):
-                server.read(into, 0)
-        assert server.read(into, 0) == 5 and into.tobytes() == b"hello"
+                server.read(into)
+        assert server.read(into) == 5 and into.tobytes() == b"hello"
 
 
 def test_a_weak_key_is_refused_whatever_the_system_allows(tmp_path: Path, folders: dict[str, str]) -> None:
