@@ -13,7 +13,7 @@ from unittest import mock
 def make_certificates(folder: Path) -> Path:
     """With the commands in the documentation."""
     page = (Path(__file__).parents[2] / "docs/security.md").read_text()
-    script = "".join(re.findall(r"```sh\n(.*?)```", page, re.DOTALL))
+    script = "".join(block for block in re.findall(r"```sh\n(.*?)```", page, re.DOTALL) if "openssl req" in block)
     env = os.environ | {"NAME": "localhost", "IP": "127.0.0.1"}
     subprocess.run(["sh", "-ec", script], cwd=folder, env=env, check=True, capture_output=True)
     return folder / "localhost"
