@@ -12,13 +12,13 @@ import msgspec
 from shardline.errors import AuthenticationError
 from shardline.format.parsing import parse
 from shardline.limits import MESSAGE_BYTES_MAX, TRANSFER_SECONDS
+from shardline.native.library import OnArrival
 from shardline.protocol.messages import Identity, Message, Payload
 from shardline.rpc.auth.handshake import require_identity
 from shardline.rpc.auth.run_tokens import scope_of
 from shardline.rpc.auth.tokens import is_job_token, job_token
 from shardline.rpc.config import Tokens, parse_address, split_named
 from shardline.rpc.connection import KEEPALIVE_SECONDS, Connection
-from shardline.rpc.pump import OnArrival
 from shardline.rpc.transport import TRANSPORT
 from shardline.runtime.tasks import TaskScope
 from simulation.loop import Loop, Process

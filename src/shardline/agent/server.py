@@ -369,8 +369,8 @@ class Conversation:
                 worker.channel.has_failed = True
             case api.Closed():
                 worker.member.has_closed = True
-            case api.Copied(number) if self._reader and self._reader.call.number == number:
-                self._reader.copied()
+            case api.Copied(number, is_declined) if self._reader and self._reader.call.number == number:
+                self._reader.copied(is_declined)
             case api.Follows(follows):
                 worker.member.follows = follows
                 launch.report_status(urgently=not any(each.member.follows for each in launch.present()))

@@ -20,6 +20,7 @@ from shardline.errors import (
     VersionError,
 )
 from shardline.limits import CONTROL_SECONDS, HEARTBEAT_VALID_SECONDS_MAX, RELAY_SECONDS_MAX, RETRY_SECONDS
+from shardline.native.library import OnArrival
 from shardline.protocol import archive_api, coordinator_api, copy_api, door_api, node_api, operator_api, peer_api
 from shardline.protocol.coordinator_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
 from shardline.protocol.messages import Continue, Failure, Message, Payload, Proceed, Queued, Received
@@ -30,7 +31,6 @@ from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import family_of, parse_address, parse_store, split_named
 from shardline.rpc.connection import Connection, limit_tcp_pauses
-from shardline.rpc.pump import OnArrival
 from shardline.rpc.server import IDLE_SECONDS
 from shardline.rpc.transport import TRANSPORT
 from shardline.rpc.window import PACKET_BYTES_MAX

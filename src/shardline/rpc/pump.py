@@ -13,8 +13,7 @@ from ctypes import byref, c_int64, c_void_p
 
 import numpy as np
 
-from shardline.native.library import OnArrival as OnArrival
-from shardline.native.library import kernels, pointer_to
+from shardline.native.library import OnArrival, kernels, pointer_to
 from shardline.rpc.auth.tags import RunningTag
 from shardline.rpc.streams import Stream
 from shardline.rpc.window import ReceiveWindow

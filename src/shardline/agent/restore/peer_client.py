@@ -15,9 +15,9 @@ from shardline.format.records import SaveId
 from shardline.format.segments import ArrivingBlocks
 from shardline.format.tables import pack_table
 from shardline.limits import CONTROL_SECONDS, SILENT_PEER_SECONDS_MIN, TRANSFER_SECONDS
+from shardline.native.library import OnArrival
 from shardline.plan.restore.overlaps import PlannedFetch
 from shardline.protocol.peer_api import GetBlocks, IsWarm, Served, Warm
-from shardline.rpc.pump import OnArrival
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope, cancel_all, maybe_in_thread
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import Counter, deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from itertools import pairwise
 
 import numpy as np
@@ -18,7 +18,7 @@ from shardline.format.lookup import Lookup
 from shardline.format.records import SaveId
 from shardline.format.strips import Cutter
 from shardline.format.tables import pack_table, unpack_layout, unpack_table
-from shardline.limits import EXTENT_BYTES
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES
 from shardline.plan.boxes import run_starts
 from shardline.plan.restore.fetches import (
     FEW_READERS,
@@ -33,7 +33,9 @@ from shardline.plan.restore.fetches import (
 from shardline.plan.restore.overlaps import Overlaps, PlannedFetch
 from shardline.plan.restore.owners import DUE_MAX, Candidates, DemandedRuns, Partitions, no_partitions
 from shardline.protocol import coordinator_api as api
+from shardline.protocol.agent_api import Loan
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments
+from shardline.rpc.host_channel import Arena
 from shardline.rpc.manifests import get_listings, get_manifest_header, get_pages
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, cancel_all, in_thread, maybe_in_thread
@@ -144,6 +146,21 @@ class BlockFetcher:
 
     def is_from_peer(self, fetch: Fetch) -> bool:
         return fetch.partition != NO_PARTITION or (bool(self._holders_of(fetch)) and not self._is_here(fetch))
+
+    async def lend(self, planned: PlannedFetch, offer: Callable[[Loan, Arena], Awaitable[bool]]) -> int:
+        """Offer the fetch's blocks if they lie in one arena of this host. Return their size if that is accepted."""
+        if planned.strips is not None or not self._is_here(fetch := planned.fetch):
+            return 0
+        placement, blocks = self._segments.find(fetch.runs)
+        found = self._context.warm_cache.locate(self._save.run, segment := placement.segment, blocks)
+        if not found or len(arenas := {arena for arena, _, _ in found.places}) > 1:
+            return 0
+        address, places = fetch.runs[0][0] - blocks[0] * BLOCK_BYTES, [place[1:] for place in found.places]
+        if not await offer(Loan(segment, address, blocks, places, found.checksums), arenas.pop()):
+            return 0
+        self._peers.note_delivery()
+        self._context.peer_server.count_warm(self._save.run, size := segment.plain_size(blocks))
+        return size
 
     async def fetch(self, planned: PlannedFetch, out: memoryview) -> int:
         """Put the fetch's blocks or strips in `out`, checked. Return how many bytes they are.
