@@ -26,6 +26,7 @@ from shardline.format.segments import Segment
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.host_channel import Arena, agent_traffic, stop_agent
 from shardline.worker import arenas
+from shardline.worker.restore import RestoreTarget
 
 WHOLE = tensor_of(1, (3000, 4000))
 LAUNCH, SAVE = LaunchId("run", "launch"), SaveId("run", 1)
@@ -134,6 +135,24 @@ def test_memory_that_has_rotted_is_read_around(cluster: Cluster, site: str, read
         memory[1_000_000] ^= 1
     with cluster.launch("run", readers, readers, site) as job:
         assert np.array_equal(job.restore_tensor(WHOLE)[1], WHOLE)
+
+
+@pytest.mark.parametrize("has_descriptors", [True, False])
+def test_a_worker_reads_its_host_s_arena_or_else_gets_the_same_through_the_window(
+    cluster: Cluster, has_descriptors: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def copy_and_note(target, fill, arena) -> None:
+        ways.add("arena" if fill.loan else "window")
+        copy(target, fill, arena if has_descriptors else None)
+
+    ways, copy = set(), RestoreTarget.copy
+    monkeypatch.setattr(RestoreTarget, "copy", copy_and_note)
+    with cluster.launch("run", 1) as job:
+        job.commit(1, WHOLE)
+    zero_storage(cluster)
+    with cluster.launch("run", 1, 1, "host") as job:
+        assert np.array_equal(job.restore_tensor(WHOLE)[1], WHOLE)
+    assert ways == ({"arena"} if has_descriptors else {"arena", "window"})
 
 
 def test_an_agent_keeps_one_save_of_a_run_however_many_launches_it_has_seen(cluster: Cluster) -> None:

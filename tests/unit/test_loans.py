@@ -1,0 +1,76 @@
+"""A worker copies blocks straight from an arena, and no byte of one that is not as it was sealed."""
+
+import os
+import random
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from shardline.format.segments import Segment, checksum_blocks, spans_of
+from shardline.limits import BLOCK_BYTES
+from shardline.native.copy import Copies
+from shardline.native.pages import HUGE_PAGE_BYTES
+from shardline.plan.restore.pieces import PieceFinder, Pieces
+from shardline.protocol.agent_api import Loan
+from shardline.rpc.host_channel import Arena
+from shardline.worker.loans import copy_lent
+
+SEGMENT, ADDRESS = Segment(1, 5 * BLOCK_BYTES + 7, 1, 0, seal=7, address=BLOCK_BYTES), 1 << 30
+
+
+def lent(blocks, draw):
+    """Return the segment's bytes, none of which is 0, and a loan whose places lie in the arena from last to first."""
+    data = draw.randbytes(SEGMENT.size).replace(b"\0", b"\1")
+    wanted = b"".join(data[block * BLOCK_BYTES :][:BLOCK_BYTES] for block in blocks)
+    arena, places = Arena.create("test", size := len(wanted)), []
+    for start, stop in pairwise(sorted({0, size, *(draw.randrange(size) for _ in range(draw.randrange(6)))})):
+        arena.view[size - stop : size - start] = wanted[start:stop]
+        places.append((size - stop, stop - start))
+    checksums = checksum_blocks(SEGMENT.seal, SEGMENT.address, spans_of(data))[list(blocks)].tobytes()
+    return np.frombuffer(data, np.uint8), Loan(SEGMENT, ADDRESS, tuple(blocks), places, checksums), arena
+
+
+def borrow(loan, arena, start=0, stop=SEGMENT.size):
+    out, one = np.zeros(SEGMENT.size, np.uint8), np.ones((1, 1), np.int64)
+    pieces = Pieces(0 * one[0], 0 * one, (stop - start) * one, (ADDRESS + start) * one[0], one, one[0])
+    copies = Copies(np.array([[ADDRESS + start, out.ctypes.data + start, stop - start]]))
+    return copy_lent(loan, arena.for_reading(), copies, PieceFinder(pieces)), out
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_worker_gets_just_its_bytes_of_the_lent_blocks(seed):
+    draw = random.Random(seed)
+    data, loan, arena = lent(sorted(draw.sample(SEGMENT.blocks, draw.randint(1, 6))), draw)
+    (start, stop), at = sorted(draw.sample(range(SEGMENT.size + 1), 2)), np.arange(SEGMENT.size)
+    is_intact, out = borrow(loan, arena, start, stop)
+    assert is_intact
+    assert np.array_equal(out, data * ((start <= at) & (at < stop) & np.isin(at // BLOCK_BYTES, loan.blocks)))
+
+
+@pytest.mark.parametrize("harm", ["overwritten", "cut short"])
+@pytest.mark.parametrize("seed", range(5))
+def test_a_harmed_arena_is_declined_and_leaves_no_wrong_byte(harm, seed):
+    data, loan, arena = lent(SEGMENT.blocks, draw := random.Random(seed))
+    if harm == "overwritten":
+        arena.view[draw.randrange(SEGMENT.size)] ^= 0xFF
+    else:
+        os.ftruncate(arena.fd, draw.randrange(SEGMENT.size))
+    is_intact, out = borrow(loan, arena)
+    assert not is_intact and ((out == data) | (out == 0)).all()
+
+
+def test_a_lent_arena_cannot_be_written():
+    with pytest.raises(PermissionError):
+        Arena.create("test", 2 * HUGE_PAGE_BYTES).for_reading().mapped()
+
+
+def test_taking_huge_pages_changes_no_byte_in_any_mapping():
+    first = Arena.create("test", size := 3 * HUGE_PAGE_BYTES + 5)
+    second, due = Arena.of(first), bytearray(size)
+    for place in 0, HUGE_PAGE_BYTES + 1, size - 1:
+        second.view[place] = due[place] = 9
+    first.allocate(0, size)
+    first.view[2 * HUGE_PAGE_BYTES] = due[2 * HUGE_PAGE_BYTES] = 8
+    assert bytes(first.view) == bytes(second.view) == due
+    assert first.pointer % HUGE_PAGE_BYTES == second.pointer % HUGE_PAGE_BYTES == 0
