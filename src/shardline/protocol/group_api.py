@@ -15,7 +15,7 @@ Carried = (
     | api.GetUploadAssignment
     | api.GetManifestHeader
     | api.GetPages
-    | api.GetListings
+    | api.GetOwners
     | api.Locate
     | api.Demand
     | api.Progress

@@ -22,6 +22,7 @@ from shardline.format.records import Launch, Pin
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
     Demand,
+    GetOwners,
     HostStatus,
     HostStatusReply,
     LaunchId,
@@ -167,6 +168,10 @@ class LaunchState:
         owner_assignment = self._owner_assignment(demand.restore)
         return await owner_assignment.ask(demand) if owner_assignment else Owners(is_ready=True)
 
+    def owners(self, request: GetOwners) -> Owners:
+        owner_assignment = self._owner_assignment(request.restore)
+        return owner_assignment.whole_answer(request.batch) if owner_assignment else Owners(is_ready=True)
+
     async def progress(self, progress: Progress) -> Watermark:
         owner_assignment = self._owner_assignment(progress.restore)
         return await owner_assignment.hear(progress) if owner_assignment else Watermark(DUE_MAX)
@@ -264,7 +269,7 @@ class LaunchState:
         token = self._id.token
         await self._restores.advance()
         if launch := self._launch:
-            are_gone = clock.now() - self._workers_heard > self._pin_seconds
+            are_gone = self._membership.seconds_awake(self._workers_heard, clock.now()) > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
             self._owner_assignments = {key: each for key, each in self._owner_assignments.items() if key[0] in numbers}
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
@@ -337,10 +342,12 @@ class LaunchState:
             commit_failure=self.saves.ledger.commit_failure,
             successor=self._successor(launch),
             is_forgotten=bool(fenced) and self._launch is None,
+            is_urgent=bool(opened and opened.stopping_agents),
             barred_sequence=self.saves.ledger.unawaited_sequence(clock.now()),
             summons=self.saves.missing.summons,
             roster=launch.roster,
             hindrance=self._records.fence.hindrance() or self._restores.hindrance,
             adopted=launch.adopted,
+            tallied=self.saves.planner.tallied,
             archive=self.archiving.look(clock.now()),
         )
