@@ -15,7 +15,7 @@ the weights. An export of step 50 came back as step 0, which torchtitan takes fo
 | Ranks' copies in a folder saved without collectives | All are read and compared. | Taking rank 0's, which gives the other ranks wrong values. |
 
 **What cannot be known.** The files of DCP's Hugging Face writer have each piece's offset, but no tensor's shape and no count of ranks. Without the last rank's file they are a whole, smaller model.
-To refuse all such folders would only make users pass a flag with the count of the files that they have. So the import warns each time, with what it found and a shape to compare.
-A restore then refuses the shapes.
+At first the import warned, since users might only pass a flag with the count of the files that they have. But it still committed short tensors. It now asks for the size of the job, which a user knows without the folder,
+and needs every numbered file from every rank. A rank with nothing to write leaves the same gap as a lost file, so such a folder must go through DCP's consolidation, which in 2.13 takes no integers.
 
 **The cost to a save.** `StorageWriter` now stores DCP's paths. For 14,400 names that is 29 kB, and took 0.25 s of CPU on a loaded machine, so it is done again only when the paths change.

@@ -9,10 +9,10 @@ from dataclasses import replace
 from typing import Any
 
 import torch
-from torch.distributed._shard.sharded_tensor import ShardedTensor
 
 from shardline import InvalidInputError, Keyed, PerRank, Shard
 from shardline.adapter import by_full_name, shards_in
+from shardline.torch.insides import ShardedTensor
 from shardline.torch.tensors import PLAIN_TYPES
 from shardline.torch.tree import is_stateful
 

@@ -2,6 +2,8 @@
 
 import json
 import secrets
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -105,3 +107,9 @@ def test_what_would_open_as_another_model_is_refused_and_leaves_nothing(healthy,
     export(run, out, healthy.store, format=Format.HF, like=like, strip_prefix="whole.")
     torch.testing.assert_close(load_file(out / ONLY_FILE), MODEL, rtol=0, atol=0)
     assert json.loads((out / "config.json").read_text())["dtype"] == "float32"
+
+
+def test_the_benchmark_runs_and_finds_its_export_right(tmp_path):
+    options = "--megabytes", "1", "--formats", "bfloat16", "--folder", tmp_path
+    command = sys.executable, "-m", "benchmarks.speed.transfer", *options
+    assert "export bfloat16" in subprocess.check_output(command, cwd=Path(__file__).parents[3], text=True)
