@@ -14,6 +14,18 @@ static void (*multiply)(int size, int sources, int targets, const uint8_t *table
 
 void bind_isal(void *crc64_ecma_refl, void *ec_encode_data) { crc64 = crc64_ecma_refl, multiply = ec_encode_data; }
 
+/* Whether ISA-L's widest CRC can run. On some of AMD's processors it chooses one that takes twice as long. */
+int has_wide_multiply(void) {
+#ifdef __x86_64__
+    return __builtin_cpu_supports("avx512vbmi2") && __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512bw") &&
+           __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("vpclmulqdq");
+#else
+    return 0;
+#endif
+}
+
+uint64_t checksum_bytes(uint64_t seed, const uint8_t *bytes, uint64_t size) { return crc64(seed, bytes, size); }
+
 typedef struct {
     uint64_t id;
     int64_t size, k;
@@ -134,6 +146,20 @@ void decode_blocks(const Segment *segment, const int64_t *indexes, const uint8_t
 void checksum_listed(const Segment *segment, const int64_t *numbers, int64_t first, int64_t stop, const uint8_t *blocks, uint64_t *checksums) {
     for (int64_t n = first; n < stop; n++)
         checksums[n] = crc64(block_seed(segment, numbers[n]), blocks + n * BLOCK_BYTES, block_bytes(segment, numbers[n]));
+}
+
+typedef struct {
+    Segment segment;
+    int64_t count, size, done;
+    const int64_t *numbers;
+    const uint8_t *blocks;
+    uint64_t *checksums;
+} Arriving;
+
+void checksum_arrived(Arriving *arriving, int64_t left) {
+    int64_t stop = left ? (arriving->size - left) / BLOCK_BYTES : arriving->count;
+    checksum_listed(&arriving->segment, arriving->numbers, arriving->done, stop, arriving->blocks, arriving->checksums);
+    arriving->done = stop;
 }
 
 /* `spans` hold all bytes from the first of these blocks to the last. With `checksums`, it takes those of the copies. */
