@@ -5,10 +5,24 @@ import ctypes.util
 import importlib.util
 from functools import cache
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import numpy as np
 
 Memory = memoryview | bytearray | bytes
+
+
+class OnArrival(NamedTuple):
+    """A C function that checks `size` bytes as they arrive. It gets its context, and how many are still to come."""
+
+    function: Any
+    context: ctypes.Array[ctypes.c_char]
+    size: int
+    owner: object
+    """It keeps alive what the context points to."""
+
+    def __call__(self, arrived: int) -> None:
+        self.function(self.context, ctypes.c_int64(max(self.size - arrived, 0)))
 
 
 def _origin(module: str) -> Path:
@@ -28,14 +42,16 @@ def isal() -> ctypes.CDLL:
     if path is None:
         raise ImportError("ISA-L is missing. Install pyeclib's wheel, or the system's libisal.")
     library = ctypes.CDLL(str(path))
-    library.crc64_ecma_refl.argtypes = [ctypes.c_uint64, ctypes.c_void_p, ctypes.c_uint64]
-    library.crc64_ecma_refl.restype = ctypes.c_uint64
-    kernels.bind_isal(library.crc64_ecma_refl, library.ec_encode_data)
+    kernels.checksum_bytes.argtypes = [ctypes.c_uint64, ctypes.c_void_p, ctypes.c_uint64]
+    kernels.checksum_bytes.restype = ctypes.c_uint64
+    checksum = library.crc64_ecma_refl_by16_10 if kernels.has_wide_multiply() else library.crc64_ecma_refl
+    kernels.bind_isal(checksum, library.ec_encode_data)
     return library
 
 
-def crc64(memory: Memory) -> int:
-    return int(isal().crc64_ecma_refl(0, pointer_to(memory), len(memory)))
+def crc64(memory: Memory, seed: int = 0) -> int:
+    isal()
+    return int(kernels.checksum_bytes(seed, pointer_to(memory), len(memory)))
 
 
 def pointer_to(memory: Memory) -> int:
