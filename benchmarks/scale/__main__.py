@@ -84,12 +84,12 @@ class Measurement:
 
     def _join(self, name: str, ranks: int) -> None:
         self._crowd.prepare(LaunchId("run", f"launch-{next(self._launches)}"), ranks)
-        self._rate_at_rest = 0.0
+        self._rate_at_rest = self._host_rate_at_rest = 0.0
         with self._phase(name):
             self._crowd.order("join")
         with self._phase(f"rest after the {name}") as rest:
             time.sleep(self._rest_seconds)
-        self._rate_at_rest = rest["cpu"] / rest["seconds"]
+        self._rate_at_rest, self._host_rate_at_rest = (rest[each] / rest["seconds"] for each in ("cpu", "host"))
 
     def _save(self, name: str, expected: str) -> None:
         self._step += 1
@@ -116,6 +116,7 @@ class Measurement:
         cpu, *agents = (cpu_seconds(pid) - earlier for pid, earlier in zip(pids, before, strict=True))
         figures.update(seconds=(seconds := time.monotonic() - began), cpu=cpu)
         figures.update(net_cpu=cpu - seconds * self._rate_at_rest, agent=max(agents))
+        figures.update(host=(host := statistics.median(agents)), net_host=host - seconds * self._host_rate_at_rest)
         self._note(name, figures | {"busiest_host": agents.index(max(agents))})
 
     def _note(self, name: str, figures: Figures) -> None:
@@ -145,7 +146,9 @@ def rows_of(phases: dict[str, list[Figures]], readers: list[int]) -> Iterator[tu
         both = f"join of {count:,}", f"restore on {count:,}"
         yield f"Leader's CPU to join {count:,} and plan their restore (s)", [sum(of("cpu", *both))], 3
         yield "... beyond its CPU at rest", [sum(of("net_cpu", *both))], 3
-        yield "... the busiest agent's, to read the manifest and plan", of("agent", both[1]), 1
+        yield "... the busiest agent's", of("agent", both[1]), None
+        yield "One host's CPU to read the manifest and plan (s)", of("host", both[1]), 1
+        yield "... beyond its CPU at rest", of("net_host", both[1]), 1
     yield "Slowest heartbeat in a phase (s)", of("heartbeat"), 0.3
     yield "Slowest answer to another job (s)", of("other_job"), 0.5
     yield "Leader's peak memory (GiB)", [max(of("memory"))], 4

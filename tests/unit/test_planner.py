@@ -22,7 +22,7 @@ from shardline.coordinator.launch.planner import make_plan
 from shardline.format.lookup import Lookup
 from shardline.format.manifest import Index, build_index
 from shardline.format.strips import Cutter
-from shardline.format.tables import dump_columns
+from shardline.format.tables import dump_columns, pack_table
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import Boxes, padded
 from shardline.plan.layout import THIN_SLICES, Layout, combine, owned_parts, sizes_of
@@ -242,3 +242,14 @@ def test_undeclared_copies_are_uploaded_once_and_by_all_holders() -> None:
     boxes = [Box(f"w{n}", "uint8", (MIB,), (0,), (MIB,), 1) for n in range(64)]
     plan = plan_save([layout_of(boxes, rank)[0] for rank in range(8)])
     assert [share.size for share in plan.assignments] == [8 * MIB] * 8
+
+
+def test_hosts_that_want_the_same_replicas_send_the_same_part_of_their_demands() -> None:
+    def holder(rank: int, ranks: int) -> Layout:
+        boxes = [Box(f"t{n}.w", "int16", (1531, 7001), (0, 0), (1531, 7001), 2, rank, ranks) for n in range(99)]
+        return combine([layout_of(boxes, rank)[0], rows_of(rank, ranks, 3_000_000, 100)])
+
+    plan = plan_save(holder(rank, 96) for rank in range(96))
+    with mock.patch.object(overlaps, "PIECES_AT_ONCE", 500):
+        first, second = (look_up(build_index(plan.tensors, plan.chunks), [holder(n, 7)])[1].parts for n in (0, 5))
+    assert [pack_table(ours) == pack_table(theirs) for ours, theirs in zip(first, second, strict=True)] == [False, True]

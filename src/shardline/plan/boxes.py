@@ -145,7 +145,7 @@ def starts_of(sizes: Ints) -> Ints:
 def expand(first: Ints, counts: Ints) -> tuple[Ints, Ints]:
     """List every member of the ranges [first, first + counts): the range it is in, and its value."""
     owner = np.repeat(np.arange(len(first)), counts)
-    return owner, np.arange(len(owner)) + (first - starts_of(counts))[owner]
+    return owner, np.arange(len(owner)) + np.repeat(first - starts_of(counts), counts)
 
 
 def run_starts(*sorted_columns: Ints) -> Mask:

@@ -20,6 +20,7 @@ from shardline.runtime.tasks import TaskScope, run_all
 _ANSWER_SECONDS = 0.25
 """What a restore waits at most for a host that is lost, beyond the time that it takes to plan."""
 _FRESH_SECONDS = 10.0
+"""It is longer if more agents were asked than `_ASKED_AT_ONCE`."""
 _ASKED_AT_ONCE = 256
 
 
@@ -38,6 +39,7 @@ class _Poll:
         self.last_news = clock.now()
         # A manifest of an earlier release has addresses without names, and none of its agents can still answer.
         unknown = [address for address in self.addresses if address not in self.willing and split_named(address)[0]]
+        self.asked = len(unknown)
         asks = (self._ask(client, save, address) for address in unknown)
         self.asking = background.spawn(run_all(asks, min(len(keepers), _ASKED_AT_ONCE)))
 
@@ -76,5 +78,5 @@ class WarmLookup:
 
     async def _expire(self, save: SaveId) -> None:
         await asyncio.wait([self._polls[save].asking])
-        await asyncio.sleep(_FRESH_SECONDS)
+        await asyncio.sleep(_FRESH_SECONDS * max(1, self._polls[save].asked / _ASKED_AT_ONCE))
         del self._polls[save]

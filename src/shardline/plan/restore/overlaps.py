@@ -79,7 +79,8 @@ class Overlaps:
         """The same for the leader. Those after the first are for declared replicas, so other hosts have them too."""
         is_dense = self.demands.size.sum() > STRIPS_FRACTION_MAX * (self.demands.stop - self.demands.start).sum()
         if len(by_kind) > 1 and len(self.demands) > UNDIVIDED_RUNS_MAX and is_dense:
-            self.parts = [demands_of(each, full) for each in by_kind]
+            own, *common = (demands_of(each, full) for each in by_kind)
+            self.parts = [own, *map(_rounded, common)]
         chunks = _Reached.concatenate(reached)
         reached.clear()
         self._chunks = chunks[np.argsort(chunks.address)]
@@ -107,6 +108,12 @@ class Overlaps:
         address = self._addresses
         last = np.maximum(np.searchsorted(address, runs.start, "right") - 1, 0)
         return np.searchsorted(address, address[last]), np.searchsorted(address, runs.stop)  # one may be listed twice
+
+
+def _rounded(demands: DemandedRuns) -> DemandedRuns:
+    """Round the sizes by up to 5%. Their last digits depend on what else the host has looked up."""
+    density = np.exp2(np.round(np.log2(np.maximum(demands.density(), 1e-9)) * 8) / 8)
+    return replace(demands, size=(density * (demands.stop - demands.start)).astype(np.int64))
 
 
 def _full_sections(chunks: Listings) -> Ints:
