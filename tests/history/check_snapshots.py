@@ -369,12 +369,19 @@ def may_raise_on_all_ranks(model: Model, restore: Restore, event: record.Raised)
             or isinstance(each, record.HostLost)
             for each in since
         )
-        return model.excuses.allow("restore from memory that lost a rank", is_ended)
+        return model.excuses.allow("restore from memory that lost a rank", is_ended or _lacks_a_rank(model, restore))
     has_commit = any(each.known < restore.began for each in model.saves_of[restore.launch.run])
     is_bare = "has no commit" in event.text and not has_commit
     return model.excuses.allow(
         "lost snapshot with nothing to fall back on", is_bare or "cannot replace all" in event.text
     )
+
+
+def _lacks_a_rank(model: Model, restore: Restore) -> bool:
+    """Whether a rank has ended without making this restore, as one does that hears of the fence first."""
+    own = [each for each in model.history if isinstance(each, record.OfRank) and each.launch == restore.launch.number]
+    callers = {each.rank for each in own if isinstance(each, record.Restoring) and each.number == restore.number}
+    return any(isinstance(each, record.Gone) and each.rank not in callers for each in own)
 
 
 def violations(model: Model) -> Iterator[Violation]:

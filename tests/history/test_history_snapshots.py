@@ -59,6 +59,11 @@ class Snapshots(Story):
         stamp = self.launches[1].stamp
         return self.add(*(record.Restored(number, rank, 0, each, [stamp(each)], [], warning) for rank, each in steps))
 
+    def recall_in_vain(self, *callers: int) -> Self:
+        """Rank 0 of a reader hears that rank 1 has ended without its bytes."""
+        self.launch(writes=False, run=RUN, held=[0]).add(*(record.Restoring(2, rank, 0) for rank in callers))
+        return self.add(record.Raised(2, 0, 0, "RefusedError", "without its bytes"), record.Gone(2, 1))
+
     def adopt(self, step: int) -> Self:
         """Launch 2 restores that step from memory, and both of its ranks take a snapshot that has no outcome yet."""
         self.writer().launches[2].held = [0]
@@ -100,6 +105,8 @@ STORIES = {
         "errors",
         Snapshots().recall(2).suffer("kill", "a").add(record.Raised(2, 1, 0, "RefusedError", "without its bytes")),
     ),
+    "a refusal for a rank that ended before the restore": ("", Snapshots().recall_in_vain(0)),
+    "a refusal though every rank restores": ("errors", Snapshots().recall_in_vain(0, 1)),
     "an adopted one that is found again": ("", Snapshots().die().adopt(2).restart(2)),
     "an adopted one that is lost to the fence": ("rescue", Snapshots().die().adopt(2).restart(1)),
     "no rescue": ("rescue", Snapshots().die().restart(1)),
