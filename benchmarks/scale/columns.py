@@ -36,7 +36,8 @@ from shardline.plan.restore.overlaps import Overlaps
 from shardline.plan.restore.owners import Partitions, no_partitions, partitions_for
 from shardline.plan.save import plan_save
 from shardline.protocol.agent_api import RestorePlan
-from shardline.protocol.coordinator_api import Demand, LaunchId, Owners, RestoreId
+from shardline.protocol.coordinator_api import LaunchId, RestoreId
+from shardline.protocol.restore_api import Demand, Owners
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.restore import RestoreTarget
 

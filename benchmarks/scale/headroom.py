@@ -39,7 +39,8 @@ from shardline.plan.boxes import Tensor
 from shardline.plan.layout import Holdings, Layout
 from shardline.plan.restore.overlaps import Overlaps
 from shardline.protocol import agent_api as api
-from shardline.protocol.coordinator_api import IsLeading, LaunchId, LaunchMember, RestoreId
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, RestoreId
+from shardline.protocol.election_api import IsLeading
 from shardline.protocol.messages import Done, Message
 from shardline.rpc.client import Client
 from shardline.rpc.config import parse_address, token_from_environment

@@ -14,7 +14,8 @@ from shardline.coordinator.launch.owners import answer
 from shardline.format.tables import pack_table
 from shardline.limits import BLOCK_BYTES
 from shardline.plan.restore.owners import DemandedRuns
-from shardline.protocol.coordinator_api import Demand, LaunchId, RestoreId
+from shardline.protocol.coordinator_api import LaunchId, RestoreId
+from shardline.protocol.restore_api import Demand
 
 _QUARTER_BYTES, _OPTIMIZER_BYTES, _RUNS = 186 << 30, 3912 << 30, 3
 

@@ -41,6 +41,7 @@ from shardline.format.manifest import Manifest, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.protocol import coordinator_api as api
+from shardline.protocol import query_api, restore_api
 from shardline.protocol.operator_api import LocateAll, Status
 from shardline.rpc.client import LeaderClient
 from shardline.tiers.nodes.reader import SegmentReader
@@ -107,8 +108,8 @@ class Host(headroom.Host):
     async def locate_all(self) -> None:
         """This is the most that a host can ask, as it does when rows become columns."""
         sections = WRITERS // headroom.WORKERS_PER_HOST * -(-self.share_bytes // SECTION_BYTES)
-        request = api.Locate(self.saved, [(0, sections)])
-        placements = (await self.context.leader.call(request, api.Placements)).placements
+        request = restore_api.Locate(self.saved, [(0, sections)])
+        placements = (await self.context.leader.call(request, restore_api.Placements)).placements
         assert all(len(each.holders) >= each.segment.k for each in placements)
 
     @property
@@ -249,9 +250,11 @@ class Measurement:
 
     def _latest(self, run: str) -> tuple[Checkpoint, Manifest]:
         async def read(leader: LeaderClient) -> tuple[Checkpoint, Manifest]:
-            checkpoint = (await leader.call(api.Find(run, None), api.Found)).checkpoint
+            checkpoint = (await leader.call(query_api.Find(run, None), query_api.Found)).checkpoint
             save, reader, data = SaveId(run, checkpoint.serial), SegmentReader(leader.client), bytearray()
-            for each in (await leader.call(LocateAll(save), api.Placements)).placements[: len(checkpoint.manifest)]:
+            for each in (await leader.call(LocateAll(save), restore_api.Placements)).placements[
+                : len(checkpoint.manifest)
+            ]:
                 await reader.read(save, each, each.segment.blocks, part := memoryview(bytearray(each.segment.size)))
                 data += part
             return checkpoint, unpack_manifest(data)

@@ -11,7 +11,7 @@ from pathlib import Path
 from shardline.bench.figures import Figures
 from shardline.bench.meters import peak_memory_bytes
 from shardline.errors import UnavailableError
-from shardline.protocol.coordinator_api import IsLeading
+from shardline.protocol.election_api import IsLeading
 from shardline.protocol.messages import Done
 from shardline.rpc.client import Client
 from shardline.rpc.config import token_from_environment

@@ -20,7 +20,7 @@ from shardline.format.manifest import unpack_manifest
 from shardline.format.records import STORE_KEY, Checkpoint, Run, SaveId
 from shardline.format.segments import M_MAX, Segment, check, decode
 from shardline.format.store import Store, Term
-from shardline.protocol.coordinator_api import NodeHeartbeat
+from shardline.protocol.election_api import NodeHeartbeat
 from shardline.protocol.messages import Failure, Message
 from shardline.protocol.node_api import GetRecords, Inspect, Inspected, NodeReport, PollNode, PutFragment
 from simulation.cluster import ROOT, Cluster

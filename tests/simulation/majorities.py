@@ -15,7 +15,7 @@ from shardline.format.records import STORE_KEY
 from shardline.format.store import RecordCopy, Stamp, Store, Term
 from shardline.node.identity import TERM_FILE
 from shardline.node.records import Promise
-from shardline.protocol.coordinator_api import Relay
+from shardline.protocol.election_api import Relay
 from shardline.protocol.messages import Done, Failure, Message
 from shardline.protocol.node_api import OriginReply, PutRecordCopies, RecordList
 from shardline.protocol.operator_api import Recover, Recovered

@@ -19,7 +19,8 @@ from shardline.admin.transfer.importing import Importer, Incoming
 from shardline.errors import CatalogLostError, NotFoundError, NotSavedError, RefusedError, ShardlineError
 from shardline.format.records import SaveId
 from shardline.protocol import operator_api as api
-from shardline.protocol.coordinator_api import (
+from shardline.protocol.messages import Done, Message
+from shardline.protocol.query_api import (
     CheckpointInfo,
     Checkpoints,
     Describe,
@@ -30,7 +31,6 @@ from shardline.protocol.coordinator_api import (
     ListCheckpoints,
     TraceReply,
 )
-from shardline.protocol.messages import Done, Message
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.manifests import list_tensors, look_at
 from shardline.worker.state import FlatState

@@ -12,9 +12,9 @@ from collections.abc import Awaitable, Callable
 from itertools import count
 
 from shardline.errors import ShardlineError
-from shardline.protocol.coordinator_api import Find, Found
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Drain, Remove
+from shardline.protocol.query_api import Find, Found
 from shardline.runtime.tasks import cancel_all
 from simulation.cluster import Shape
 from simulation.disk import Folder

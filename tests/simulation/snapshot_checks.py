@@ -14,7 +14,8 @@ import msgspec
 from shardline.agent.launch import HostLaunch
 from shardline.agent.save.state import HostSaveState, StateOnHost
 from shardline.format.records import Attempt, Run
-from shardline.protocol.coordinator_api import HostStatus, Relay
+from shardline.protocol.coordinator_api import HostStatus
+from shardline.protocol.election_api import Relay
 from shardline.protocol.messages import Message
 from shardline.protocol.operator_api import Flush
 from shardline.protocol.peer_api import PutMirror

@@ -8,8 +8,8 @@ from shardline.admin.diagnosis import diagnose
 from shardline.errors import CatalogLostError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.protocol import operator_api as api
-from shardline.protocol.coordinator_api import ListSteps, Steps
 from shardline.protocol.messages import Done, Message
+from shardline.protocol.query_api import ListSteps, Steps
 from shardline.rpc.client import Client, LeaderClient
 from simulation.auditor import Auditor
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape, format_trace

@@ -8,7 +8,7 @@ from typing import cast
 import pytest
 
 from shardline.errors import CatalogLostError, ShardlineError
-from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints
+from shardline.protocol.query_api import Checkpoints, ListCheckpoints
 from shardline.rpc.client import Client
 from simulation.auditor import Auditor
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape

@@ -21,8 +21,8 @@ from shardline import Checkpointer, LaunchError, Outcome, Save, Shard
 from shardline.admin.client import Admin
 from shardline.local import LocalStore
 from shardline.local.processes import Process
-from shardline.protocol.coordinator_api import CheckpointInfo
 from shardline.protocol.operator_api import Status
+from shardline.protocol.query_api import CheckpointInfo
 from shardline.rpc.host_channel import agent_pid, stop_agent
 from shardline.worker import continuity
 

@@ -23,7 +23,7 @@ from shardline.plan.ranges import boxes_of_range
 from shardline.plan.restore.fetches import Fetch
 from shardline.plan.restore.overlaps import Overlaps
 from shardline.plan.save import plan_save, segment_starts
-from shardline.protocol import coordinator_api as api
+from shardline.protocol import restore_api
 
 RANKS_PER_HOST, TP, WORDS = 8, 8, 128256
 _STATES = [("weight", "bfloat16", 2), ("master", "float32", 4), ("mean", "float32", 4), ("variance", "float32", 4)]
@@ -140,11 +140,13 @@ class Saved:
 
         self.plan = plan_save(map(layout_of, range(ranks // RANKS_PER_HOST)))
         self.index = build_index(self.plan.tensors, self.plan.chunks)
-        self.placements, section = api.Placements([], []), 0
+        self.placements, section = restore_api.Placements([], []), 0
         for share in self.plan.assignments:
             for start in (starts := segment_starts(share.size)):
                 segment = Segment(len(self.placements.placements), min(starts.step, share.size - start), 8, 2)
-                self.placements.placements.append(api.Placement(segment, [(n, f"node-{n}:7000") for n in range(10)]))
+                self.placements.placements.append(
+                    restore_api.Placement(segment, [(n, f"node-{n}:7000") for n in range(10)])
+                )
                 self.placements.first_sections.append(section + start // SECTION_BYTES)
             section += -(-share.size // SECTION_BYTES)
 
@@ -156,13 +158,15 @@ class Saved:
         assert not lookup.errors
         return lookup, overlaps
 
-    def fetches(self, demand: api.Demand, overlaps: Overlaps, owners: api.Owners) -> tuple[BlockFetcher, list[Fetch]]:
+    def fetches(
+        self, demand: restore_api.Demand, overlaps: Overlaps, owners: restore_api.Owners
+    ) -> tuple[BlockFetcher, list[Fetch]]:
         async def call(request: object, kind: type, held_seconds: float = 0) -> object:
-            if isinstance(request, api.GetPages):
+            if isinstance(request, restore_api.GetPages):
                 segments = (each.segment for each in self.placements.placements)
                 page = msgspec.msgpack.encode(dict(zip(self.placements.first_sections, segments, strict=True)))
-                return api.Pages([page] * len(request.numbers))
-            return owners if kind is api.Owners else self.placements
+                return restore_api.Pages([page] * len(request.numbers))
+            return owners if kind is restore_api.Owners else self.placements
 
         context: Any = SimpleNamespace(leader=SimpleNamespace(call=call), peer_address=demand.address)
         context.peer_server = SimpleNamespace(note_located=lambda *_: None)

@@ -9,7 +9,7 @@ from shardline.catalog import Catalog
 from shardline.coordinator.election.identity import IdentityCheck
 from shardline.coordinator.election.transfer import Connections, LeadershipTransfer
 from shardline.coordinator.leader import LeaderSettings
-from shardline.protocol.coordinator_api import CandidateInfo, NodeHeartbeat
+from shardline.protocol.election_api import CandidateInfo, NodeHeartbeat
 from shardline.protocol.node_api import Origin
 from shardline.runtime import clock as runtime
 

@@ -11,8 +11,8 @@ from shardline import errors
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.node.disk import Disk
-from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.node_api import Fragment
+from shardline.protocol.restore_api import Placement
 from shardline.tiers.nodes.reader import SegmentReader
 
 SAVE, SEGMENT = SaveId("run", 1), Segment(1, 100, 2, 1)

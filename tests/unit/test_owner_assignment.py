@@ -10,7 +10,8 @@ from shardline.coordinator.launch import owners
 from shardline.format.tables import pack_table
 from shardline.limits import MIB
 from shardline.plan.restore.owners import DemandedRuns
-from shardline.protocol.coordinator_api import Demand, LaunchId, RestoreId
+from shardline.protocol.coordinator_api import LaunchId, RestoreId
+from shardline.protocol.restore_api import Demand
 from shardline.runtime.tasks import TaskScope
 
 RESTORE = RestoreId(LaunchId("run", "launch"), 0, 2)

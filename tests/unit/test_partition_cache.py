@@ -12,8 +12,8 @@ from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.limits import BLOCK_BYTES
 from shardline.protocol.agent_api import AgentTraffic
-from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments
+from shardline.protocol.restore_api import Placement
 
 RUNS = ((0, BLOCK_BYTES),)
 

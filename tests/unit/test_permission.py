@@ -10,8 +10,9 @@ from shardline.coordinator.handlers import JobRequest
 from shardline.errors import AuthenticationError
 from shardline.format.records import SaveId
 from shardline.protocol.archive_api import BeginRound, Round
-from shardline.protocol.coordinator_api import HostStatus, LaunchId, LaunchMember, ListCheckpoints, NodeSet
+from shardline.protocol.coordinator_api import HostStatus, LaunchId, LaunchMember, NodeSet
 from shardline.protocol.node_api import GetRecords, Inspect, PutFragment
+from shardline.protocol.query_api import ListCheckpoints
 from shardline.protocol.scope import Scope
 from shardline.rpc.auth.permission import require_permission
 from shardline.rpc.auth.run_tokens import check_credential, credential, run_token

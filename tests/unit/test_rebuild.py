@@ -12,8 +12,8 @@ from shardline.format.segments import Segment
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.node import rebuild, scrub
 from shardline.node.disk import PartialFragment
-from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.node_api import Fragment
+from shardline.protocol.restore_api import Placement
 from shardline.runtime import clock
 
 SEGMENT = Segment(1, 64 * SECTION_BYTES, 8, 2)

@@ -6,7 +6,7 @@ from itertools import product
 import pytest
 
 from shardline.coordinator.election.transfer import Connections, LeadershipTransfer, count_lacking, why_resign
-from shardline.protocol.coordinator_api import CandidateInfo
+from shardline.protocol.election_api import CandidateInfo
 from shardline.runtime import clock as runtime
 
 _ALL_CONNECTIONS = [Connections(*each) for each in product((True, False), range(6), range(4))]

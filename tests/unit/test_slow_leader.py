@@ -8,7 +8,7 @@ import pytest
 
 from shardline import UnavailableError
 from shardline.admin.client import Admin
-from shardline.protocol.coordinator_api import IsLeading
+from shardline.protocol.election_api import IsLeading
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import GetTicket, Ticket
 from shardline.rpc.client import Client, LeaderClient

@@ -16,9 +16,10 @@ from shardline.format.segments import Segment, checksums_in, decode, encode, sal
 from shardline.limits import BLOCK_BYTES
 from shardline.node import rebuild
 from shardline.node.disk import PartialFragment
-from shardline.protocol.coordinator_api import NodeRow, NodeSet, Placement
+from shardline.protocol.coordinator_api import NodeRow, NodeSet
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Fragment, PutFragment
+from shardline.protocol.restore_api import Placement
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.tiers.nodes.writer import SegmentWriter, coding_buffers

@@ -14,8 +14,8 @@ from shardline.limits import TRANSFER_SECONDS
 from shardline.objects.address import has_servers, is_folder
 from shardline.objects.interface import Objects
 from shardline.objects.opening import find_store, make_store, open_objects
-from shardline.protocol.coordinator_api import CheckpointInfo, Checkpoints, ListCheckpoints
 from shardline.protocol.operator_api import GetStatus, Status
+from shardline.protocol.query_api import CheckpointInfo, Checkpoints, ListCheckpoints
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import token_from_environment
 from shardline.runtime.tasks import in_thread

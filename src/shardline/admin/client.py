@@ -27,19 +27,6 @@ from shardline.format.records import Checkpoint, SaveId, check_run_name
 from shardline.format.timeline import Timeline, unpack_timeline
 from shardline.limits import RETRY_SECONDS, TRANSFER_SECONDS
 from shardline.plan.boxes import Tensor
-from shardline.protocol.coordinator_api import (
-    CheckpointInfo,
-    Describe,
-    Described,
-    Find,
-    Found,
-    GetTrace,
-    HeldListing,
-    ListHeld,
-    ListSteps,
-    Steps,
-    TraceReply,
-)
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import (
     AnnounceMaintenance,
@@ -55,6 +42,19 @@ from shardline.protocol.operator_api import (
     Remove,
     Rewind,
     Status,
+)
+from shardline.protocol.query_api import (
+    CheckpointInfo,
+    Describe,
+    Described,
+    Find,
+    Found,
+    GetTrace,
+    HeldListing,
+    ListHeld,
+    ListSteps,
+    Steps,
+    TraceReply,
 )
 from shardline.rpc.client import LeaderClient, R
 from shardline.rpc.config import TARGET_TOKEN_VARIABLE, StoreAddress, check_store

@@ -8,7 +8,7 @@ from shardline.admin.report.contents import ContentsEntry, list_entries
 from shardline.admin.report.stragglers import headline, slowest_hosts
 from shardline.format.records import Checkpoint, Parent, SaveId
 from shardline.format.timeline import HostLane, Timeline, unpack_timeline
-from shardline.protocol.coordinator_api import Describe, Described
+from shardline.protocol.query_api import Describe, Described
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.manifests import look_at
 from shardline.state.tree import is_hidden

@@ -19,7 +19,7 @@ from shardline.hosting.visiting import reach_leader
 from shardline.limits import RETRY_SECONDS
 from shardline.objects.interface import Objects
 from shardline.protocol import coordinator_api as api
-from shardline.protocol import operator_api
+from shardline.protocol import operator_api, query_api
 from shardline.protocol.messages import Message
 from shardline.rpc.client import Client, LeaderClient, R
 from shardline.runtime import clock
@@ -30,7 +30,7 @@ from shardline.tiers.interface import Tier
 _RUNS_AT_ONCE = 16
 _LEAVING_SECONDS = 5.0
 """How long a verb waits to record that its launch has ended. Otherwise the run's next leader finds that out."""
-_IN_THE_RECORDS = api.ListCheckpoints | api.ListSteps | api.Find
+_IN_THE_RECORDS = query_api.ListCheckpoints | query_api.ListSteps | query_api.Find
 
 
 class Router(LeaderClient):
@@ -44,10 +44,10 @@ class Router(LeaderClient):
             return cast(R, _joined(await self._ask_all_runs(request, operator_api.Status)))
         return await self._ask(_run_of(request), request, reply_type, held_seconds)
 
-    async def checkpoints(self, run: str | None) -> list[api.CheckpointInfo]:
+    async def checkpoints(self, run: str | None) -> list[query_api.CheckpointInfo]:
         if run is not None:
-            return (await self._ask(run, api.ListCheckpoints(), api.Checkpoints, 0)).checkpoints
-        listings = await self._ask_all_runs(api.ListCheckpoints(), api.Checkpoints)
+            return (await self._ask(run, query_api.ListCheckpoints(), query_api.Checkpoints, 0)).checkpoints
+        listings = await self._ask_all_runs(query_api.ListCheckpoints(), query_api.Checkpoints)
         return [each for listing in listings for each in listing.checkpoints]
 
     async def sweep(self, run: str) -> None:

@@ -15,9 +15,10 @@ from shardline.format.segments import Segment
 from shardline.limits import NODE_POLL_SECONDS, TRANSFER_SECONDS
 from shardline.objects import layout
 from shardline.objects.interface import Objects
-from shardline.protocol.coordinator_api import Find, Found, Placement, Placements
 from shardline.protocol.node_api import Fragment, Inspect, Inspected
 from shardline.protocol.operator_api import GetStatus, LocateAll, Status
+from shardline.protocol.query_api import Find, Found
+from shardline.protocol.restore_api import Placement, Placements
 from shardline.rpc.agentless import while_pinned
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.config import named, split_named

@@ -22,17 +22,9 @@ from shardline.errors import (
 from shardline.format.records import Pin, SaveId
 from shardline.limits import CONTROL_SECONDS, LEAVING_SECONDS, RETRY_SECONDS
 from shardline.protocol.agent_api import Admitted, AskContents, Contents, Read, Resolve, Resolved, Settle
-from shardline.protocol.coordinator_api import (
-    AwaitEnd,
-    KeepStep,
-    ListSteps,
-    OperationId,
-    PutTrace,
-    RestoreId,
-    StartFrom,
-    Steps,
-)
+from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, OperationId, PutTrace, RestoreId, StartFrom
 from shardline.protocol.messages import Done
+from shardline.protocol.query_api import ListSteps, Steps
 from shardline.rpc.manifests import list_tensors
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, cancel_all

@@ -7,9 +7,10 @@ from typing import TypeVar
 import msgspec
 
 from shardline.limits import MESSAGE_BYTES_MAX
-from shardline.protocol.coordinator_api import GetUploadAssignment, HostStatus, Progress, PutTrace, Watched
+from shardline.protocol.coordinator_api import GetUploadAssignment, HostStatus, PutTrace, Watched
 from shardline.protocol.group_api import Batched
 from shardline.protocol.messages import Failure, Message, as_shardline_error
+from shardline.protocol.restore_api import Progress
 from shardline.runtime.tasks import run_all
 
 M = TypeVar("M", bound=Message)

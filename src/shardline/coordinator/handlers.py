@@ -40,7 +40,7 @@ from shardline.format.records import (
 )
 from shardline.format.timeline import pack_timeline
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
-from shardline.protocol import archive_api, copy_api, group_api, operator_api
+from shardline.protocol import archive_api, copy_api, group_api, operator_api, query_api, restore_api
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
 from shardline.rpc.connection import Connection
@@ -51,10 +51,23 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _OfLaunch = (
-    api.HostStatus | api.Watch | api.GetUploadAssignment | api.Demand | api.GetOwners | api.Progress | api.PutTrace
+    api.HostStatus
+    | api.Watch
+    | api.GetUploadAssignment
+    | restore_api.Demand
+    | restore_api.GetOwners
+    | restore_api.Progress
+    | api.PutTrace
 )
-_OfManifest = api.GetManifestHeader | api.GetPages | api.Locate | api.Describe
-_Listing = api.ListSteps | api.ListHeld | api.Find | api.GetTrace | api.ListCheckpoints | operator_api.AwaitRescue
+_OfManifest = restore_api.GetManifestHeader | restore_api.GetPages | restore_api.Locate | query_api.Describe
+_Listing = (
+    query_api.ListSteps
+    | query_api.ListHeld
+    | query_api.Find
+    | query_api.GetTrace
+    | query_api.ListCheckpoints
+    | operator_api.AwaitRescue
+)
 _OfOperator = (
     operator_api.GetTicket
     | operator_api.LocateAll
@@ -94,7 +107,7 @@ class Handlers(abc.ABC):
         self._arrivals = Arrivals(context, self._write_off, self._call_roll)
 
     @abc.abstractmethod
-    async def _describe_all(self) -> list[api.CheckpointInfo]:
+    async def _describe_all(self) -> list[query_api.CheckpointInfo]:
         """Answer `ls`."""
 
     @abc.abstractmethod
@@ -172,11 +185,11 @@ class Handlers(abc.ABC):
                 return (await self._launch_state(request.launch).watch([request]))[0]
             case api.GetUploadAssignment():
                 return self._launch_state(request.launch).saves.uploads.upload_assignment(request)
-            case api.Demand(restore):
+            case restore_api.Demand(restore):
                 return await self._launch_state(restore.launch).demand(request)
-            case api.GetOwners(restore):
+            case restore_api.GetOwners(restore):
                 return self._launch_state(restore.launch).owners(request)
-            case api.Progress(restore):
+            case restore_api.Progress(restore):
                 return await self._launch_state(restore.launch).progress(request)
             case api.PutTrace(operation):
                 record = rules.find_launch(self._records.run(operation.launch.run), operation.launch.token)
@@ -189,24 +202,24 @@ class Handlers(abc.ABC):
             save, loan = await self._find_held(save)
         manifest = loan.manifest if loan else await self._manifest_store.manifest(save)
         match request:
-            case api.GetManifestHeader():
+            case restore_api.GetManifestHeader():
                 keepers.begin_asking(save, manifest.keepers, partial(self._agents_in_touch, save.run))
-                return api.ManifestHeaderReply(manifest.index.root)
-            case api.GetPages(numbers=numbers):
-                return api.Pages(_pages(manifest, loan, numbers))
-            case api.Locate(sections=sections):
+                return restore_api.ManifestHeaderReply(manifest.index.root)
+            case restore_api.GetPages(numbers=numbers):
+                return restore_api.Pages(_pages(manifest, loan, numbers))
+            case restore_api.Locate(sections=sections):
                 numbers = manifest.segments_with(sections)
                 if loan:
-                    return api.Placements(loan.locate(numbers), manifest.first_sections[numbers].tolist())
+                    return restore_api.Placements(loan.locate(numbers), manifest.first_sections[numbers].tolist())
                 keepers.begin_asking(save, manifest.keepers, partial(self._agents_in_touch, save.run))
                 warm_addresses = await keepers.of(save, numbers)
                 placements = await self._manifest_store.locate(save, numbers)
                 for placement, warm_address in zip(placements, warm_addresses, strict=True):
                     placement.warm_address, placement.commit = warm_address, save.serial
-                return api.Placements(placements, manifest.first_sections[numbers].tolist())
-            case api.Describe():
+                return restore_api.Placements(placements, manifest.first_sections[numbers].tolist())
+            case query_api.Describe():
                 codes = Counter(f"{each.k}+{each.m}" for each in manifest.segments)
-                return api.Described(codes, manifest.timeline, self._records.run(save.run).parent)
+                return query_api.Described(codes, manifest.timeline, self._records.run(save.run).parent)
 
     def _agents_in_touch(self, run: str) -> set[str]:
         launches = (state.saves.membership for launch, state in self._launch_states.items() if launch.run == run)
@@ -226,17 +239,17 @@ class Handlers(abc.ABC):
         match request:
             case operator_api.AwaitRescue(run, step):
                 return await self._readers.await_rescue(run, step, partial(self._launches, run))
-            case api.ListSteps(run):
-                return api.Steps([checkpoint.step for checkpoint in self._records.run(run).checkpoints])
-            case api.ListHeld(run):
+            case query_api.ListSteps(run):
+                return query_api.Steps([checkpoint.step for checkpoint in self._records.run(run).checkpoints])
+            case query_api.ListHeld(run):
                 return list_newest(self._launches(run).values())
-            case api.GetTrace(run, kind):
+            case query_api.GetTrace(run, kind):
                 trace_builder = self._context.recent_traces.last(run, kind)
-                return api.TraceReply(pack_timeline(trace_builder.timeline(self._context.node_addresses())))
-            case api.Find(run, step):
-                return api.Found(rules.require_step(self._records.run(run), step))
-            case api.ListCheckpoints():
-                return api.Checkpoints(await self._describe_all())
+                return query_api.TraceReply(pack_timeline(trace_builder.timeline(self._context.node_addresses())))
+            case query_api.Find(run, step):
+                return query_api.Found(rules.require_step(self._records.run(run), step))
+            case query_api.ListCheckpoints():
+                return query_api.Checkpoints(await self._describe_all())
 
     async def _change_for_job(self, request: _JobsChange) -> Done:
         run = self._records.run(request.launch.run)
@@ -256,13 +269,13 @@ class Handlers(abc.ABC):
                 latest = rules.find_step(run := self._records.run(name), None)
                 return copy_api.History(rules.history_of(run), run.retention, latest.step if latest else None)
             case copy_api.LocateManifest(save):
-                return api.Placements(await self._manifest_store.locate_manifest(save))
+                return restore_api.Placements(await self._manifest_store.locate_manifest(save))
         return await self._arrivals.serve(request)
 
     async def _handle_admin(self, request: _OfOperator) -> Message:
         match request:
             case operator_api.LocateAll(save):
-                return api.Placements(
+                return restore_api.Placements(
                     await self._context.keeper.locate(save, await self._manifest_store.segments(save))
                 )
             case operator_api.Remove():

@@ -25,7 +25,7 @@ from shardline.errors import CatalogLostError, UnavailableError
 from shardline.format.store import Store
 from shardline.limits import CONTROL_SECONDS, LEADER_CUT_OFF_SECONDS, SILENT_NODE_SECONDS
 from shardline.protocol import coordinator_api as api
-from shardline.protocol import operator_api
+from shardline.protocol import election_api, operator_api
 from shardline.protocol.group_api import FindCombiner, first_in
 from shardline.protocol.messages import Done, Message
 from shardline.rpc.client import Client
@@ -35,7 +35,13 @@ from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
 
-Request = handlers.Request | api.NodeHeartbeat | api.IsLeading | api.FindProbe | operator_api.Recover
+Request = (
+    handlers.Request
+    | election_api.NodeHeartbeat
+    | election_api.IsLeading
+    | election_api.FindProbe
+    | operator_api.Recover
+)
 
 _LOOK_SECONDS = 0.1
 _NODES_CHECKED_PER_SECOND = 1024
@@ -102,15 +108,15 @@ class Leader:
         is_for_a_job = isinstance(
             first_in(request), api.HostStatus | api.Watch | api.GetUploadAssignment | FindCombiner
         )
-        if self._leadership.is_cut_off and not (is_for_a_job or isinstance(request, api.NodeHeartbeat)):
+        if self._leadership.is_cut_off and not (is_for_a_job or isinstance(request, election_api.NodeHeartbeat)):
             raise UnavailableError("the leader does not reach the catalog")
         match request:
-            case api.NodeHeartbeat(name):
+            case election_api.NodeHeartbeat(name):
                 await self._registry.hear(request)
                 is_drained = name in self._records.store.drained if self._is_serving else None
                 was_down = name in self._records.store.drained_while_down
-                return api.NodeHeartbeatReply(is_drained, len(self._registry.nodes), was_down)
-            case api.IsLeading(standby):
+                return election_api.NodeHeartbeatReply(is_drained, len(self._registry.nodes), was_down)
+            case election_api.IsLeading(standby):
                 if standby and self.leadership_transfer.gives_way_to_caller(standby):
                     raise UnavailableError("the leader gives way to this standby")
                 return Done()
@@ -126,7 +132,7 @@ class Leader:
         if not self._is_serving or not (is_for_a_job or self._reaches_a_node()):
             why = "".join(f". {each.cause.rstrip('.')}" for each in self.problems())
             raise UnavailableError(f"the leader is waiting for storage nodes{why}")
-        if isinstance(request, api.FindProbe):
+        if isinstance(request, election_api.FindProbe):
             await self._leadership.find_probe(request.name)
             return Done()
         return await self._handlers.serve(request)

@@ -16,7 +16,7 @@ from shardline.format.manifest import Manifest, unpack_head, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import SECTION_BYTES
-from shardline.protocol.coordinator_api import Placement
+from shardline.protocol.restore_api import Placement
 from shardline.tiers.interface import Keeper
 from shardline.tiers.manifests import read_manifest, write_manifest
 

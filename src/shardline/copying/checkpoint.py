@@ -13,7 +13,7 @@ from shardline.format.manifest import Manifest, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import SECTION_BYTES, TRANSFER_SECONDS
-from shardline.protocol.coordinator_api import NodeSet, Placements
+from shardline.protocol.coordinator_api import NodeSet
 from shardline.protocol.copy_api import (
     CommitCopy,
     Copied,
@@ -27,6 +27,7 @@ from shardline.protocol.copy_api import (
     Piece,
     Purpose,
 )
+from shardline.protocol.restore_api import Placements
 from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
 from shardline.runtime.tasks import cancel_all

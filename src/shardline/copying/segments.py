@@ -15,8 +15,9 @@ from shardline.format.manifest import Manifest
 from shardline.format.records import SaveId
 from shardline.format.segments import Scattered, Segment
 from shardline.limits import BLOCK_BYTES, RETRY_SECONDS, SECTION_BYTES, TRANSFER_SECONDS
-from shardline.protocol.coordinator_api import Locate, NodeSet, Placement, Placements
+from shardline.protocol.coordinator_api import NodeSet
 from shardline.protocol.copy_api import Piece
+from shardline.protocol.restore_api import Locate, Placement, Placements
 from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
 from shardline.tiers.checking import read_through

@@ -14,7 +14,7 @@ from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, recode
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.node.disk import Disk, PartialFragment
 from shardline.node.disk_health import DiskMonitor
-from shardline.protocol.coordinator_api import Placement
+from shardline.protocol.restore_api import Placement
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers, carve

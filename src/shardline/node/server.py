@@ -26,8 +26,9 @@ from shardline.node.filesystem import FileSystem
 from shardline.node.index import PAGE_SAVES
 from shardline.node.scrub import Scrub
 from shardline.protocol import node_api as api
-from shardline.protocol.coordinator_api import NodeHeartbeat, NodeHeartbeatReply, Placement
+from shardline.protocol.election_api import NodeHeartbeat, NodeHeartbeatReply
 from shardline.protocol.messages import Done, Message
+from shardline.protocol.restore_api import Placement
 from shardline.rpc.client import Client
 from shardline.rpc.config import parse_store
 from shardline.rpc.connection import Connection

@@ -11,11 +11,11 @@ from shardline.protocol.coordinator_api import (
     LaunchId,
     LaunchMember,
     SnapshotStatus,
-    Steps,
     Successor,
     Withdrawal,
 )
 from shardline.protocol.messages import Done, Failure, Message
+from shardline.protocol.query_api import Steps
 
 
 class Proof(Message):

@@ -1,4 +1,4 @@
-"""What the coordinator can be asked.
+"""What the hosts of a launch and its coordinator tell each other.
 
 For each launch, an agent sends the whole state of its host in `HostStatus`, and long-polls the leader's decisions with
 `Watch`. Both carry state and not events, so after a lost message or a change of leader the agent just repeats it.
@@ -10,27 +10,22 @@ from typing import Annotated, Literal
 import msgspec
 
 from shardline.format.following import Cursor
-from shardline.format.manifest import Root
 from shardline.format.records import (
     Attempt,
-    Checkpoint,
     Natural,
     Parent,
     Pin,
     ResumePoint,
-    SaveId,
     SaveOutcome,
     Step,
     Want,
 )
 from shardline.format.segments import RandomId, Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
-from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
-from shardline.plan.restore.overlaps import COMMON_PARTS_MAX
+from shardline.limits import LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.plan.tallies import Weights
 from shardline.protocol.messages import Failure, Message
-from shardline.protocol.node_api import Origin
-from shardline.protocol.scope import MARK_CHARACTERS, Scope
+from shardline.protocol.scope import MARK_CHARACTERS
 
 Rank = Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX)]
 WorldSize = Annotated[int, msgspec.Meta(ge=1, le=WORLD_SIZE_MAX)]
@@ -433,119 +428,11 @@ class UploadAssignmentReply(Message):
     weights: Weights | None = None
 
 
-class GetManifestHeader(Message):
-    """Answered by `ManifestHeaderReply`."""
-
-    save: SaveId
-
-
-class ManifestHeaderReply(Message):
-    header: Root
-
-
-class GetPages(Message):
-    save: SaveId
-    numbers: list[Natural]
-
-
-class Pages(Message):
-    pages: list[bytes]
-
-
-class Locate(Message):
-    """Answered by the `Placements` of the segments that contain these sections, in order of address."""
-
-    save: SaveId
-    sections: list[tuple[Natural, Natural]]
-    """Ranges, each from its first section to before its second number, and in order."""
-
-
-class Placement(msgspec.Struct, array_like=True):
-    segment: Segment
-    holders: list[tuple[int, str]]
-    """Pairs of fragment index and node address, the most promising first."""
-    warm_address: str = ""
-    """An agent that had the segment in memory a moment ago."""
-    is_complete: bool = True
-    """False while a node is silent, since that node may hold fragments which are not listed here."""
-    other_address: str = ""
-    """For a snapshot in memory, the second holder of the part."""
-    commit: Natural = 0
-    """For a snapshot in memory, the serial under which the segment is stored by now."""
-
-    @property
-    def in_memory_at(self) -> list[str]:
-        return [each for each in (self.warm_address, self.other_address) if each]
-
-    def stored_as(self, save: SaveId) -> SaveId | None:
-        if not save.is_held:
-            return save
-        return SaveId(save.run, self.commit) if self.commit else None
-
-
-class Placements(Message):
-    placements: list[Placement]
-    first_sections: list[int] = []
-    """In answer to `Locate`, where each segment begins among the save's sections."""
-
-
 class RestoreId(msgspec.Struct, frozen=True, array_like=True):
     launch: LaunchId
     number: Natural
     world_size: WorldSize
     round: Natural = 0
-
-
-class Demand(Message):
-    """What a host is about to read. Answered by `Owners`, and sent again until that is ready."""
-
-    restore: RestoreId
-    ranks: list[Rank]
-    nonce: int
-    address: PeerAddress
-    """Where the host serves its peers. Empty if it takes no part."""
-    runs: bytes | None
-    """The packed `DemandedRuns`. None while the host is still planning, which makes the others wait a little longer."""
-    hold_seconds: Seconds
-    common: Annotated[list[bytes], msgspec.Meta(max_length=COMMON_PARTS_MAX)] = []
-    """Further runs, in parts that other hosts are likely to send too."""
-
-
-class GetOwners(Message):
-    """Answered by the whole `Owners`, or by one that is not ready if this leader has no such batch."""
-
-    restore: RestoreId
-    batch: int
-
-
-class Owners(Message):
-    """All partitions, with their owners. A host picks its own, and reads all else from storage."""
-
-    is_ready: bool
-    partitions: bytes = b""
-    addresses: list[str] = []
-    """Of the hosts that share. An owner is a position in this list."""
-    batch: int = 0
-    """Unless it is 0, the two fields before it are left out, and `GetOwners` has them."""
-    is_resumed: bool = False
-    """These ranks were given the same partitions before, and the owners may already have counted them as readers."""
-
-
-class Progress(Message):
-    """These ranks have fetched all their partitions that are due until `position`. Answered by `Watermark`.
-
-    The leader holds its answer until every rank has got that far. An owner that is only asking names no ranks.
-    """
-
-    restore: RestoreId
-    ranks: list[Rank]
-    position: Natural
-    hold_seconds: Seconds = 0.0
-
-
-class Watermark(Message):
-    position: int
-    """The position of the slowest rank that is not silent. Nobody will ask again for a partition due by then."""
 
 
 class AwaitEnd(Message):
@@ -571,37 +458,6 @@ class StartFrom(Message):
     parent: Parent
 
 
-class ListSteps(Message):
-    run: str
-
-
-class Steps(Message):
-    steps: list[int]
-
-
-class Find(Message):
-    """Like a restore, but it pins nothing. Answered by `Found`."""
-
-    run: str
-    step: int | None
-
-
-class Found(Message):
-    checkpoint: Checkpoint
-
-
-class ListHeld(Message):
-    """Answered by `HeldListing`. It pins nothing, so a restore may get another step."""
-
-    run: str
-
-
-class HeldListing(Message):
-    snapshot: Checkpoint | None = None
-    """The run's newest that is not committed, if the leader knows of one. It has no manifest."""
-    tensor_pages: list[bytes] = []
-
-
 class OperationId(msgspec.Struct, frozen=True, array_like=True):
     """A save or a restore."""
 
@@ -619,136 +475,3 @@ class PutTrace(Message):
 
     operation: OperationId
     host_trace: HostTrace
-
-
-class GetTrace(Message):
-    """The last restore or failed save of a run. Answered by `TraceReply`."""
-
-    run: str
-    kind: Kind
-
-
-class TraceReply(Message):
-    timeline: bytes
-
-
-class Describe(Message):
-    save: SaveId
-
-
-class Described(Message):
-    codes: dict[str, int]
-    """How many segments there are of each, such as "4+2"."""
-    timeline: bytes
-    parent: Parent | None = None
-
-
-class NodeHeartbeat(Message):
-    """From a storage node."""
-
-    name: str
-    address: str
-    origin: Origin
-    coordinators: list[str]
-    """The addresses in the node's `--store`."""
-    domain: str
-    process_id: int
-
-
-class NodeHeartbeatReply(Message):
-    is_drained: bool | None
-    """None while the leader cannot know."""
-    nodes: int = 0
-    """How many nodes the leader has. In a large store, each node sends its heartbeats less often."""
-    was_down: bool = False
-    """The node was down when its drain ended, and so keeps its files."""
-
-
-class Heartbeat(Message):
-    """From a host that has workers, to every coordinator. Answered by `Heard`."""
-
-    host: int
-    """A random number, since hosts' names need not differ."""
-    valid_seconds: Annotated[float, msgspec.Meta(ge=0, le=HEARTBEAT_VALID_SECONDS_MAX)]
-    hosts: WorldSize = 1
-    """A combiner speaks for its whole group."""
-
-
-class Heard(Message):
-    is_leader: bool
-
-
-CALLERS_MAX = 32
-
-
-class Relay(Message):
-    """From a client that cannot reach the leader, to a standby that can. Answered by `Relayed`."""
-
-    request: bytes
-    silence_seconds: Annotated[float, msgspec.Meta(ge=0, le=RELAY_SECONDS_MAX)]
-    is_passed_on: bool = False
-    """Only one hop is allowed, or two standbys that took each other for the leader would pass it back and forth."""
-    callers: Annotated[list[int], msgspec.Meta(max_length=CALLERS_MAX)] = []
-    """The `process_id` of some nodes that have called the standby. They show that it is of the leader's store."""
-    scope: Scope | None = None
-    """That of the standby's client. It can only narrow what the sender's own token allows."""
-
-
-class Relayed(Message):
-    reply: bytes
-
-
-class CandidateInfo(msgspec.Struct):
-    """How well a standby is connected."""
-
-    address: str
-    nodes: list[str] = []
-    hosts: int = 0
-
-
-class IsLeading(Message):
-    """From a standby. Answered by `Done`, unless the leader steps down in its favour."""
-
-    standby: CandidateInfo | None = None
-
-
-class FindProbe(Message):
-    """From a standby that has just written this probe to its catalog. Answered by `Done` if the leader sees it too."""
-
-    name: str
-
-
-class WhichStore(Message):
-    """From a client that has been given several coordinators. Standbys answer it too."""
-
-
-class ThisStore(Message):
-    store_id: str | None
-    """None if the coordinator does not know, or serves none."""
-
-
-class ListCheckpoints(Message):
-    pass
-
-
-class CheckpointInfo(msgspec.Struct, omit_defaults=True):
-    run: str
-    step: int
-    bytes: int
-    world_size: int
-    tolerates: int | None
-    """How many failure domains the checkpoint can lose. None until a new leader has worked that out."""
-    kept: bool = False
-    rescued: bool = False
-    reasons: list[str] | None = None
-    """Why retention keeps it, or None if only `keep_last` does. With an empty list, a job's next commit retires it."""
-    committed_at: float = 0
-    """In seconds since 1970, by the leader's clock. It is 0 for a checkpoint that is older than this field."""
-    parent: Parent | None = None
-    """What its run has started from."""
-    branches: list[str] = []
-    """The runs that start from it, and have no commit of their own yet."""
-
-
-class Checkpoints(Message):
-    checkpoints: list[CheckpointInfo]

@@ -6,6 +6,7 @@ import msgspec
 
 from shardline.limits import BATCH_REQUESTS_MAX, GROUP_RANKS, WORLD_SIZE_MAX
 from shardline.protocol import coordinator_api as api
+from shardline.protocol import query_api, restore_api
 from shardline.protocol.archive_api import TakeShare
 from shardline.protocol.messages import Failure, Message
 
@@ -13,14 +14,14 @@ Carried = (
     api.HostStatus
     | api.Watch
     | api.GetUploadAssignment
-    | api.GetManifestHeader
-    | api.GetPages
-    | api.GetOwners
-    | api.Locate
-    | api.Demand
-    | api.Progress
+    | restore_api.GetManifestHeader
+    | restore_api.GetPages
+    | restore_api.GetOwners
+    | restore_api.Locate
+    | restore_api.Demand
+    | restore_api.Progress
     | api.PutTrace
-    | api.ListSteps
+    | query_api.ListSteps
     | api.KeepStep
     | api.StartFrom
     | TakeShare

@@ -11,16 +11,9 @@ from shardline.format.records import Natural, SaveId
 from shardline.format.segments import Address, RandomId
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.plan.restore.fetches import BlockRun
-from shardline.protocol.coordinator_api import (
-    Fingerprints,
-    HostSave,
-    LaunchId,
-    Placement,
-    RestoreId,
-    Seconds,
-    SnapshotStatus,
-)
+from shardline.protocol.coordinator_api import Fingerprints, HostSave, LaunchId, RestoreId, Seconds, SnapshotStatus
 from shardline.protocol.messages import Message
+from shardline.protocol.restore_api import Placement
 
 RunList = Annotated[tuple[BlockRun, ...], msgspec.Meta(min_length=1, max_length=1 << 16)]
 

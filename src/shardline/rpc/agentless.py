@@ -8,8 +8,6 @@ from typing import Any, TypeVar
 from shardline.errors import NotFoundError, ShardlineError, UnavailableError
 from shardline.format.records import Checkpoint, check_run_name
 from shardline.protocol.coordinator_api import (
-    Find,
-    Found,
     HostStatus,
     HostStatusReply,
     LaunchId,
@@ -19,6 +17,7 @@ from shardline.protocol.coordinator_api import (
     Watch,
     Watched,
 )
+from shardline.protocol.query_api import Find, Found
 from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
 from shardline.runtime.tasks import cancel_all

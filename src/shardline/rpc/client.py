@@ -27,12 +27,15 @@ from shardline.protocol import (
     coordinator_api,
     copy_api,
     door_api,
+    election_api,
     group_api,
     node_api,
     operator_api,
     peer_api,
+    query_api,
+    restore_api,
 )
-from shardline.protocol.coordinator_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
+from shardline.protocol.election_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
 from shardline.protocol.messages import Continue, Failure, Message, Payload, Proceed, Queued, Received
 from shardline.protocol.scope import Scope
 from shardline.rpc.auth.handshake import greet_server
@@ -61,6 +64,9 @@ _ROLES = {
     coordinator_api.__name__: "coordinator",
     group_api.__name__: "coordinator",
     combiner_api.__name__: "agent",
+    restore_api.__name__: "coordinator",
+    query_api.__name__: "coordinator",
+    election_api.__name__: "coordinator",
     operator_api.__name__: "coordinator",
     archive_api.__name__: "coordinator",
     copy_api.__name__: "coordinator",

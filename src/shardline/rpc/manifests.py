@@ -12,14 +12,8 @@ from shardline.format.parsing import parse
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
 from shardline.plan.boxes import Ints, Tensor
-from shardline.protocol.coordinator_api import (
-    Find,
-    Found,
-    GetManifestHeader,
-    GetPages,
-    ManifestHeaderReply,
-    Pages,
-)
+from shardline.protocol.query_api import Find, Found
+from shardline.protocol.restore_api import GetManifestHeader, GetPages, ManifestHeaderReply, Pages
 from shardline.rpc.client import LeaderClient
 
 T = TypeVar("T")

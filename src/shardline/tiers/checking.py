@@ -6,7 +6,7 @@ import numpy as np
 
 from shardline.format.records import SaveId
 from shardline.limits import BLOCK_BYTES
-from shardline.protocol.coordinator_api import Placement
+from shardline.protocol.restore_api import Placement
 from shardline.runtime.tasks import run_all
 from shardline.tiers.interface import Reader
 

@@ -16,7 +16,8 @@ from shardline.format.segments import Blocks, Scattered, Segment
 from shardline.format.store import RecordCopy
 from shardline.format.timeline import Timeline
 from shardline.plan.boxes import Ints
-from shardline.protocol.coordinator_api import NodeSet, Placement
+from shardline.protocol.coordinator_api import NodeSet
+from shardline.protocol.restore_api import Placement
 from shardline.tiers.stats import NodeStats
 
 EXTENTS_AT_ONCE = 8

@@ -7,7 +7,7 @@ from shardline.format.manifest import Manifest, pack_manifest
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
-from shardline.protocol.coordinator_api import Placement
+from shardline.protocol.restore_api import Placement
 from shardline.runtime.tasks import run_all
 from shardline.tiers.interface import EXTENTS_AT_ONCE, Reader, Writer
 

@@ -27,8 +27,9 @@ from shardline.limits import LAUNCH_CHARACTERS_MAX, LEAVING_SECONDS, WORLD_SIZE_
 from shardline.objects.address import has_servers
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
-from shardline.protocol.coordinator_api import LaunchId, LaunchMember, Steps
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Done
+from shardline.protocol.query_api import Steps
 from shardline.rpc.auth.run_tokens import scope_of
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.config import StoreAddress, check_store

@@ -13,9 +13,10 @@ from shardline import AuthenticationError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.hosting import door
 from shardline.objects.opening import open_objects
-from shardline.protocol.coordinator_api import LaunchId, ListSteps, Steps
+from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.door_api import Knock, Opened
 from shardline.protocol.peer_api import HasWork, IsWarm, Warm, Work
+from shardline.protocol.query_api import ListSteps, Steps
 from shardline.rpc import host_proof, host_token
 from shardline.rpc.auth.tokens import guest_token, job_token, roster_token
 from shardline.rpc.client import Client

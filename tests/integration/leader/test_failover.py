@@ -16,7 +16,8 @@ from shardline.catalog import SqliteCatalog
 from shardline.coordinator.election.connectivity import Connectivity
 from shardline.coordinator.election.leadership import campaign
 from shardline.coordinator.leader import Leader, LeaderSettings
-from shardline.protocol.coordinator_api import HostStatus, LaunchId, NodeHeartbeat
+from shardline.protocol.coordinator_api import HostStatus, LaunchId
+from shardline.protocol.election_api import NodeHeartbeat
 from shardline.protocol.messages import Message
 from shardline.protocol.operator_api import GetStatus
 from shardline.rpc.client import Client

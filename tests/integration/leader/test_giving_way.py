@@ -17,7 +17,7 @@ from proxy import Proxy, holding
 
 from shardline import AuthenticationError, UnavailableError
 from shardline.admin.client import Admin
-from shardline.protocol.coordinator_api import Relay, Relayed
+from shardline.protocol.election_api import Relay, Relayed
 from shardline.protocol.operator_api import GetStatus
 from shardline.protocol.scope import Scope
 from shardline.rpc.auth.run_tokens import run_token

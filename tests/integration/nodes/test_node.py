@@ -21,10 +21,10 @@ from shardline.format.store import RecordCopy, Term
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.node.disk import Disk, PartialFragment
 from shardline.node.filesystem import FileSystem
-from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.listing import DAMAGED, unpack_holdings
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Fragment, GetRecords
+from shardline.protocol.restore_api import Placement
 from shardline.rpc.auth import handshake
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection

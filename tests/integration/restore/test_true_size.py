@@ -23,6 +23,7 @@ from shardline.plan.restore.overlaps import Overlaps, PlannedFetch, Round
 from shardline.plan.restore.owners import ADDRESS_MAX, DemandedRuns, Partitions, Runs, partitions_for
 from shardline.plan.restore.pieces import Pieces
 from shardline.protocol import coordinator_api as api
+from shardline.protocol import restore_api
 from shardline.protocol.peer_api import GetBlocks
 
 Item = tuple[int, int, int]
@@ -105,7 +106,12 @@ def deliveries(each: Round, pieces: Pieces, items: list[Item]) -> Iterator[tuple
 
 
 def check_host(
-    saved: Saved, found: tuple[Lookup, Overlaps], demand: api.Demand, owners: api.Owners, reader: int, layout: Layout
+    saved: Saved,
+    found: tuple[Lookup, Overlaps],
+    demand: restore_api.Demand,
+    owners: restore_api.Owners,
+    reader: int,
+    layout: Layout,
 ) -> None:
     (lookup, overlaps), expected, delivered = found, search(saved, layout), Counter[tuple[Item, int]]()
     fetcher, fetches = saved.fetches(demand, overlaps, owners)
@@ -141,7 +147,9 @@ def test_every_item_comes_once_from_blocks_that_exist_and_every_message_fits(nam
         assert len(demanded) <= 1 << 18  # the leader holds those of all hosts
         runs.append(pack_table(demanded))
     restore = api.RestoreId(api.LaunchId("run", "launch"), 0, readers)
-    demands = [api.Demand(restore, [], host, f"host-{host}:1", runs[host % len(runs)], 0) for host in range(hosts)]
+    demands = [
+        restore_api.Demand(restore, [], host, f"host-{host}:1", runs[host % len(runs)], 0) for host in range(hosts)
+    ]
     assert max(len(msgspec.msgpack.encode(demand)) for demand in demands) <= JOB_REQUEST_BYTES_MAX
 
     (owners, sharers), read = answer(demands), 0

@@ -27,10 +27,11 @@ from shardline.node.admission import AT_ONCE_MAX, AT_ONCE_MIN, AdmissionControl
 from shardline.plan.restore.fetches import Fetch
 from shardline.plan.restore.overlaps import PlannedFetch
 from shardline.protocol.agent_api import AgentTraffic
-from shardline.protocol.coordinator_api import NodeRow, NodeSet, Placement
+from shardline.protocol.coordinator_api import NodeRow, NodeSet
 from shardline.protocol.messages import Done, Message, Queued
 from shardline.protocol.node_api import PutFragment
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments, Served
+from shardline.protocol.restore_api import Placement
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.connection import Connection
 from shardline.runtime.buffers import Buffers

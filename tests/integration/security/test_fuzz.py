@@ -42,6 +42,7 @@ from shardline.plan.layout import sizes_of
 from shardline.plan.restore.owners import DemandedRuns
 from shardline.plan.restore.strips import Strips
 from shardline.protocol import coordinator_api as api
+from shardline.protocol import query_api, restore_api
 from shardline.protocol.messages import Done, Message, Payload
 from shardline.protocol.node_api import Fragment, GetRecords, Inspect, PutFragment
 from shardline.protocol.operator_api import AwaitRescue
@@ -162,7 +163,7 @@ def test_strips_that_would_take_hours_to_cut_are_refused() -> None:
 def test_one_host_that_wants_nonsense_does_not_spoil_the_sharing_of_others(data: bytes) -> None:
     restore, tables = example_of(api.RestoreId), [pack_table(WANTS), pack_table(WANTS), data]
     answer, sharers = owners.answer(
-        [api.Demand(restore, [n], n, f"host:{n}", runs, 0) for n, runs in enumerate(tables)]
+        [restore_api.Demand(restore, [n], n, f"host:{n}", runs, 0) for n, runs in enumerate(tables)]
     )
     assert answer.is_ready and (not sharers or sharers >= {0, 1})
 
@@ -340,7 +341,9 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
         with cluster.launch("victim", 1) as job:
             job.commit(1)
         save, reader = SaveId("victim", 1), api.LaunchId("victim", "reader")
-        (placement,) = call(ports["coordinator"], token, api.Locate(save, [(0, 1)]), api.Placements).placements
+        (placement,) = call(
+            ports["coordinator"], token, restore_api.Locate(save, [(0, 1)]), restore_api.Placements
+        ).placements
         (index,) = (index for index, node in placement.holders if node.endswith(f":{ports['node']}"))
         fragment, restore = Fragment(save, placement.segment, index), api.RestoreId(reader, 0, 1)
         joining = api.HostStatus(reader, 0, [api.LaunchMember(1, 0, 1, True, 1)], restores={0: None})
@@ -354,17 +357,17 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
             "coordinator": [
                 joining,
                 api.Watch(reader, 0, 0, 0.0, True),
-                api.Demand(restore, [0], 1, "127.0.0.1:1", pack_table(WANTS), 0.0),
-                api.Progress(restore, [0], 1),
-                api.GetPages(save, [0, 1]),
-                api.GetManifestHeader(save),
-                api.GetPages(save, [1 << 32, 1 + (1 << 32)]),
-                example_of(api.GetOwners),
-                api.Locate(save, [(0, 1)]),
+                restore_api.Demand(restore, [0], 1, "127.0.0.1:1", pack_table(WANTS), 0.0),
+                restore_api.Progress(restore, [0], 1),
+                restore_api.GetPages(save, [0, 1]),
+                restore_api.GetManifestHeader(save),
+                restore_api.GetPages(save, [1 << 32, 1 + (1 << 32)]),
+                example_of(restore_api.GetOwners),
+                restore_api.Locate(save, [(0, 1)]),
                 api.PutTrace(api.OperationId(reader, "restore", 1, 0), host_trace),
-                api.GetTrace("victim", "restore"),
+                query_api.GetTrace("victim", "restore"),
                 msgspec.structs.replace(example_of(AwaitRescue), run="victim"),
-                *map(example_of, (api.GetUploadAssignment, api.Find, api.ListSteps, api.Describe)),
+                *map(example_of, (api.GetUploadAssignment, query_api.Find, query_api.ListSteps, query_api.Describe)),
             ],
         }
 

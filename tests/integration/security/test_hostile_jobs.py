@@ -15,10 +15,10 @@ from shardline.format.records import SaveId
 from shardline.format.segments import Segment, encode, spans_of
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.protocol.agent_api import AgentTraffic
-from shardline.protocol.coordinator_api import Locate, Placement, Placements
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import GetRecords
 from shardline.protocol.peer_api import GetBlocks, IsWarm, Partition, Segments, Warm
+from shardline.protocol.restore_api import Locate, Placement, Placements
 from shardline.rpc.auth.names import AgentKey
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client

@@ -24,8 +24,8 @@ from shardline.catalog import EtcdCatalog
 from shardline.catalog.gateway import encode as encode_for_etcd
 from shardline.errors import UnavailableError
 from shardline.local.etcd import member
-from shardline.protocol.coordinator_api import ListSteps
 from shardline.protocol.messages import Done, Message
+from shardline.protocol.query_api import ListSteps
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import listen, serve

@@ -15,10 +15,10 @@ from intruder import GREETING_BYTES, PROOF_BYTES, example_of
 
 from integration.security.test_in_the_middle import in_the_middle
 from shardline import Admin, AuthenticationError, Checkpointer, UnavailableError
-from shardline.protocol.coordinator_api import ListSteps
 from shardline.protocol.messages import Done, Identity, Message
 from shardline.protocol.node_api import Ping, PutFragment
 from shardline.protocol.peer_api import IsWarm
+from shardline.protocol.query_api import ListSteps
 from shardline.rpc.auth import handshake
 from shardline.rpc.auth.names import AgentKey
 from shardline.rpc.auth.tags import TAG_BYTES

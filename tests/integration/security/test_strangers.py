@@ -26,8 +26,9 @@ from shardline.coordinator.leader import LeaderSettings
 from shardline.errors import RefusedError
 from shardline.local.etcd.member import find_etcd
 from shardline.local.ports import Ports
-from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints, NodeHeartbeat
+from shardline.protocol.election_api import NodeHeartbeat
 from shardline.protocol.node_api import Origin
+from shardline.protocol.query_api import Checkpoints, ListCheckpoints
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.host_channel import stop_agent
 

@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from shardline.errors import UnavailableError
-from shardline.protocol.coordinator_api import ListSteps, Steps
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Change, Keep, Remove, Rewind
+from shardline.protocol.query_api import ListSteps, Steps
 from shardline.rpc.client import Client, LeaderClient
 from simulation.cases.test_cases import MODEL
 from simulation.cases.test_kept import call

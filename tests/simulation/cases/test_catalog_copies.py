@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from shardline.errors import ShardlineError, UnavailableError
-from shardline.protocol.coordinator_api import Find, Found
 from shardline.protocol.operator_api import Recover, Recovered
+from shardline.protocol.query_api import Find, Found
 from shardline.rpc.client import Client
 from simulation.cases.test_cases import finish, start
 from simulation.cases.test_kept import call

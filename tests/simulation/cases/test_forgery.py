@@ -7,9 +7,9 @@ import pytest
 
 from shardline.errors import AuthenticationError
 from shardline.format.segments import encode, spans_of
-from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Fragment, PutFragment
+from shardline.protocol.restore_api import Placement
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
 from shardline.tiers.nodes.reader import SegmentReader

@@ -15,9 +15,10 @@ from shardline.errors import InvalidInputError, RefusedError
 from shardline.format.records import SaveId
 from shardline.format.segments import decode
 from shardline.limits import BLOCK_BYTES
-from shardline.protocol.coordinator_api import ListSteps, Placements
 from shardline.protocol.node_api import GetRecords, PutFragment
 from shardline.protocol.operator_api import LocateAll
+from shardline.protocol.query_api import ListSteps
+from shardline.protocol.restore_api import Placements
 from shardline.rpc.client import Client, LeaderClient
 from shardline.worker.state import Box
 from simulation.cases.test_kept import call, ls, record

@@ -2,7 +2,7 @@
 
 import pytest
 
-from shardline.protocol.coordinator_api import ListSteps, Steps
+from shardline.protocol.query_api import ListSteps, Steps
 from simulation.cases.test_kept import call
 from simulation.cases.test_outages import change_leader
 from simulation.cases.test_snapshots import MODEL, outcomes

@@ -6,7 +6,7 @@ from typing import Any
 import pytest
 
 from shardline.errors import UnavailableError
-from shardline.protocol import coordinator_api as api
+from shardline.protocol import query_api
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import GetRecords, Rebuild
 from shardline.protocol.operator_api import GetStatus, Keep, Status
@@ -33,7 +33,9 @@ async def call(cluster: Cluster, request: Message, reply_type: type[R]) -> R:
 
 
 async def ls(cluster: Cluster) -> list[int | None]:
-    return [each.tolerates for each in (await call(cluster, api.ListCheckpoints(), api.Checkpoints)).checkpoints]
+    return [
+        each.tolerates for each in (await call(cluster, query_api.ListCheckpoints(), query_api.Checkpoints)).checkpoints
+    ]
 
 
 async def keep(cluster: Cluster, history: History, count: int) -> None:
@@ -100,7 +102,9 @@ def test_a_leader_that_was_held_up_drops_a_request_that_has_timed_out() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         async def give_up() -> None:
             leader = LeaderClient(Client(TOKEN), cluster.store, silence_seconds=0.5)
-            (step,) = (await leader.call(api.ListSteps(MODEL.run), api.Steps)).steps  # which leaves a connection open
+            (step,) = (
+                await leader.call(query_api.ListSteps(MODEL.run), query_api.Steps)
+            ).steps  # which leaves a connection open
             cluster.processes["coordinator0"].pause()
             with pytest.raises(UnavailableError):
                 await leader.call(Keep(MODEL.run, step, True), Done)
@@ -110,6 +114,6 @@ def test_a_leader_that_was_held_up_drops_a_request_that_has_timed_out() -> None:
         await asyncio.sleep(0.5)
         cluster.processes["coordinator0"].resume()
         await asyncio.sleep(3)
-        assert not (await call(cluster, api.ListCheckpoints(), api.Checkpoints)).checkpoints[0].kept
+        assert not (await call(cluster, query_api.ListCheckpoints(), query_api.Checkpoints)).checkpoints[0].kept
 
     play(script, Shape(domains=2))

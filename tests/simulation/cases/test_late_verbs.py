@@ -7,9 +7,9 @@ from collections.abc import Awaitable, Callable
 import pytest
 
 from shardline.errors import RefusedError, UnavailableError
-from shardline.protocol.coordinator_api import Checkpoints, Find, Found, ListCheckpoints
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import AnnounceMaintenance, Drain, GetStatus, Keep, Remove, Rewind, Status
+from shardline.protocol.query_api import Checkpoints, Find, Found, ListCheckpoints
 from shardline.rpc.client import Client
 from shardline.rpc.config import parse_store
 from simulation.cases.test_cases import MODEL, finish

@@ -7,10 +7,11 @@ import msgspec
 import pytest
 
 from shardline.errors import CatalogLostError
-from shardline.protocol.coordinator_api import Find, Found, HostStatus, Watch
+from shardline.protocol.coordinator_api import HostStatus, Watch
 from shardline.protocol.messages import Message
 from shardline.protocol.node_api import NodeReport, RecordList
 from shardline.protocol.operator_api import Recover, Recovered
+from shardline.protocol.query_api import Find, Found
 from simulation.cases.test_cases import MODEL, finish, start
 from simulation.cases.test_kept import call
 from simulation.cluster import Cluster, Shape

@@ -13,9 +13,9 @@ from shardline.coordinator.run.coordinator import RunCoordinator
 from shardline.errors import AuthenticationError, RefusedError, UnavailableError
 from shardline.format.run_log import pack_entry
 from shardline.objects.patient import Patient
-from shardline.protocol.coordinator_api import Find, Found
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Flush, Flushed, Keep, Remove
+from shardline.protocol.query_api import Find, Found
 from shardline.rpc.client import Client
 from simulation.faults import among
 from simulation.loop import Loop

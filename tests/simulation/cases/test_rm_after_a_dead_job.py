@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from shardline.errors import RefusedError
-from shardline.protocol.coordinator_api import ListSteps, Steps
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Remove
+from shardline.protocol.query_api import ListSteps, Steps
 from simulation.cases.test_cases import MODEL
 from simulation.cases.test_kept import call
 from simulation.cluster import Cluster, Shape

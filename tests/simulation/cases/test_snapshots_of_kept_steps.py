@@ -10,9 +10,9 @@ from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch.keeping import Keeping
 from shardline.coordinator.records.store import Records
 from shardline.errors import RefusedError
-from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Keep
+from shardline.protocol.query_api import Checkpoints, ListCheckpoints
 from simulation.cases.test_kept import call
 from simulation.cases.test_outages import SHAPE, change_leader, cut_off, flush, restart, step_of
 from simulation.cases.test_serving import heal

@@ -9,7 +9,7 @@ from shardline.admin.client import Admin
 from shardline.coordinator.leader import Leader
 from shardline.errors import NotFoundError, RefusedError
 from shardline.limits import RESERVED_BYTES
-from shardline.protocol import coordinator_api as api
+from shardline.protocol import query_api
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import GetStatus, Remove, Status
 from simulation.cases.test_cases import MODEL, finish
@@ -26,7 +26,7 @@ from simulation.scenario import play
 def test_status_counts_the_parity_of_the_next_save(times: float, problems: list[str]) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await save(cluster, history, 1, model := Model("large", (1024, 1024)))
-        size = (await call(cluster, api.Find(model.run, None), api.Found)).checkpoint.size
+        size = (await call(cluster, query_api.Find(model.run, None), query_api.Found)).checkpoint.size
         for drive in cluster.drives.values():
             drive.capacity = drive.root.size() + RESERVED_BYTES + int(times * size / 6)
         await asyncio.sleep(5)
@@ -59,7 +59,7 @@ def test_a_step_that_retention_retires_is_not_removed_as_lost(moment: str, monke
     async def script(cluster: Cluster, history: History) -> None:
         job = Job(cluster, history, MODEL, Program([Action("save", after_seconds=2)] * 3, 1, keep_last=2))
         await job.changed.until(lambda: len(job.outcomes) == 2, 20)
-        oldest = (await call(cluster, api.ListSteps("main"), api.Steps)).steps[0]
+        oldest = (await call(cluster, query_api.ListSteps("main"), query_api.Steps)).steps[0]
 
         async def learn_slowly(*_: object) -> None:
             await asyncio.sleep(2.8)
@@ -84,7 +84,7 @@ def test_a_step_that_retention_retires_is_not_removed_as_lost(moment: str, monke
 def test_rm_lost_names_a_remedy_that_works_where_drain_is_refused() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await keep(cluster, history, 1)
-        serial = (await call(cluster, api.Find("main", None), api.Found)).checkpoint.serial
+        serial = (await call(cluster, query_api.Find("main", None), query_api.Found)).checkpoint.serial
         add_spare(cluster, "server6")  # so that a majority is left
         await asyncio.sleep(2)
         for node in (gone := ["node0", "node1", "node2"]):

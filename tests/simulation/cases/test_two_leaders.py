@@ -9,7 +9,8 @@ from shardline.catalog import ABSENT
 from shardline.coordinator.election.leadership import campaign
 from shardline.errors import UnavailableError
 from shardline.format.records import SaveId
-from shardline.protocol.coordinator_api import Describe, Described, HostStatus
+from shardline.protocol.coordinator_api import HostStatus
+from shardline.protocol.query_api import Describe, Described
 from shardline.rpc.client import Client
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
 from simulation.cluster import TOKEN, Cluster, Shape

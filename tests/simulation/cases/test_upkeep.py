@@ -12,7 +12,6 @@ from shardline.errors import RefusedError
 from shardline.format.records import SaveId
 from shardline.format.store import Term
 from shardline.node.disk import Disk
-from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import (
     DropDuplicates,
@@ -24,6 +23,7 @@ from shardline.protocol.node_api import (
     Rebuild,
 )
 from shardline.protocol.operator_api import GetStatus, Status
+from shardline.protocol.restore_api import Placement
 from shardline.rpc.client import Client
 from shardline.tiers.nodes.reader import SegmentReader
 from simulation import months

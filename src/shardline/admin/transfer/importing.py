@@ -19,7 +19,8 @@ from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import PER_RANK, VALUE
 from shardline.plan.layout import sizes_of
 from shardline.plan.save import segment_starts
-from shardline.protocol.coordinator_api import HostSave, LaunchView, ListSteps, Steps, UploadResult
+from shardline.protocol.coordinator_api import HostSave, LaunchView, UploadResult
+from shardline.protocol.query_api import ListSteps, Steps
 from shardline.rpc.agentless import AgentlessLaunch
 from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock

@@ -8,9 +8,10 @@ from shardline.errors import ShardlineError
 from shardline.format.records import SaveId
 from shardline.limits import BATCH_REQUESTS_MAX, MIB
 from shardline.protocol.combiner_api import Passed
-from shardline.protocol.coordinator_api import GetPages, Pages, Watch
+from shardline.protocol.coordinator_api import Watch
 from shardline.protocol.group_api import Batch, Batched, Carried
 from shardline.protocol.messages import Failure
+from shardline.protocol.restore_api import GetPages, Pages
 from shardline.rpc.client import LeaderClient
 
 _REQUEST_BYTES = MIB

@@ -29,9 +29,10 @@ from shardline.limits import (
 from shardline.plan.restore.fetches import FEW_READERS, BlockRun, by_section, sections_of, size_of
 from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES_MAX
 from shardline.protocol.agent_api import AgentTraffic
-from shardline.protocol.coordinator_api import Locate, Placement, Placements, Progress, RestoreId, Watermark
+from shardline.protocol.coordinator_api import RestoreId
 from shardline.protocol.messages import Queued
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments, Served
+from shardline.protocol.restore_api import Locate, Placement, Placements, Progress, Watermark
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import sending_keepalives

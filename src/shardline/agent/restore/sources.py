@@ -35,6 +35,7 @@ from shardline.plan.restore.fetches import (
 from shardline.plan.restore.overlaps import Overlaps, PlannedFetch
 from shardline.plan.restore.owners import DUE_MAX, Partitions, candidates_of, no_partitions, partitions_for
 from shardline.protocol import coordinator_api as api
+from shardline.protocol import restore_api
 from shardline.protocol.agent_api import Loan
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments
 from shardline.rpc.host_channel import Arena
@@ -66,7 +67,7 @@ async def asking_others_to_wait(context: AgentContext, restore: api.RestoreId) -
         while True:
             await asyncio.sleep(_hold_seconds(restore) * 2)
             with contextlib.suppress(ShardlineError):
-                await context.leader.call(api.Demand(restore, [], 0, "", None, 0), api.Owners)
+                await context.leader.call(restore_api.Demand(restore, [], 0, "", None, 0), restore_api.Owners)
 
     asking = asyncio.create_task(keep_asking())
     try:
@@ -91,7 +92,7 @@ class BlockFetcher:
         # An owner must give up on a slow reader well before the other readers give up on the owner.
         self._patience = min(KEEP_SECONDS, timeout / 8)
         self.nonce, self._began = clock.new_id(), clock.now()
-        self._owners = api.Owners(is_ready=False)
+        self._owners = restore_api.Owners(is_ready=False)
         self._partitions: dict[int, Partition] = {}
         self._owners_of: dict[int, list[str]] = {}
         self._wanted_of: Counter[int] = Counter()
@@ -114,11 +115,13 @@ class BlockFetcher:
     ) -> list[Fetch]:
         hold = _hold_seconds(restore)
         own, *common = map(pack_table, self._parts)
-        demand = api.Demand(restore, ranks, self.nonce, self._context.peer_address, own, hold, common)
+        demand = restore_api.Demand(restore, ranks, self.nonce, self._context.peer_address, own, hold, common)
         while is_shared and not self._owners.is_ready:
-            owners = await self._context.leader.call(demand, api.Owners, held_seconds=hold)
+            owners = await self._context.leader.call(demand, restore_api.Owners, held_seconds=hold)
             if owners.batch:
-                whole = await self._context.leader.call(api.GetOwners(restore, owners.batch), api.Owners)
+                whole = await self._context.leader.call(
+                    restore_api.GetOwners(restore, owners.batch), restore_api.Owners
+                )
                 owners = replace(whole, is_resumed=owners.is_resumed)
             self._owners = owners
             on_waiting()
@@ -153,7 +156,7 @@ class BlockFetcher:
             await cancel_all(tasks)
             await self._peers.close()
             if self._owners.partitions:
-                self._context.send_to_leader(api.Progress(restore, ranks(), DUE_MAX), api.Watermark)
+                self._context.send_to_leader(restore_api.Progress(restore, ranks(), DUE_MAX), restore_api.Watermark)
 
     def finish(self, fetch: Fetch) -> None:
         """Call this when the fetch has been fetched, or is not needed."""
@@ -257,13 +260,18 @@ class BlockFetcher:
         def position() -> int:
             return max(self._partitions[self._unfinished[0]].due_until - 1, 0) if self._unfinished else DUE_MAX
 
-        progress, hold = api.Progress(restore, [], position() if self._unfinished else 0), _hold_seconds(restore)
+        progress, hold = (
+            restore_api.Progress(restore, [], position() if self._unfinished else 0),
+            _hold_seconds(restore),
+        )
         while True:
             await asyncio.sleep(hold / 8)
             await self._has_advanced.until(lambda: position() != progress.position, 2 * hold)
             progress.ranks, progress.position = ranks(), position()
             with contextlib.suppress(ShardlineError):
-                self._context.peer_server.release(restore, await self._context.leader.call(progress, api.Watermark))
+                self._context.peer_server.release(
+                    restore, await self._context.leader.call(progress, restore_api.Watermark)
+                )
 
     def _learn(self, restore: api.RestoreId) -> Partitions:
         """Return the partitions that this host reads from or owns."""
@@ -343,7 +351,7 @@ class BlockFetcher:
     async def _locate(self, everything: bool = False) -> None:
         sections = self._all_sections if everything else self._sections
         try:
-            located = await self._context.leader.call(api.Locate(self._save, sections), api.Placements)
+            located = await self._context.leader.call(restore_api.Locate(self._save, sections), restore_api.Placements)
         except UnavailableError as error:
             self._locate_error = error
             raise
@@ -352,7 +360,7 @@ class BlockFetcher:
         self._locate_error = None
         self._context.peer_server.note_located(self._save, located)
         self._sections, self._unlocated = sections, {} if everything else self._unlocated
-        known = {first: api.Placement(each, [], is_complete=False) for first, each in self._unlocated.items()}
+        known = {first: restore_api.Placement(each, [], is_complete=False) for first, each in self._unlocated.items()}
         known.update(zip(located.first_sections, located.placements, strict=True))
         self._segments = Segments([known[first] for first in sorted(known)], sorted(known))
         self._has_warm_caches = any(placement.in_memory_at for placement in located.placements)

@@ -13,7 +13,7 @@ from itertools import islice
 
 from shardline.errors import ShardlineError
 from shardline.limits import SILENT_NODE_SECONDS
-from shardline.protocol.coordinator_api import CALLERS_MAX, Heartbeat, NodeHeartbeat
+from shardline.protocol.election_api import CALLERS_MAX, Heartbeat, NodeHeartbeat
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Ping
 from shardline.rpc.client import Client

@@ -34,7 +34,7 @@ from shardline.errors import RefusedError, ShardlineError
 from shardline.format.checksums import without_crc
 from shardline.format.records import STORE_KEY
 from shardline.format.store import RecordCopy, Store
-from shardline.protocol.coordinator_api import NodeHeartbeat
+from shardline.protocol.election_api import NodeHeartbeat
 from shardline.protocol.operator_api import Diagnose, Diagnosis, GetStatus, Status
 from shardline.rpc.client import Client
 from shardline.runtime import clock

@@ -20,7 +20,7 @@ import msgspec
 
 from shardline.catalog import ABSENT, Catalog, Entry, TooLargeError
 from shardline.errors import AuthenticationError, NotFoundError, ShardlineError, UnavailableError
-from shardline.protocol.coordinator_api import CandidateInfo, FindProbe, IsLeading
+from shardline.protocol.election_api import CandidateInfo, FindProbe, IsLeading
 from shardline.protocol.messages import Done
 from shardline.rpc.client import Client
 from shardline.runtime import clock

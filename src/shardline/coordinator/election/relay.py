@@ -9,7 +9,7 @@ from shardline.coordinator.handlers import JobRequest
 from shardline.coordinator.nodes.handlers import Request
 from shardline.errors import AuthenticationError, UnavailableError
 from shardline.format.parsing import parse
-from shardline.protocol.coordinator_api import Relay, Relayed
+from shardline.protocol.election_api import Relay, Relayed
 from shardline.protocol.messages import Message
 from shardline.protocol.operator_api import Recover
 from shardline.rpc.auth.permission import require_permission, visible

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
 
-from shardline.protocol.coordinator_api import CandidateInfo
+from shardline.protocol.election_api import CandidateInfo
 from shardline.runtime import clock
 
 log = logging.getLogger(__name__)

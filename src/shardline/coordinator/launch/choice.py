@@ -11,7 +11,7 @@ from shardline.coordinator.launch.snapshots import is_at_hand
 from shardline.coordinator.records import rules
 from shardline.format.records import Checkpoint, Want
 from shardline.limits import FALLBACK_SECONDS, LOST_HOST_SECONDS, SILENT_MIRROR_SECONDS
-from shardline.protocol.coordinator_api import HeldListing
+from shardline.protocol.query_api import HeldListing
 from shardline.runtime import clock
 
 _TURN_SECONDS = 60.0

@@ -24,7 +24,7 @@ from shardline.format.records import HELD_SERIALS, Held
 from shardline.format.segments import Segment
 from shardline.limits import ARENAS, FALLBACK_SECONDS
 from shardline.plan.save import segment_starts
-from shardline.protocol.coordinator_api import Placement
+from shardline.protocol.restore_api import Placement
 from shardline.runtime import clock
 
 

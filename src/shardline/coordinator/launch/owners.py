@@ -18,7 +18,7 @@ from shardline.format.tables import pack_table, unpack_table
 from shardline.limits import MIB
 from shardline.plan.restore import owners
 from shardline.plan.restore.owners import DUE_MAX, DemandedRuns, HostDemand, share_out
-from shardline.protocol.coordinator_api import Demand, Owners, Progress, Watermark
+from shardline.protocol.restore_api import Demand, Owners, Progress, Watermark
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, in_thread, wait_for_event
 

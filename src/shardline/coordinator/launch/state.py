@@ -21,21 +21,17 @@ from shardline.errors import LaunchError
 from shardline.format.records import Launch, Pin
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
-    Demand,
-    GetOwners,
     HostStatus,
     HostStatusReply,
     LaunchId,
     LaunchView,
-    Owners,
-    Progress,
     RestoreId,
     Successor,
     Watch,
     Watched,
-    Watermark,
 )
 from shardline.protocol.messages import Failure
+from shardline.protocol.restore_api import Demand, GetOwners, Owners, Progress, Watermark
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 

@@ -10,8 +10,7 @@ from shardline.coordinator.upkeep.losses import require_lost
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.errors import RefusedError
 from shardline.format.records import Checkpoint
-from shardline.protocol import coordinator_api as api
-from shardline.protocol import operator_api
+from shardline.protocol import operator_api, query_api
 from shardline.protocol.messages import Done, Message
 
 _OfNodes = operator_api.GetStatus | operator_api.Drain | operator_api.AnnounceMaintenance
@@ -45,7 +44,7 @@ class NodeHandlers(handlers.Handlers):
                 return await super().serve(request)
         return Done()
 
-    async def _describe_all(self) -> list[api.CheckpointInfo]:
+    async def _describe_all(self) -> list[query_api.CheckpointInfo]:
         return await self._context.tolerances.describe_all()
 
     async def _require_lost(self, run: str, checkpoint: Checkpoint) -> None:

@@ -20,7 +20,8 @@ from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.format.store import RecordCopy
 from shardline.format.timeline import Timeline
-from shardline.protocol.coordinator_api import NodeSet, Placement
+from shardline.protocol.coordinator_api import NodeSet
+from shardline.protocol.restore_api import Placement
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.tiers.interface import Writer

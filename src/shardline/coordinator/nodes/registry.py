@@ -38,13 +38,15 @@ from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.format.store import RecordCopy, Serials, Store, Term
 from shardline.limits import NODE_POLL_SECONDS
-from shardline.protocol.coordinator_api import NodeHeartbeat, NodeRow, NodeSet, Placement, Use
+from shardline.protocol.coordinator_api import NodeRow, NodeSet, Use
+from shardline.protocol.election_api import NodeHeartbeat
 from shardline.protocol.node_api import (
     DiskFault,
     NodeReport,
     Page,
     PollNode,
 )
+from shardline.protocol.restore_api import Placement
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, in_thread

@@ -18,7 +18,7 @@ from shardline.errors import DataLossError, NotFoundError, RefusedError, Unavail
 from shardline.format.records import Checkpoint, Launch, Run, SaveId
 from shardline.format.run_log import Entry
 from shardline.protocol import coordinator_api as api
-from shardline.protocol import operator_api
+from shardline.protocol import operator_api, query_api, restore_api
 from shardline.protocol.group_api import Batch, FindCombiner
 from shardline.protocol.messages import Message
 from shardline.tiers.checking import read_through
@@ -58,7 +58,9 @@ class RunHandlers(handlers.Handlers):
             case operator_api.Flush(run) if not self._records.is_leader:
                 await self._confirm()
                 self._require_none_unseen(self._records.run(run), "cannot be flushed from here")
-            case api.Locate() if not self._records.is_leader:  # a host asks again when it finds an object missing
+            case restore_api.Locate() if (
+                not self._records.is_leader
+            ):  # a host asks again when it finds an object missing
                 await self._confirm()
         try:
             return await super().serve(request)
@@ -152,7 +154,7 @@ class RunHandlers(handlers.Handlers):
         roll_call.release_all_pins(run, tokens)
         return tokens | super()._write_off(run)
 
-    async def _describe_all(self) -> list[api.CheckpointInfo]:
+    async def _describe_all(self) -> list[query_api.CheckpointInfo]:
         run = await branches.without_ended(self._records, self._records.entry.run)
         describe, reasons = partial(describe_checkpoint, run), retention.reasons(run)
         return [describe(each, None, reasons[each.serial]) for each in run.checkpoints]

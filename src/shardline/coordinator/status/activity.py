@@ -8,8 +8,9 @@ from shardline.coordinator.launch.snapshots import has_lost_a_mirror
 from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.records import rules
 from shardline.format.records import Checkpoint, Run
-from shardline.protocol.coordinator_api import CheckpointInfo, LaunchId
+from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.operator_api import PinInfo, RunInfo, SaveInfo
+from shardline.protocol.query_api import CheckpointInfo
 from shardline.runtime import clock
 
 

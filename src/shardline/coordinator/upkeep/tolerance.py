@@ -15,7 +15,7 @@ from shardline.coordinator.status.activity import describe_checkpoint
 from shardline.errors import ShardlineError
 from shardline.format.records import SaveId
 from shardline.limits import CONTROL_SECONDS, NODE_POLL_SECONDS, RETRY_SECONDS
-from shardline.protocol.coordinator_api import CheckpointInfo
+from shardline.protocol.query_api import CheckpointInfo
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
 

@@ -11,16 +11,41 @@ import msgspec
 
 from shardline.errors import AuthenticationError
 from shardline.format.records import SaveId
-from shardline.protocol import combiner_api, copy_api, group_api, node_api, operator_api, peer_api
+from shardline.protocol import (
+    combiner_api,
+    copy_api,
+    election_api,
+    group_api,
+    node_api,
+    operator_api,
+    peer_api,
+    query_api,
+    restore_api,
+)
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Message
 from shardline.protocol.scope import Scope
 
-_OF_NO_RUN = api.WhichStore | api.Heartbeat | api.Relay | api.ListCheckpoints | node_api.Ping
+_OF_NO_RUN = (
+    election_api.WhichStore | election_api.Heartbeat | election_api.Relay | query_api.ListCheckpoints | node_api.Ping
+)
 """The coordinator checks what a `Relay` carries, and filters the answer to `ListCheckpoints`."""
-_LISTINGS = api.ListSteps | api.ListHeld | api.Find | api.GetTrace | operator_api.AwaitRescue | copy_api.GetHistory
-_OF_MANIFESTS = api.GetManifestHeader | api.GetPages | api.Locate | api.Describe | copy_api.LocateManifest
-_OF_RESTORES = api.Watch | api.Demand | api.GetOwners | api.Progress | api.PutTrace
+_LISTINGS = (
+    query_api.ListSteps
+    | query_api.ListHeld
+    | query_api.Find
+    | query_api.GetTrace
+    | operator_api.AwaitRescue
+    | copy_api.GetHistory
+)
+_OF_MANIFESTS = (
+    restore_api.GetManifestHeader
+    | restore_api.GetPages
+    | restore_api.Locate
+    | query_api.Describe
+    | copy_api.LocateManifest
+)
+_OF_RESTORES = api.Watch | restore_api.Demand | restore_api.GetOwners | restore_api.Progress | api.PutTrace
 _OF_BYTES = node_api.GetRecords | node_api.Inspect | peer_api.GetBlocks | peer_api.IsWarm
 _OF_GROUPS = group_api.Batch | group_api.FindCombiner | combiner_api.Request
 _READS = _OF_GROUPS | _LISTINGS | _OF_MANIFESTS | _OF_RESTORES | _OF_BYTES
@@ -44,12 +69,12 @@ def require_permission(scope: Scope | None, request: Message) -> None:
 
 
 def visible(scope: Scope | None, reply: Message) -> Message:
-    if scope is None or not isinstance(reply, api.Checkpoints):
+    if scope is None or not isinstance(reply, query_api.Checkpoints):
         return reply
     listed = [each for each in reply.checkpoints if scope.may_read(each.run)]
     for each in listed:
         each.branches = list(filter(scope.may_read, each.branches))
-    return api.Checkpoints(listed)
+    return query_api.Checkpoints(listed)
 
 
 def _carried_by(request: Message) -> Sequence[Message]:

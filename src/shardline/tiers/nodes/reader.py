@@ -12,9 +12,9 @@ from shardline.errors import DataLossError, DiskError, NotFoundError, ShardlineE
 from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Blocks, Segment, check, decode, salvage
 from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, SILENT_READ_SECONDS, TRANSFER_SECONDS
-from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import Fragment, GetRecords, Inspect, Inspected
+from shardline.protocol.restore_api import Placement
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.backoff import Backoff

@@ -12,7 +12,8 @@ from shardline.format.timeline import Timeline
 from shardline.limits import CONTROL_SECONDS
 from shardline.objects import layout
 from shardline.objects.interface import Objects
-from shardline.protocol.coordinator_api import NodeSet, Placement
+from shardline.protocol.coordinator_api import NodeSet
+from shardline.protocol.restore_api import Placement
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 from shardline.tiers.interface import Writer

@@ -9,7 +9,7 @@ from shardline.format.segments import RECORDS_BYTES_MAX, Blocks, Decoded, Segmen
 from shardline.limits import BLOCK_BYTES
 from shardline.objects import layout
 from shardline.objects.interface import Objects
-from shardline.protocol.coordinator_api import Placement
+from shardline.protocol.restore_api import Placement
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers
 from shardline.runtime.tasks import maybe_in_thread

@@ -1,0 +1,91 @@
+"""Questions about a store's checkpoints and timelines. None of them pins or changes anything."""
+
+import msgspec
+
+from shardline.format.records import (
+    Checkpoint,
+    Parent,
+    SaveId,
+)
+from shardline.format.timeline import Kind
+from shardline.protocol.messages import Message
+
+
+class ListSteps(Message):
+    run: str
+
+
+class Steps(Message):
+    steps: list[int]
+
+
+class Find(Message):
+    """Like a restore, but it pins nothing. Answered by `Found`."""
+
+    run: str
+    step: int | None
+
+
+class Found(Message):
+    checkpoint: Checkpoint
+
+
+class ListHeld(Message):
+    """Answered by `HeldListing`. It pins nothing, so a restore may get another step."""
+
+    run: str
+
+
+class HeldListing(Message):
+    snapshot: Checkpoint | None = None
+    """The run's newest that is not committed, if the leader knows of one. It has no manifest."""
+    tensor_pages: list[bytes] = []
+
+
+class GetTrace(Message):
+    """The last restore or failed save of a run. Answered by `TraceReply`."""
+
+    run: str
+    kind: Kind
+
+
+class TraceReply(Message):
+    timeline: bytes
+
+
+class Describe(Message):
+    save: SaveId
+
+
+class Described(Message):
+    codes: dict[str, int]
+    """How many segments there are of each, such as "4+2"."""
+    timeline: bytes
+    parent: Parent | None = None
+
+
+class ListCheckpoints(Message):
+    pass
+
+
+class CheckpointInfo(msgspec.Struct, omit_defaults=True):
+    run: str
+    step: int
+    bytes: int
+    world_size: int
+    tolerates: int | None
+    """How many failure domains the checkpoint can lose. None until a new leader has worked that out."""
+    kept: bool = False
+    rescued: bool = False
+    reasons: list[str] | None = None
+    """Why retention keeps it, or None if only `keep_last` does. With an empty list, a job's next commit retires it."""
+    committed_at: float = 0
+    """In seconds since 1970, by the leader's clock. It is 0 for a checkpoint that is older than this field."""
+    parent: Parent | None = None
+    """What its run has started from."""
+    branches: list[str] = []
+    """The runs that start from it, and have no commit of their own yet."""
+
+
+class Checkpoints(Message):
+    checkpoints: list[CheckpointInfo]
