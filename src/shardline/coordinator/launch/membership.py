@@ -13,6 +13,7 @@ from shardline.protocol.group_api import FindCombiner
 from shardline.rpc.config import split_named
 
 _STALL_SECONDS = 1.0
+_RANKS_LOOKED_OVER_PER_SECOND = 125_000
 _HUNG_UP_SECONDS = 60.0
 """How long the pin of a worker stays, if its connection fails in a restore and it does not call again."""
 _MARK_BYTES = 4
@@ -20,7 +21,7 @@ _MARKED_RANKS_MAX = 16384
 """The marks of a larger launch would take too much of the run's record."""
 
 
-@dataclass
+@dataclass(slots=True)
 class _Agent:
     address: str = ""
     heard_until: float = -math.inf
@@ -36,7 +37,9 @@ class _Agent:
 
 
 class Membership:
-    def __init__(self) -> None:
+    def __init__(self, ranks_due: int = 0) -> None:
+        """A new leader hears from the agents of so many ranks before they say whom they speak for."""
+        self._ranks_due = ranks_due
         self.members: dict[int, LaunchMember] = {}
         self.hosts: dict[int, str] = {}
         """The name of each rank's host."""
@@ -51,12 +54,17 @@ class Membership:
         self.closing: set[int] = set()
         self.restores_done = 0
         """The highest that any member has reported."""
+        self.restores_begun = 0
+        """Likewise."""
         self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
         self.slow_agents: set[int] = set()
         """Those that have fallen behind the others in sending their part, and have not kept up with a mirror since."""
         self.has_new_address = False
         """Whether an agent has given one since they were last compared with the record."""
         self._agents: dict[int, _Agent] = {}
+        self._all_heard_until = math.inf
+        """No agent's `heard_until` is earlier."""
+        self._has_replaced = self._has_forgotten = False
         self._agent_of: dict[int, int] = {}
         """By rank."""
         self._combiners: dict[int, str] = {}
@@ -67,6 +75,11 @@ class Membership:
         self._last_look: float | None = None
         self._stalled_seconds = 0.0
         self._last_stall_seconds, self._last_stall_ended = 0.0, -math.inf
+
+    @property
+    def pause_seconds(self) -> float:
+        """Between two looks at all the hosts. Otherwise each one's status would make the leader scan all the others."""
+        return min(len(self.members) / _RANKS_LOOKED_OVER_PER_SECOND, _STALL_SECONDS / 2)
 
     def add(self, member: LaunchMember, launch: Launch, host: str, now: float) -> str:
         """Take in a member, or news of one. Return the reason if it does not belong."""
@@ -90,6 +103,7 @@ class Membership:
             self.save_deadline = max(self.save_deadline, member.save_deadline)
             self.wants_mirror &= member.mirror
         self.restores_done = max(self.restores_done, member.restores_done)
+        self.restores_begun = max(self.restores_begun, member.restores_begun, member.restores_done)
         if member.has_hung_up:
             self._hung_up_at[member.rank] = now
         if member.is_closing:
@@ -103,14 +117,17 @@ class Membership:
         return ""
 
     def hear_agent(self, agent: int, until: float, address: str | None = None) -> None:
-        if agent not in self._agents and len(self._agents) > 2 * len(self.members) + 64:  # agents that were replaced
-            del self._agents[min(self._agents, key=lambda each: self._agents[each].heard_until)]
-        known = self._agents.setdefault(agent, _Agent())
+        if (known := self._agents.get(agent)) is None:
+            if len(self._agents) > 2 * max(len(self.members), self._ranks_due) + 64:  # agents that were replaced
+                del self._agents[min(self._agents, key=lambda each: self._agents[each].heard_until)]
+                self._has_forgotten = True
+            self._agents[agent] = known = _Agent()
         if address is None:
             known.heard_until = until
         else:
             self.has_new_address |= address != known.address
             known.address, known.heard_until = address, max(known.heard_until, until)
+        self._all_heard_until = min(self._all_heard_until, until)
 
     def find_combiner(self, request: FindCombiner, now: float) -> str:
         self.hear_agent(request.agent, now, request.address)
@@ -132,10 +149,15 @@ class Membership:
         for rank in (each.rank for each in members if self.members.get(each.rank) is each):
             for each in {self._agent_of.get(rank, agent), agent} & self._agents.keys():
                 self._agents[each].is_replaced = each != agent
+                self._has_replaced |= each != agent
             self._agent_of[rank] = agent
 
     def is_replaced(self, agent: int) -> bool:
         return agent not in self._agents or self._agents[agent].is_replaced
+
+    def speaks_for_its_ranks(self, agent: int) -> bool:
+        """Whether the members are still as this agent has last told of them."""
+        return not self.is_replaced(agent) and self._agents[agent].last_status > 0
 
     def hear_of_nodes(self, watch: Watch) -> None:
         self._agents[watch.agent].is_cut_off_from_nodes = watch.is_cut_off_from_nodes
@@ -145,8 +167,8 @@ class Membership:
 
     def reaches_the_store(self, now: float) -> bool:
         """Whether the launch is whole and has workers left, whose hosts all reach both the leader and the nodes."""
-        agents = {self._agent_of[rank] for rank in self.members.keys() - self.departed}
-        is_heard = self.digest is not None and bool(agents) and all(self._is_in_touch(each, now) for each in agents)
+        agents = set(map(self._agent_of.__getitem__, self.members.keys() - self.departed))
+        is_heard = self.digest is not None and bool(agents) and not self.silent_among(agents, now, CONTROL_SECONDS)
         return is_heard and not self.is_cut_off_from_nodes(now)
 
     def hears_a_host(self, now: float) -> bool:
@@ -191,6 +213,18 @@ class Membership:
         self.stalled_seconds(now)
         return now - self._agents[agent].heard_until if agent in self._agents else math.inf
 
+    def silent_among(self, agents: Iterable[int], now: float, seconds: float) -> set[int]:
+        """Those whose `silence` is longer. Rules ask this of all hosts in every round, and mostly there are none."""
+        self.stalled_seconds(now)
+        if now - self._all_heard_until <= seconds and not self._has_forgotten:
+            return set()
+        known = self._agents
+        self._all_heard_until = min((each.heard_until for each in known.values()), default=math.inf)
+        return {each for each in agents if each not in known or now - known[each].heard_until > seconds}
+
+    def replaced_among(self, agents: Iterable[int]) -> set[int]:
+        return set(filter(self.is_replaced, agents)) if self._has_replaced or self._has_forgotten else set()
+
     def has_called(self, agent: int, since: float) -> bool:
         """Unlike a short `silence`, this proves that the agent was alive then."""
         return agent in self._agents and self._agents[agent].alive_at >= since
@@ -215,7 +249,7 @@ class Membership:
 
     def silent_hosts(self, now: float, seconds: float) -> list[str]:
         """The names of the hosts that have been silent for that long, while no worker has left and others are heard."""
-        silent = {agent for agent in self._agents if not self.is_replaced(agent) and self.silence(agent, now) > seconds}
+        silent = {agent for agent in self.silent_among(self._agents, now, seconds) if not self.is_replaced(agent)}
         if not silent or self.departed or not self.hears_a_host(now):
             return []
         return [self.hosts[ranks[0]] for agent, ranks in self._ranks_by_agent().items() if agent in silent]

@@ -8,8 +8,9 @@ from shardline.coordinator.launch.snapshots import has_lost_a_mirror
 from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.records import rules
 from shardline.format.records import Checkpoint, Run
-from shardline.protocol.coordinator_api import CheckpointInfo, LaunchId
+from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.operator_api import PinInfo, RunInfo, SaveInfo
+from shardline.protocol.query_api import CheckpointInfo
 from shardline.runtime import clock
 
 
@@ -44,7 +45,7 @@ class Activity:
         for launch, session in self._launch_states.items():  # a newer launch's first snapshot ends those of the older
             if snapshots := [each for each in session.saves.ledger.uncommitted_snapshots() if each.outcome == "held"]:
                 held[launch.run] = snapshots[-1]
-                if has_lost_a_mirror(snapshots[-1], session.saves.membership):
+                if has_lost_a_mirror(snapshots[-1]):
                     del held[launch.run]
         for name, run in sorted(self._records.runs.items()):
             if rules.is_removed(run):
