@@ -2,8 +2,6 @@
  * in the processor's cache. The socket does not block. See rpc/pump.py. */
 
 #include <errno.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <time.h>
@@ -119,8 +117,6 @@ static void take_turn(Step *step, short event, int socket, const Tls *tls, int *
     }
 }
 
-static void cork(int socket, int is_on) { setsockopt(socket, IPPROTO_TCP, TCP_CORK, &is_on, sizeof is_on); }
-
 /* If bytes are left after one of these two, `*error` says why. It is OpenSSL's with `tls`, and otherwise the system's. */
 
 void pump_in(int socket, const Tls *tls, int *error, Flow *flow, int patience_ms) {
@@ -128,7 +124,5 @@ void pump_in(int socket, const Tls *tls, int *error, Flow *flow, int patience_ms
 }
 
 void pump_out(int socket, const Tls *tls, int *error, Flow *flow, int patience_ms) {
-    if (tls) cork(socket, 1); /* Each record of 16 KiB would otherwise travel alone, and wake the receiver. */
     take_turn(send_a_slice, POLLOUT, socket, tls, error, flow, patience_ms);
-    if (tls) cork(socket, 0);
 }
