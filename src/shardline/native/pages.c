@@ -13,17 +13,19 @@ void control_each(int descriptor, unsigned long request, int64_t *table, int64_t
     for (int64_t row = 0; row < rows; row++) results[row] = ioctl(descriptor, request, table + row * columns);
 }
 
-/* It ends once the kernel has no huge page left, since each further try would compact memory again. */
+/* Returns 0 once the kernel has no huge page left. Each further try would compact memory again. */
+static int collapse(void *start, int64_t size) { return !madvise(start, size, COLLAPSE) || (errno != ENOMEM && errno != EBUSY); }
+
 void collapse_each(const int64_t *starts, int64_t count, int64_t size) {
     for (int64_t i = 0; i < count; i++)
-        if (madvise((void *)starts[i], size, COLLAPSE) && (errno == ENOMEM || errno == EBUSY)) return;
+        if (!collapse((void *)starts[i], size)) return;
 }
 
 /* The kernel makes a huge page of shared memory only where there is a small one. */
-void fill_with_huge_pages(char *start, int64_t size, int64_t huge_page_bytes) {
+int fill_with_huge_pages(char *start, int64_t size, int64_t huge_page_bytes) {
     for (int64_t at = 0; at < size; at += huge_page_bytes)
-        if (madvise(start + at, 1, POPULATE_WRITE)) return;
-    madvise(start, size, COLLAPSE);
+        if (madvise(start + at, 1, POPULATE_WRITE)) return 0;
+    return collapse(start, size);
 }
 
 /* Returns an error's number, or 0. */

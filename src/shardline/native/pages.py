@@ -44,8 +44,9 @@ def map_aligned(descriptor: int) -> memoryview:
     return view
 
 
-def fill_with_huge_pages(shared: memoryview) -> None:
-    """Take the huge pages that lie wholly in this memory, if the kernel (6.1 or later) has some. No byte changes."""
+def fill_with_huge_pages(shared: memoryview) -> bool:
+    """Take the huge pages that lie wholly in this memory, from Linux 6.1 on. Return False if they have run out."""
     pages = shared[-pointer_to(shared) % HUGE_PAGE_BYTES :]
-    if size := len(pages) - len(pages) % HUGE_PAGE_BYTES:
-        kernels.fill_with_huge_pages(c_void_p(pointer_to(pages)), c_int64(size), c_int64(HUGE_PAGE_BYTES))
+    if not (size := len(pages) - len(pages) % HUGE_PAGE_BYTES):
+        return True
+    return bool(kernels.fill_with_huge_pages(c_void_p(pointer_to(pages)), c_int64(size), c_int64(HUGE_PAGE_BYTES)))

@@ -74,6 +74,7 @@ class Arena(SharedMemory):
 
     is_file = False
     """Whether it was made in an agent's memory folder. Its pages must then be allocated before they are written."""
+    _gets_huge_pages = True
 
     @classmethod
     def in_file(cls, blank: SharedMemory, size: int) -> Self:
@@ -97,7 +98,8 @@ class Arena(SharedMemory):
 
     def allocate(self, start: int, size: int) -> None:
         """Call this before the first write. Small pages cost ten times as much to take, to map again and to free."""
-        fill_with_huge_pages(self.view[start : start + size])
+        if self._gets_huge_pages and not fill_with_huge_pages(self.view[start : start + size]):
+            self._gets_huge_pages = False
         self._reserve(start, size)
 
     def _reserve(self, start: int, size: int) -> None:
