@@ -13,7 +13,7 @@ import pytest
 
 from shardline.format.segments import ArrivingBlocks, Segment, checksum_blocks, spans_of
 from shardline.limits import BULK_BYTES
-from shardline.native.library import brief_kernels, kernels
+from shardline.native.library import kernels
 from shardline.protocol.messages import Done
 from shardline.rpc import pump
 from shardline.rpc.auth.tags import Tagger
@@ -49,7 +49,7 @@ async def carry(parts, into, on_arrival=None):
 @pytest.fixture(params=["this processor", "one that leaves tags to the library"])
 def any_processor(request, monkeypatch):
     if request.param != "this processor":
-        monkeypatch.setattr(brief_kernels, "has_wide_multiply", lambda: False)
+        monkeypatch.setattr(kernels, "has_wide_multiply", lambda: False)
 
 
 @pytest.mark.skipif(not kernels.has_wide_multiply(), reason="the library makes all tags on this processor")

@@ -33,8 +33,6 @@ def _origin(module: str) -> Path:
 
 
 kernels = ctypes.CDLL(str(_origin("shardline.native._kernels")))
-brief_kernels = ctypes.PyDLL(kernels._name)
-"""The same, for calls of a few microseconds. These keep the GIL, since getting it back would take far longer."""
 
 
 @cache

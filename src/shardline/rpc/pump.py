@@ -13,7 +13,7 @@ from ctypes import byref, c_int64, c_void_p
 
 import numpy as np
 
-from shardline.native.library import OnArrival, brief_kernels, kernels, pointer_to
+from shardline.native.library import OnArrival, kernels, pointer_to
 from shardline.rpc.auth.tags import RunningTag
 from shardline.rpc.streams import Stream
 from shardline.rpc.window import ReceiveWindow
@@ -75,7 +75,7 @@ class Inflow(Pump):
         count = min(len(ahead), self.left)
         self._parts[0][-self.left :][:count] = ahead[:count]
         del ahead[:count]
-        brief_kernels.note_arrival(byref(self._flow), c_int64(count))
+        kernels.note_arrival(byref(self._flow), c_int64(count))
 
     def turn(self, patient: bool) -> None:
         left = self.left

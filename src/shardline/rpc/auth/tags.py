@@ -12,7 +12,7 @@ from itertools import count
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from shardline.native.library import brief_kernels
+from shardline.native.library import kernels
 from shardline.runtime.tasks import maybe_in_thread
 
 TAG_BYTES = 16
@@ -25,12 +25,12 @@ class RunningTag:
 
     def __init__(self, key: bytes, nonce: bytes) -> None:
         self._cipher, self._nonce = algorithms.AES(key), nonce
-        self.gmac = self._begin() if brief_kernels.has_wide_multiply() else None
+        self.gmac = self._begin() if kernels.has_wide_multiply() else None
 
     async def finish(self, *payload: memoryview) -> bytes:
         if not self.gmac:
             return await maybe_in_thread(sum(map(len, payload)), self._tag_whole, payload)
-        brief_kernels.gmac_finish(self.gmac, tag := ctypes.create_string_buffer(TAG_BYTES))
+        kernels.gmac_finish(self.gmac, tag := ctypes.create_string_buffer(TAG_BYTES))
         return tag.raw
 
     def _begin(self) -> ctypes.Array[ctypes.c_char]:
@@ -38,7 +38,7 @@ class RunningTag:
         blocks = Cipher(self._cipher, modes.ECB()).encryptor().update(bytes(TAG_BYTES) + self._nonce + b"\0\0\0\1")
         key, mask = int.from_bytes(blocks[:TAG_BYTES]), blocks[TAG_BYTES:]
         key = key << 1 ^ (key >> 127) * _POLYNOMIAL
-        return ctypes.create_string_buffer(key.to_bytes(TAG_BYTES, "little") + mask, brief_kernels.gmac_size())
+        return ctypes.create_string_buffer(key.to_bytes(TAG_BYTES, "little") + mask, kernels.gmac_size())
 
     def _tag_whole(self, payload: Sequence[memoryview]) -> bytes:
         context = Cipher(self._cipher, modes.GCM(self._nonce)).encryptor()
