@@ -7,9 +7,10 @@ from collections.abc import Iterator
 from functools import partial
 from unittest.mock import patch
 
+from shardline.limits import GROUP_RANKS
 from shardline.runtime import clock
 from simulation.cluster import Cluster, TraceHandler
-from simulation.scale import scaled_down
+from simulation.scale import as_if_large, scaled_down
 
 
 @contextlib.contextmanager
@@ -25,6 +26,8 @@ def traced(cluster: Cluster, with_messages: bool = False) -> Iterator[None]:
         undo.callback(gc.enable)
         undo.enter_context(scaled_down(cluster.shape.section_blocks))
         undo.enter_context(patch("shardline.agent.group.member.GROUP_RANKS", cluster.shape.group_ranks))
+        if cluster.shape.group_ranks < GROUP_RANKS:
+            undo.enter_context(as_if_large())
         undo.enter_context(patch("shardline.hosting.door.new_secret", lambda: clock.random().randbytes(32)))
         logger.propagate = False
         logger.setLevel(logging.INFO)
