@@ -17,7 +17,7 @@ import msgspec
 from shardline.agent.group.combiner import Combiner
 from shardline.errors import NotFoundError, ShardlineError
 from shardline.format.parsing import parse
-from shardline.limits import GROUP_RANKS, LOST_HOST_SECONDS
+from shardline.limits import GROUP_RANKS, LOST_HOST_SECONDS, QUEUED_SECONDS, SILENT_MIRROR_SECONDS
 from shardline.protocol import combiner_api
 from shardline.protocol.combiner_api import Passed, PassOn, WhoCombines
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, LaunchView, Watched
@@ -35,6 +35,9 @@ log = logging.getLogger(__name__)
 _ITSELF = ""
 _TRIES = 2
 """A host that cannot reach this many combiners in a row speaks for itself."""
+_SILENCE_SECONDS = 2 * QUEUED_SECONDS
+"""A host gives its combiner up after this, which is sooner than the coordinator gives up a mirror from that host."""
+assert _SILENCE_SECONDS < SILENT_MIRROR_SECONDS
 _STUCK_SECONDS = 1.0
 """A combiner that the coordinator has not answered for this long asks another host to take over, and so on."""
 _MERGE_SECONDS = 30.0
@@ -124,7 +127,7 @@ class GroupMember(LeaderClient):
             passed = await self._own.pass_on(asked)
         else:
             try:
-                passed = await self.client.call(combiner, asked, Passed)
+                passed = await self.client.call(combiner, asked, Passed, silence_seconds=_SILENCE_SECONDS)
             except ShardlineError as error:
                 if self._combiner == combiner:
                     log.info("Launch %r has lost its combiner: %s", self._launch.token, error)
