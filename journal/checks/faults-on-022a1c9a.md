@@ -24,3 +24,5 @@ Each run adds a fifth as many seeds with no servers.
 |---|---|--:|--:|---|
 | bf282827 | 500 from 53000000 | 65,910 | 6,891 | 53000446, the expired pin again; 53000053 with no servers, a wrong check |
 | f979ad88, with the fixes of 52000030 and 52004620 | 500 from 53001000 | 68,974 | 6,388 | None |
+| 3000ccb3, with the same | 400 from 53002000 | 58,940 | 5,024 | None |
+| 0165c054 | Only 160 drills with no storm from 53003000, and 60 crash loops from 53004000 | 1,261 | 1,606 | None |
