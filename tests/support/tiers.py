@@ -18,6 +18,8 @@ SLOWEST_FIRST = [
     # These mostly wait, and so leave the cores to the runs above, which judge how long calls take.
     "integration/leader/test_giving_way.py",
     "integration/nodes/test_sick_disks.py",
+    "integration/leader",
+    "integration/etcd",
     "history/test_history.py",
     "simulation/test_seeds.py",
     "integration/torch/test_torchrun.py",
