@@ -9,6 +9,8 @@
 | History: 52 violations, all in the first 21 launches | They began 10 s before the store served, with a timeout of 15 s. | They wait for the store. |
 | History: a copy "was waited for until 5.3 s" | The rank had spent that time on a note to the conductor, which was counting its floors. | That time is left out. |
 | History: `RefusedError`, "has ended on rank 0 without its bytes" | Rank 0 had heard of the fence and closed before the restore. The checker knew only of kills. | It knows this cause too. |
+| History: a snapshot "was skipped, though every rank had an arena" | A new writer had restored an older snapshot of the live job, which keeps that arena for it. A reader was probably using the second arena. | The checker knows of the first. |
+| History: three joins timed out after 15 s with no fault in force, with three stores on seven cores | The machine was starved, and one join in ten took 9 s. Each agent has its own session, and Linux gives each session an equal share, so the servers starve first. | The limit stays. The suite now begins with 7 of these stores at once, where it had 16. |
 | History: an overlapped `snapshot` blocked for 2.9 s, and failed for its limit of 2 s. | **Not traced.** It was seen once, with eight stores on seven cores. The time went before the copy thread got the copy. | None. |
 
 **A folder or a bucket serves less from memory.** A restore of the swift run got 1.5 to 2.4 MB from memory there, and 4.5 to 6.3 MB with servers. In one record, 70% of those bytes came within a second of a writer's restore.

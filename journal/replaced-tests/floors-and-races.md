@@ -29,6 +29,7 @@ A first form asked for 1.25 times every floor, the totals too. A starved store a
 | The first launches wait until the store serves. | Joins against a store that is starting for the first time. `kill all` still gives joins against one that restarts. |
 | The time of `wait_staged` leaves out how far past the limit the rank was before it could ask, because it waited for the conductor. | Nothing that it could measure before. A wait that begins after the limit must still end within 0.5 s. |
 | A restore from memory may raise `RefusedError` if a rank has ended without ever making that restore. docs/api.md promises that error. | That error, in a launch with such a rank. Any kill since the launch had excused it already. |
+| A snapshot may be skipped if another writer has restored one from memory that is older than the last two, and the job has not committed since. docs/limits.md states that limit. | A needless skip in that state, even after that writer has ended. |
 
 ## Other tests
 

@@ -216,9 +216,21 @@ class _Snapshots:
         earlier = [each for each in own if each.order < snapshot.order and each.whole < inf]
         if earlier and snapshot.launch.mirror and "staged" in earlier[-1].statuses:
             return allow("skip beside a held snapshot and a staged one", True)
+        if any(self._may_be_adopted(each, snapshot) for each in earlier[:-2]):
+            return allow("skip while another launch may adopt an older snapshot", True)
         stops = (each for each in self.events if isinstance(each, record.AgentStopped) and each.at < snapshot.answered)
         stops = (each for each in stops if snapshot.failed_for(f"'{each.host}{SNAP}' is about to stop"))
         return allow("skip by an agent that was told to stop", any(self._may_drain(each, snapshot) for each in stops))
+
+    def _may_be_adopted(self, lent: Save, skipped: Save) -> bool:
+        """Whether another writer has restored it from memory. It then keeps its arena until the job's next commit."""
+        own = self.of_launch[lent.launch.number]
+        if any(lent.order <= each.order and each.known < skipped.began for each in own):
+            return False
+        restores = (each for each in self.model.restores.values() if each.is_held and each.began < skipped.began)
+        of_writers = (each for each in restores if each.launch is not lent.launch and not each.launch.is_read_only)
+        stamps = (stamp for each in of_writers for answer in each.answers for stamp in answer.stamps)
+        return any(self.model.saves.get(stamp) is lent for stamp in stamps)
 
     def _may_drain(self, stop: record.AgentStopped, skipped: Save) -> bool:
         """One snapshot may overtake the signal. A second that is whole shows that a new agent has the host."""

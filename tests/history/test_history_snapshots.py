@@ -59,6 +59,11 @@ class Snapshots(Story):
         stamp = self.launches[1].stamp
         return self.add(*(record.Restored(number, rank, 0, each, [stamp(each)], [], warning) for rank, each in steps))
 
+    def lend_and_skip(self, to_a_writer: bool) -> Self:
+        """Launch 2 restores step 2 from memory. The job holds two more snapshots, and skips the next."""
+        self.launch(writes=to_a_writer, run=RUN, held=[0]).add(record.Restoring(2, 0, 0)).get(2, launch=1)
+        return self.snapshot(1, 3).snapshot(1, 4).snapshot(1, 5, "skipped")
+
     def recall_in_vain(self, *callers: int) -> Self:
         """Rank 0 of a reader hears that rank 1 has ended without its bytes."""
         self.launch(writes=False, run=RUN, held=[0]).add(*(record.Restoring(2, rank, 0) for rank in callers))
@@ -107,6 +112,8 @@ STORIES = {
     ),
     "a refusal for a rank that ended before the restore": ("", Snapshots().recall_in_vain(0)),
     "a refusal though every rank restores": ("errors", Snapshots().recall_in_vain(0, 1)),
+    "a skip while a writer may adopt an older one": ("", Snapshots().lend_and_skip(to_a_writer=True)),
+    "a skip for a reader's sake": ("skip", Snapshots().lend_and_skip(to_a_writer=False)),
     "an adopted one that is found again": ("", Snapshots().die().adopt(2).restart(2)),
     "an adopted one that is lost to the fence": ("rescue", Snapshots().die().adopt(2).restart(1)),
     "no rescue": ("rescue", Snapshots().die().restart(1)),
