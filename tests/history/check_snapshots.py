@@ -216,9 +216,21 @@ class _Snapshots:
         earlier = [each for each in own if each.order < snapshot.order and each.whole < inf]
         if earlier and snapshot.launch.mirror and "staged" in earlier[-1].statuses:
             return allow("skip beside a held snapshot and a staged one", True)
+        if any(self._may_be_adopted(each, snapshot) for each in earlier[:-2]):
+            return allow("skip while another launch may adopt an older snapshot", True)
         stops = (each for each in self.events if isinstance(each, record.AgentStopped) and each.at < snapshot.answered)
         stops = (each for each in stops if snapshot.failed_for(f"'{each.host}{SNAP}' is about to stop"))
         return allow("skip by an agent that was told to stop", any(self._may_drain(each, snapshot) for each in stops))
+
+    def _may_be_adopted(self, lent: Save, skipped: Save) -> bool:
+        """Whether another writer has restored it from memory. It then keeps its arena until the job's next commit."""
+        own = self.of_launch[lent.launch.number]
+        if any(lent.order <= each.order and each.known < skipped.began for each in own):
+            return False
+        restores = (each for each in self.model.restores.values() if each.is_held and each.began < skipped.began)
+        of_writers = (each for each in restores if each.launch is not lent.launch and not each.launch.is_read_only)
+        stamps = (stamp for each in of_writers for answer in each.answers for stamp in answer.stamps)
+        return any(self.model.saves.get(stamp) is lent for stamp in stamps)
 
     def _may_drain(self, stop: record.AgentStopped, skipped: Save) -> bool:
         """One snapshot may overtake the signal. A second that is whole shows that a new agent has the host."""
@@ -369,12 +381,19 @@ def may_raise_on_all_ranks(model: Model, restore: Restore, event: record.Raised)
             or isinstance(each, record.HostLost)
             for each in since
         )
-        return model.excuses.allow("restore from memory that lost a rank", is_ended)
+        return model.excuses.allow("restore from memory that lost a rank", is_ended or _lacks_a_rank(model, restore))
     has_commit = any(each.known < restore.began for each in model.saves_of[restore.launch.run])
     is_bare = "has no commit" in event.text and not has_commit
     return model.excuses.allow(
         "lost snapshot with nothing to fall back on", is_bare or "cannot replace all" in event.text
     )
+
+
+def _lacks_a_rank(model: Model, restore: Restore) -> bool:
+    """Whether a rank has ended without making this restore, as one does that hears of the fence first."""
+    own = [each for each in model.history if isinstance(each, record.OfRank) and each.launch == restore.launch.number]
+    callers = {each.rank for each in own if isinstance(each, record.Restoring) and each.number == restore.number}
+    return any(isinstance(each, record.Gone) and each.rank not in callers for each in own)
 
 
 def violations(model: Model) -> Iterator[Violation]:
