@@ -20,6 +20,7 @@ T = TypeVar("T")
 
 _CHILD = f"import pickle, sys; sys.path[:] = pickle.load(sys.stdin.buffer); from {__name__} import serve; serve()"
 _SET_PARENT_DEATH_SIGNAL = 1
+_TRIM_THRESHOLD, _MAPPINGS_MAX = -1, -4
 
 
 def call_apart(function: Callable[..., T], *arguments: object) -> T:
@@ -42,7 +43,11 @@ def call_apart(function: Callable[..., T], *arguments: object) -> T:
 
 
 def serve() -> None:
-    ctypes.CDLL(None).prctl(_SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
+    libc = ctypes.CDLL(None)
+    libc.prctl(_SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
+    # Each large array would otherwise get fresh pages from the kernel, and give them back.
+    libc.mallopt(_MAPPINGS_MAX, 0)
+    libc.mallopt(_TRIM_THRESHOLD, -1)
     gc.disable()
     function, arguments = pickle.load(sys.stdin.buffer)
     try:

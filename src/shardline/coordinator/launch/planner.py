@@ -79,4 +79,5 @@ def make_plan(digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
     # Only the boxes as the ranks hold them can tell a mistake from a copy, and say which ranks have made it.
     plan = plan or plan_save(unpack_host_layouts(layouts.values()))
     assignments = dict(zip(layouts, plan.assignments, strict=True))
-    return CachedPlan(digest, assignments, plan.copy_check, build_index(plan.tensors, plan.chunks))
+    size = sum(each.size for each in plan.assignments)
+    return CachedPlan(digest, assignments, plan.copy_check, build_index(plan.tensors, plan.chunks), size)

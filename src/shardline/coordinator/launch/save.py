@@ -69,10 +69,7 @@ class CachedPlan(NamedTuple):
     assignments: dict[bytes, UploadAssignment]
     copy_check: CopyCheck
     page_index: Index
-
-    @property
-    def size(self) -> int:
-        return sum(each.size for each in self.assignments.values())
+    size: int
 
     def tallies_cancel(self, found: Sequence[Fingerprints | Tally]) -> bool:
         """Whether this shows that all copies agree, though some hosts have sent only their tallies."""
@@ -171,8 +168,9 @@ class LeaderSave:
 
     def note_pace(self, now: float) -> None:
         assert self.plan
-        reported = self.barrier.parts.keys() - self.barrier.unreported(self.upload)
-        if self.pace is None and 2 * len(reported) >= len(self.barrier.parts):
+        parts, unreported = self.barrier.parts, self.barrier.unreported(self.upload)
+        if self.pace is None and 2 * len(unreported) <= len(parts):
+            reported = parts.keys() - unreported
             self.pace = Pace(now - self.upload_began, max(self.plan.assignments[each].size for each in reported))
 
     def is_late(self, digest: bytes, now: float) -> bool:

@@ -341,10 +341,10 @@ class NodeRegistry:
         polls = {self._background.spawn(self.poll(node, [save])): node for node in self.up()}
         pending = set(polls)
         while any(polls[job].up for job in pending):
-            _, pending = await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)
+            done, pending = await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)
             sound = ((job, node) for job, node in polls.items() if not (job.done() and job.exception()))
             answered = [node for job, node in sound if job.done() and node.up and node.name in self.nodes]
-            if await consult(answered, save, segments, FragmentMap.tolerance) >= 1:
+            if done and await consult(answered, save, segments, FragmentMap.tolerance) >= 1:
                 return True
         return False
 
