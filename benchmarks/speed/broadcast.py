@@ -92,7 +92,8 @@ def main(
     links = dict.fromkeys(machines, mbit) | {f"{name}fast": mbit * faster for name in machines}
     network = Network(dict.fromkeys([*nodes, "writer"]) | links, 60_000, "bfifo")
     for name in filter(links.get, links):
-        network.tc(name, f"qdisc change DEVICE parent 1:1 handle 2: bfifo limit {links[name] * 625:.0f}")  # 5 ms
+        queue_bytes = max(int(links[name] * 625), 250_000)  # 5 ms, and at least four packets
+        network.tc(name, f"qdisc change DEVICE parent 1:1 handle 2: bfifo limit {queue_bytes}")
     workload, layout = Workload(Model.DENSE, mib * MIB, 8), WorkloadLayout(hosts * workers_per_host, weights_only)
     (forks := multiprocessing.get_context("forkserver")).set_forkserver_preload(["shardline.torch"])
     with (
