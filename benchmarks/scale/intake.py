@@ -23,7 +23,7 @@ from shardline.cli.options import parse_size
 from shardline.format.manifest import Index
 from shardline.plan.restore.fetches import NO_PARTITION, plan_fetches
 from shardline.plan.restore.overlaps import Overlaps
-from shardline.plan.restore.owners import DemandedRuns, Partitions, share_out
+from shardline.plan.restore.owners import HostDemand, Partitions, partitions_for, share_out
 from shardline.torch.broadcast.shares import Shares
 
 
@@ -50,13 +50,14 @@ def overlaps_of(index: Index, workers: dict[int, list[WeightPiece]]) -> Overlaps
     return look_up(index, [filling_of(pieces, rank) for rank, pieces in workers.items()])[1]
 
 
-def demands_of(index: Index, workers: dict[int, list[WeightPiece]]) -> DemandedRuns:
-    return overlaps_of(index, workers).demands
+def demands_of(index: Index, workers: dict[int, list[WeightPiece]]) -> HostDemand:
+    return HostDemand(overlaps_of(index, workers).demands)
 
 
-def fetched_by(index: Index, readers: int, host: int, workers: dict[int, list[WeightPiece]], own: Partitions) -> int:
+def fetched_by(index: Index, readers: int, owners: Partitions, host: int, workers: dict[int, list[WeightPiece]]) -> int:
     """Leave out what the host owns itself."""
     overlaps = overlaps_of(index, workers)
+    own = partitions_for(owners, overlaps.demands, host)
     planned = plan_fetches(overlaps.demands, own, np.random.default_rng(host), readers)
     rounds = overlaps.rounds(planned, lambda fetch: fetch.partition != NO_PARTITION)
     sizes = ((each.fetch.partition, each.size) for fetches, _ in rounds for each in fetches)
@@ -73,9 +74,8 @@ def main(
         by_rank = list(enumerate(shares_of(wanted) if broadcast else wanted))
         by_host = [dict(by_rank[first : first + WORKERS_PER_HOST]) for first in range(0, readers, WORKERS_PER_HOST)]
         with multiprocessing.get_context("fork").Pool(processes) as pool:
-            partitions, rows = share_out(pool.map(partial(demands_of, index), by_host))
-            jobs = [(host, workers, partitions[rows[host]]) for host, workers in enumerate(by_host)]
-            fetched = pool.starmap(partial(fetched_by, index, readers), jobs)
+            partitions = share_out(pool.map(partial(demands_of, index), by_host))
+            fetched = pool.starmap(partial(fetched_by, index, readers, partitions), enumerate(by_host))
         taken = np.bincount(partitions.owner, partitions.stop - partitions.start, hosts) + fetched
         figures = {"share_gb": share / 1e9, "mean_gb": taken.mean() / 1e9, "most_gb": taken.max() / 1e9}
         figures |= {"mean_over_share": taken.mean() / share, "most_over_share": taken.max() / share}
