@@ -27,6 +27,7 @@ from shardline.state.rebuilding import Later, Mode, Rebuilder, warn_of_passed_ov
 from shardline.state.recording import PLAIN_MAPPINGS, Recorder
 from shardline.state.tree import ARRAY, ITSELF, OBJECT, PLACED, Branch, Note, Tree, is_hidden
 from shardline.worker.aliases import Filled, Span, sharing_memory
+from shardline.worker.arguments import check_if_named
 from shardline.worker.continuity import ProcessMemory, memory_of
 from shardline.worker.devices import Index, PageLocker, Read
 from shardline.worker.filling import keep_from_saves
@@ -118,4 +119,6 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "check_store",
     "memory_of",
     "parse_store",
+    # Checking an option of the adapter's own
+    "check_if_named",
 ]

@@ -8,6 +8,9 @@ from harness import Cluster
 from integration.torch.test_torchrun import ROOT, output_of, torchrun
 from torch.distributed.checkpoint import FileSystemReader
 
+from shardline import InvalidInputError
+from shardline.lightning import ShardlineStrategy
+
 
 def losses(cluster: Cluster, run: str, ranks: int, steps: int, save_every: int) -> dict[int, float]:
     options = "--store", cluster.store, "--name", run, "--steps", steps, "--save-every", save_every
@@ -60,7 +63,7 @@ def test_a_checkpoint_of_only_the_weights_goes_to_its_path_and_replaces_no_step(
 THEN_TEST = """
 import sys
 sys.path.insert(0, sys.argv.pop(1))
-import lightning, train_lightning
+import lightning, shardline, train_lightning
 mode, usual = sys.argv.pop(1), lightning.Trainer
 
 class Model(train_lightning.Model):
@@ -80,6 +83,8 @@ class Trainer(usual):
         best = train_lightning.ModelCheckpoint(monitor="score", mode=mode, save_top_k=2, every_n_train_steps=2)
         super().__init__(callbacks=[best], **options)
     def fit(self, model, *arguments, **options):
+        if not any(each.run == sys.argv[4] for each in shardline.Admin(sys.argv[2]).checkpoints()):
+            options["ckpt_path"] = None
         if not options["ckpt_path"]:
             super().fit(model, *arguments, **options)
         self.test(model, range(1), ckpt_path=options["ckpt_path"] or "best", verbose=False)
@@ -186,8 +191,16 @@ WITH_ANOTHER_JOB = """
 import sys
 sys.path.insert(0, sys.argv.pop(1))
 import copy, os, lightning, pytest, shardline, train_lightning
+import contextlib, torch.distributed as dist
 from unittest import mock
 
+dist.init_process_group("gloo")
+opened, usual = contextlib.ExitStack(), train_lightning.ShardlineStrategy
+
+def with_one_checkpointer(store, run, **options):
+    return usual(opened.enter_context(shardline.torch.Checkpointer(store, run)), **options)
+
+train_lightning.ShardlineStrategy = with_one_checkpointer
 OWN = "hpc_ckpt_1.ckpt"  # Lightning saves under this name when Slurm preempts the job.
 
 class Trainer(lightning.Trainer):
@@ -202,7 +215,8 @@ class Trainer(lightning.Trainer):
         load = lambda path: other.load_checkpoint(path, False)["global_step"]
         bias = self.lightning_module.net[1].bias
         weight = lambda: bias.detach().full_tensor().tolist()
-        CASE
+        with opened:
+            CASE
 
 lightning.Trainer = Trainer
 train_lightning.main()
@@ -277,7 +291,7 @@ CASES = {
         "print('right', load('average') == 1)",
     ),
     "fit resumes from what Lightning saves on an exception": (
-        "self.callbacks.append(callback := train_lightning.OnExceptionCheckpoint('.'))",
+        "self.callbacks.append(callback := lightning.pytorch.callbacks.OnExceptionCheckpoint('.'))",
         "self.state.status = 'interrupted'; self.save(1, OWN); self.save(2, callback.ckpt_path)",
         "print('right', load('shardline') == 2)",
     ),
@@ -320,9 +334,7 @@ CASES = {
 
 EACH_CASE = """
 import traceback
-arguments, dist = sys.argv, train_lightning.dist
-dist.init_process_group("gloo")
-dist.init_process_group = dist.destroy_process_group = lambda *_: None
+arguments = sys.argv
 for number, (name, lines) in enumerate(CASES.items()):
     os.makedirs(folder := os.path.join(os.path.dirname(__file__), str(number)))
     os.chdir(folder)
@@ -355,7 +367,7 @@ def test_all_ranks_save_rank_0_s_paths(healthy: Cluster, tmp_path: Path, monkeyp
         "assert 'rank 0' in self.strategy.ckpt.save.call_args.args[1]['rest'][0]['step_of_path']",
         "print('right', flush=True)",
     )
-    (program := tmp_path / "program.py").write_text(WITH_ANOTHER_JOB.replace("CASE", "\n        ".join(case)))
+    (program := tmp_path / "program.py").write_text(WITH_ANOTHER_JOB.replace("CASE", "\n            ".join(case)))
     options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
     with torchrun(healthy, 2, program, ROOT / "examples", *options) as launcher:
         assert output_of(launcher).count("right") == 2
@@ -365,6 +377,9 @@ SEVERAL_TRAINERS = """
 import sys
 sys.path.insert(0, sys.argv[1])
 from train_lightning import *
+import torch.distributed as dist
+from shardline.lightning import LATEST
+from shardline.torch import Checkpointer
 
 weight = lambda model: model.net[1].bias.detach().full_tensor().tolist()
 saved = {}
@@ -373,8 +388,8 @@ class Raw(Model):
     def __init__(self):
         super().__init__()
         self.automatic_optimization = False
-    def training_step(self, *_):
-        self.manual_backward(super().training_step())
+    def training_step(self, samples, *_):
+        self.manual_backward(super().training_step(samples))
         self.optimizers(use_pl_optimizer=False).step()
     def on_train_batch_end(self, outputs, batch, index):
         saved[f"raw-{index}"] = saved[LATEST] = weight(self)
@@ -394,10 +409,10 @@ class SavesAnAverage(lightning.Callback):  # Lightning calls this before the Mod
         model.net[1].bias.data.div_(2)
 
 def fit_and_check(model, batches, *callbacks, then_save=None):
-    strategy = ShardlineStrategy(ckpt, keep_last=20, data_parallel_size=2, tensor_parallel_size=1)
+    strategy = ShardlineStrategy(ckpt, options={"keep_last": 20}, data_parallel_size=2, tensor_parallel_size=1)
     options = {"enable_checkpointing": bool(callbacks), "logger": False, "enable_progress_bar": False, "max_epochs": 1}
     trainer = lightning.Trainer(accelerator="cpu", devices=2, strategy=strategy, callbacks=list(callbacks), **options)
-    trainer.fit(model, range(batches))
+    trainer.fit(model, DataLoader(range(batches * BATCH), BATCH // 2))
     if then_save:
         saved[then_save] = saved[LATEST] = weight(model)
         trainer.save_checkpoint(then_save)
@@ -432,9 +447,11 @@ def test_no_save_replaces_another_and_fit_resumes_from_the_last_trained_weights(
 WITH_CALLBACKS = """
 import sys
 sys.path.insert(0, sys.argv[1])
-import pytest, shardline
 from lightning.pytorch.callbacks import BaseFinetuning, EMAWeightAveraging
 from train_lightning import *
+import torch.distributed as dist
+from shardline.lightning import LATEST
+from shardline.torch import Checkpointer
 
 class Unsharded(Model):
     def configure_model(self):
@@ -458,7 +475,7 @@ def fit(run, callback, epochs, path=None):
         callbacks = [callback, saving := ModelCheckpoint(run, save_last="link")]
         options = {"logger": False, "enable_progress_bar": False, "max_epochs": epochs, "callbacks": callbacks}
         trainer = lightning.Trainer(accelerator="cpu", strategy=strategy, **options)
-        trainer.fit(model := Unsharded(), range(2), ckpt_path=path)
+        trainer.fit(model := Unsharded(), DataLoader(range(2 * BATCH), BATCH), ckpt_path=path)
         at_the_end = weights(model)
         strategy.load_checkpoint(saving.last_model_path)
         assert weights(model) == at_the_end
@@ -468,13 +485,12 @@ dist.init_process_group("gloo")
 fit("average", EMAWeightAveraging(decay=0.5), 2)
 assert fit("average", EMAWeightAveraging(decay=0.5), 4, LATEST) == fit("unbroken", EMAWeightAveraging(decay=0.5), 4)
 fit("thaw", Thawing(), 2)
-with pytest.raises(shardline.InvalidInputError, match="optimizers.0.param_groups.1"):
-    fit("thaw", Thawing(), 4, LATEST)
+assert fit("thaw", Thawing(), 4, LATEST) == fit("thawed", Thawing(), 4)
 dist.destroy_process_group()
 """
 
 
-def test_averages_and_links_resume_and_an_optimizer_that_has_grown_is_refused(
+def test_averages_and_links_and_an_optimizer_that_has_grown_resume(
     healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """`fit` ends with the averages in the model, and a path stands for those too, as Lightning's own files do."""
@@ -482,3 +498,19 @@ def test_averages_and_links_resume_and_an_optimizer_that_has_grown_is_refused(
     (program := tmp_path / "program.py").write_text(WITH_CALLBACKS)
     with torchrun(healthy, 1, program, ROOT / "examples", healthy.store, secrets.token_hex(8)) as launcher:
         output_of(launcher)
+
+
+def test_both_strategies_go_on_with_their_data_from_a_folder(
+    hosted_folder: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    for ranks in (2, 3):
+        with torchrun(hosted_folder, ranks, Path(__file__).with_name("lightning_job.py"), "./store") as launcher:
+            output_of(launcher)
+    assert hosted_folder.steps("snapshots") == [6, 10]
+
+
+@pytest.mark.parametrize(("wrong", "named"), [({"run": ""}, "run"), ({"snapshot_every": 0}, "snapshot_every")])
+def test_a_wrong_argument_is_refused_at_once(tmp_path: Path, wrong: dict[str, object], named: str) -> None:
+    with pytest.raises(InvalidInputError, match=named):
+        ShardlineStrategy(tmp_path, **{"run": "run"} | wrong)

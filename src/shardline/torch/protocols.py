@@ -39,8 +39,7 @@ def refuse_placeholder(name: str, tensor: torch.Tensor) -> None:
     if any(key.startswith("ds_") for key in vars(tensor)) or (zero and zero.Init.param_id):
         raise InvalidInputError(
             f"{name!r} is empty, and DeepSpeed's ZeRO-3 has partitioned this process's parameters. Shardline cannot "
-            "find their bytes. Use the engine's own `save_checkpoint` and `load_checkpoint`, or give each partition "
-            "as a `Shard.flat`."
+            "find their bytes. Give the engine itself to `shardline.deepspeed.Checkpointer`."
         )
 
 

@@ -1,0 +1,65 @@
+"""The `Checkpointer` for a loop that trains with a DeepSpeed engine."""
+
+from collections.abc import Mapping
+from typing import Any, Unpack
+
+from deepspeed import DeepSpeedEngine
+from torch.utils.hooks import RemovableHandle
+
+import shardline.torch
+from shardline import InvalidInputError, Pinned, RestoreOptions, State
+from shardline.adapter import items_of
+from shardline.deepspeed.engine import EngineState
+
+
+class Checkpointer(shardline.torch.Checkpointer):
+    """A `shardline.torch.Checkpointer` whose state may also have engines, at its top level.
+
+        state = {"engine": engine, "data": position}
+        with Checkpointer(store, "llama-400b") as ckpt:
+            for step in range((ckpt.restore(state) or 0) + 1, end):
+                train(engine)
+                ckpt.snapshot(step, state)
+
+    An engine stands for its module, optimizer, scheduler, loss scale and counts. Each rank saves its own partitions in
+    place, and the job resumes on any world size and ZeRO stage.
+    """
+
+    def adapt(self, state: State, overlap: bool) -> State:
+        parts = {key: engine.to_save(overlap) for key, engine in _engines_in(state).items()}
+        return super().adapt({**state, **parts}, overlap)
+
+    def prepare_fresh(self, state: State) -> None:
+        super().prepare_fresh({**state, **{key: each.to_save(False) for key, each in _engines_in(state).items()}})
+
+    def fill(self, pinned: Pinned, state: State, **options: Unpack[RestoreOptions]) -> None:
+        engines, contents = _engines_in(state), pinned.contents(**options)
+        filled = {**state, **{key: engine.to_fill(contents) for key, engine in engines.items()}}
+        super().fill(pinned, filled, **options)
+        for key, value in filled.items():
+            if key not in engines:
+                state[key] = value
+        for key, engine in engines.items():
+            engine.load(filled[key])
+
+    def wait_before_step(self, optimizer: Any) -> RemovableHandle:
+        """It also takes an engine."""
+        is_engine = isinstance(optimizer, DeepSpeedEngine)
+        return super().wait_before_step(optimizer.optimizer.optimizer if is_engine else optimizer)
+
+
+def _engines_in(state: State) -> dict[str, EngineState]:
+    if not isinstance(state, Mapping):
+        raise InvalidInputError(f"The state must be a dict, such as {{'engine': engine}}, not a {type(state).__name__}.")
+    for key, value in state.items():
+        _refuse_engines_within(f"{key}", value)
+    keys = sorted((key for key, value in state.items() if isinstance(value, DeepSpeedEngine)), key=str)
+    return {key: EngineState(f"{key}", state[key]) for key in keys}
+
+
+def _refuse_engines_within(name: str, value: object) -> None:
+    """One would be taken for a module, and saved without its optimizer."""
+    for key, item in items_of(value) if isinstance(value, Mapping | list) else ():
+        if isinstance(item, DeepSpeedEngine):
+            raise InvalidInputError(f"'{name}.{key}' is a DeepSpeed engine, which must be at the state's top level.")
+        _refuse_engines_within(f"{name}.{key}", item)

@@ -1,0 +1,86 @@
+"""lightning_job.py STORE: trains each case on 2 ranks and stops it midway. On 3 ranks it then resumes each."""
+
+import json
+import os
+import sys
+from pathlib import Path
+
+import lightning
+import pytest
+import torch
+from lightning.pytorch.callbacks import ModelCheckpoint
+from torch.distributed.fsdp import fully_shard
+from torch.utils.data import DataLoader, DistributedSampler
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+from shardline.lightning import ShardlineDDPStrategy, ShardlineStrategy
+
+RANK, RANKS = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
+BATCH, BATCHES, END = 12, 4, 10
+CASES = {
+    "snapshots": {"stop": 6, "is_sharded": True, "snapshot_every": 1},
+    "end-of-epoch": {"stop": 4},
+    "stateful-loader": {"stop": 2, "loader": StatefulDataLoader},
+    "accumulation": {"stop": 3, "snapshot_every": 2, "accumulate_grad_batches": 2},
+}
+
+
+class Model(lightning.LightningModule):
+    def __init__(self, is_sharded):
+        super().__init__()
+        self.net = torch.nn.Sequential(torch.nn.Embedding(50, 7), torch.nn.Linear(7, 50))
+        self.is_sharded, self.losses = is_sharded, []
+
+    def configure_model(self):
+        if self.is_sharded:
+            fully_shard(self.net, mesh=self.device_mesh["data_parallel"])
+
+    def configure_optimizers(self):
+        optimizer = torch.optim.AdamW(self.parameters(), lr=0.05)
+        return [optimizer], [{"scheduler": torch.optim.lr_scheduler.MultiStepLR(optimizer, [7]), "interval": "step"}]
+
+    def training_step(self, tokens, _):
+        loss = torch.nn.functional.cross_entropy(self.net(tokens), tokens // 2)
+        self.losses.append(self.trainer.strategy.reduce(loss.detach().clone()).item())
+        return loss
+
+    def on_train_batch_end(self, *_):
+        if self.trainer.accumulate_grad_batches == 2 and self.global_step == self.trainer.max_steps < END:
+            self.trainer.save_checkpoint("side.ckpt")
+
+
+def fit(run, seed, stop, is_sharded=False, snapshot_every=None, loader=DataLoader, path="shardline", **more):
+    torch.manual_seed(seed)
+    own = {"snapshot_every": snapshot_every, "options": {"keep_last": 2}}
+    if is_sharded:
+        strategy = ShardlineStrategy(sys.argv[1], run, data_parallel_size=RANKS, tensor_parallel_size=1, **own)
+    else:
+        strategy = ShardlineDDPStrategy(sys.argv[1], run, **own) if run else "ddp"
+    callbacks = [ModelCheckpoint(run, every_n_train_steps=stop)] if run and not snapshot_every else []
+    quiet = {"logger": False, "enable_progress_bar": False, "enable_model_summary": False}
+    more |= {"callbacks": callbacks, "enable_checkpointing": bool(callbacks), **quiet}
+    trainer = lightning.Trainer(accelerator="cpu", devices=RANKS, strategy=strategy, max_steps=stop, **more)
+    samples = range(BATCH * BATCHES)
+    batches = loader(samples, BATCH // RANKS, sampler=DistributedSampler(samples, RANKS, RANK))
+    trainer.fit(model := Model(is_sharded), batches, ckpt_path=path if run else None)
+    return model.losses
+
+
+def begin():
+    for run, case in CASES.items():
+        unbroken = fit(None, 0, END, accumulate_grad_batches=case.get("accumulate_grad_batches", 1))
+        first = fit(run, 0, **case)
+        assert first == pytest.approx(unbroken[: len(first)], rel=1e-5)
+        Path(f"{run}-{RANK}.json").write_text(json.dumps(rest := unbroken[len(first) :]))
+    assert Path("side.ckpt").is_file()  # As a step it would hide the snapshots.
+    assert fit("from-a-file", 1, **case | {"stop": END, "path": "side.ckpt"}) == pytest.approx(rest, rel=1e-5)
+
+
+def resume():
+    for run, case in CASES.items():
+        expected = json.loads(Path(f"{run}-0.json").read_text())
+        losses = fit(run, 1, **case | {"stop": END})
+        assert expected and losses == pytest.approx(expected, rel=1e-5), (run, losses, expected)
+
+
+begin() if RANKS == 2 else resume()
