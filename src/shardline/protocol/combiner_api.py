@@ -14,6 +14,10 @@ class PassOn(Message):
     request: Carried
     held_seconds: Seconds = 0
 
+    def __post_init__(self) -> None:
+        if getattr(self.request, "launch", self.launch) != self.launch:
+            raise ValueError("A combiner passes on only the requests of its own launch")
+
 
 class Passed(Message):
     reply: bytes | Failure = b""

@@ -119,8 +119,7 @@ class Combiner:
             batch.answer(await ask_together(self._leader, [each.request for each in batch.asked], held_seconds))
             self._failing_since = math.inf
         except Exception as error:
-            is_silent = isinstance(error, UnavailableError)
-            self._failing_since = min(self._failing_since, clock.now()) if is_silent else math.inf
+            self._failing_since = min(self._failing_since, clock.now())  # even a refusal may be this host's alone
             await asyncio.sleep(_PAUSE_SECONDS)
             batch.answer([Passed(Failure.of(as_shardline_error(error, "agent")))] * len(batch.asked))
         del self._unanswered[batch]
