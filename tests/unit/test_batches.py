@@ -101,7 +101,8 @@ def view(session=7, outcome="held", fenced=""):
     ],
 )
 def test_a_status_lacks_only_what_this_leader_has_acknowledged(reply, second, seen, members_and_saves):
-    assert (abridger := Abridger()).abridge(status(), view()) == status()
+    abridger = Abridger()
+    assert abridger.abridge(status(), view()) == status()
     if reply is not None:
         abridger.hear(api.HostStatusReply(7, 1, **reply))
     sent = abridger.abridge(second, seen)
