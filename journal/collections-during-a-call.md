@@ -6,7 +6,8 @@ Those calls make a few objects for each tensor. The saves of NumPy and PyTorch a
 | Option | What comes of it |
 |---|---|
 | Keep the objects in every adapter | Not built. Megatron's own functions make some of them. |
-| Turn the collector off during the call | Chosen. It serves every adapter, and the objects are gone before they can count as old. Other threads' cycles wait as long. |
+| Turn it off during a restore too | Built, and taken out again. A restore can wait for minutes, and garbage may hold the device memory that it needs. The stall limit bounds a save. |
+| Turn the collector off during a save's call | Chosen. It serves every adapter, and the objects are gone before they can count as old. Other threads' cycles wait as long. |
 
 These are Megatron's snapshots of 6,000 tensors in ms, from three alternating runs on one core of a very busy machine. Each is the median and the worst of four.
 

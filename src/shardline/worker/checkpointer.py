@@ -429,7 +429,7 @@ class Checkpointer:
         """
 
         def read(pinned: Pinned) -> None:
-            without_collections(partial(fill, pinned))
+            fill(pinned)
             pinned.settle()
 
         may_fall_back = not self._chooser.is_described(step)

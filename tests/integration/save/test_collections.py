@@ -1,4 +1,4 @@
-"""A save or a restore sets off no garbage collection, and leaves the collector as it found it."""
+"""A save sets off no garbage collection, and leaves the collector as it found it. A restore leaves it alone."""
 
 import gc
 import secrets
@@ -7,7 +7,7 @@ import pytest
 
 
 @pytest.mark.parametrize("was_on", [True, False])
-def test_the_collector_rests_during_a_call_even_if_that_raises(healthy, was_on):
+def test_the_collector_rests_during_a_save_even_if_that_raises(healthy, was_on):
     seen = []
 
     def fail(*_):
@@ -25,4 +25,4 @@ def test_the_collector_rests_during_a_call_even_if_that_raises(healthy, was_on):
                 seen.append(gc.isenabled())
         finally:
             gc.enable()
-    assert seen == [False, was_on] * 2
+    assert seen == [False, was_on, was_on, was_on]
