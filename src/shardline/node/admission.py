@@ -42,7 +42,7 @@ class AdmissionControl:
 
     @contextlib.asynccontextmanager
     async def enter(
-        self, connection: Connection, is_urgent: bool = False
+        self, connection: Connection, is_urgent: bool = False, disk_bytes: int = 0
     ) -> AsyncIterator[tuple[memoryview, Callable[[int], None]]]:
         """Wait for a permit. Yield a buffer, and a function that releases the permit and is given the bytes moved.
 
@@ -58,7 +58,7 @@ class AdmissionControl:
                     await self._permits.acquire()
                 permit = _Permit(connection, (lambda: None) if is_urgent else self._pass_on, self._durations)
                 stack.callback(permit.release)
-                buffer = await stack.enter_async_context(self._buffers.borrow())
+                buffer = await stack.enter_async_context(self._buffers.borrow(disk_bytes))
             if must_wait and connection.is_stale():
                 raise ConnectionResetError("the client has turned to another node")
             permit.watch(lambda: self._buffers.are_all_lent and not self._is_stuck())

@@ -189,7 +189,7 @@ class Node:
     async def _take_section(self, partial: PartialFragment, connection: Connection, is_urgent: bool) -> None:
         self._monitor.require("write")
         size = partial.fragment.segment.records_size(partial.next_blocks)
-        async with self._inbound.enter(connection, is_urgent) as (buffer, release_permit):
+        async with self._inbound.enter(connection, is_urgent, size) as (buffer, release_permit):
             await connection.fetch_payload(records := buffer[partial.size % ALIGNMENT :][:size])
             release_permit(size)
             self._traffic.bytes_in += size
@@ -210,10 +210,11 @@ class Node:
             raise InvalidInputError("The segment has no such extent.")
         self._monitor.require("read")
         self._traffic.data_requests += 1
-        async with self._outbound.enter(connection) as (buffer, release_permit):
+        size = fragment.segment.records_size(blocks)
+        async with self._outbound.enter(connection, disk_bytes=size) as (buffer, release_permit):
             records = await self._monitor.call("read", self._disk.read_records, fragment, blocks, buffer)
             await connection.send(Done(), *records)
-            self._traffic.bytes_out += (size := sum(map(len, records)))
+            self._traffic.bytes_out += size
             await connection.until_delivered(lambda: self._outbound.is_link_scarce)
             release_permit(size)
 

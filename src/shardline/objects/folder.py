@@ -57,7 +57,7 @@ class Folder:
         try:
             await self._do("write to", file.open)
             for number, size in enumerate(sizes):
-                async with self._buffers.borrow() as buffer:
+                async with self._buffers.borrow(size) as buffer:
                     await fill(number, buffer[:size])
                     await self._do("write to", file.append, buffer[:size])
             await self._do("write to", file.finish)

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import ctypes
 import mmap
 from collections.abc import AsyncIterator
 from typing import cast
 
+from shardline.limits import BULK_BYTES
 from shardline.runtime import clock
 
 _HUGE_PAGE_BYTES = 2 << 20
@@ -26,12 +28,16 @@ class Buffers:
         return self._slots.locked()
 
     @contextlib.asynccontextmanager
-    async def borrow(self) -> AsyncIterator[memoryview]:
-        """Only the pages that are written take memory."""
+    async def borrow(self, disk_bytes: int = 0) -> AsyncIterator[memoryview]:
+        """Only the pages that are written take memory, and the first ones are small, so that small uses stay small.
+
+        `disk_bytes` is about how much a disk will move. If that is much, the buffer has huge pages from its first byte,
+        since each small page takes a place of its own in the disk's queue (journal/disks-at-their-speed.md).
+        """
         async with self._slots:
             buffer = self._free.pop()[0] if self._free else self._allocate()
             try:
-                yield buffer
+                yield (_huge_part(buffer) if disk_bytes >= BULK_BYTES else buffer)[: self._size]
             finally:
                 self._free.append((buffer, clock.now()))
                 if self._trimming is None:
@@ -46,10 +52,14 @@ class Buffers:
         )
 
     def _allocate(self) -> memoryview:
-        memory = mmap.mmap(-1, self._size, mmap.MAP_PRIVATE)
-        with contextlib.suppress(OSError, ValueError):  # no huge pages, or a buffer that is smaller than one
-            memory.madvise(mmap.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)  # skip the first, so that small uses stay small
+        memory = mmap.mmap(-1, 2 * _HUGE_PAGE_BYTES + self._size, mmap.MAP_PRIVATE)
+        with contextlib.suppress(OSError):  # no huge pages
+            memory.madvise(mmap.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)
         return memoryview(memory)
+
+
+def _huge_part(buffer: memoryview) -> memoryview:
+    return buffer[_HUGE_PAGE_BYTES + -ctypes.addressof(ctypes.c_char.from_buffer(buffer)) % _HUGE_PAGE_BYTES :]
 
 
 def carve(buffer: memoryview, count: int, size: int) -> list[memoryview]:

@@ -35,9 +35,9 @@ class ObjectReader(CountingReader):
         segment = placement.segment
         name, ranges = layout.segment(save.run, save.serial, segment.id), segment.record_ranges(blocks)
         fault = f"A part of run {save.run!r} cannot be read: {self._objects.address}/{name} is"
-        async with self._buffers.borrow() as buffer:
+        async with self._buffers.borrow(size := segment.records_size(blocks)) as buffer:
             for _ in range(_READS_MAX):
-                with self.stats_of(save).request(STORAGE, segment.records_size(blocks)):
+                with self.stats_of(save).request(STORAGE, size):
                     parts = await self._objects.read(name, ranges, buffer)
                 if parts is None:
                     raise DataLossError(f"{fault} missing or cut short.")
