@@ -14,6 +14,7 @@ from shardline import VersionError
 from shardline.format.manifest import Index, Manifest, Root, pack_manifest, unpack_manifest
 from shardline.format.segments import (
     ArrivingBlocks,
+    ArrivingRecords,
     Segment,
     check,
     checksum_blocks,
@@ -102,6 +103,20 @@ def test_any_flipped_bit_is_found_and_read_around(index: int, choice: st.DataObj
     assert not decode(segment, segment.blocks, with_damage, out).intact.all() or out == data
     assert salvage(segment, segment.blocks, dict(enumerate(fragments)), out).intact.all()
     assert out == data
+
+
+@given(st.integers(1, 5 * BLOCK_BYTES), st.integers(1, 8), st.data())
+def test_a_flipped_bit_is_found_however_the_records_arrive(size: int, k: int, choice: st.DataObject) -> None:
+    segment, _, fragments = coded(size, k, 2)
+    sent = fragments[index := choice.draw(st.integers(0, k + 1))]
+    landed = memoryview(bytearray(sent))  # An earlier try has left intact records in the buffer.
+    sent[flipped := choice.draw(st.integers(0, len(sent) - 1))] ^= 1
+    arriving = ArrivingRecords(segment, index, segment.blocks, landed)
+    for arrived in sorted(choice.draw(st.sets(st.integers(0, len(sent))))):
+        landed[:arrived] = sent[:arrived]
+        arriving.advance(arrived)
+    landed[:] = sent
+    assert np.flatnonzero(~arriving.intact()).tolist() == [flipped // segment.record_offset(1)]
 
 
 def test_damage_in_every_fragment_is_survived_if_no_block_has_too_much() -> None:

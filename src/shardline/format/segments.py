@@ -244,17 +244,36 @@ class ArrivingBlocks:
 
     def __init__(self, segment: Segment, blocks: Blocks, data: memoryview) -> None:
         _require(len(data) == segment.plain_size(blocks) and min(blocks) >= 0 and max(blocks) in segment.blocks)
-        numbers, self._found = _numbers(blocks)[0], np.empty(len(blocks), np.uint64)
-        pointers = pointer_to(numbers), pointer_to(data), self._found.ctypes.data
-        context = ctypes.create_string_buffer(
-            header_of(segment) + struct.pack("6q", len(blocks), len(data), 0, *pointers)
-        )
-        self.advance = OnArrival(kernels.checksum_arrived, context, len(data), (numbers, data, self._found))
+        self._found = np.empty(len(blocks), np.uint64)
+        self.advance = _on_arrival(kernels.checksum_arrived, segment, blocks, data, self._found)
 
     def checksums(self) -> bytes:
         """Call this once all have arrived."""
         self.advance(self.advance.size)
         return self._found.tobytes()
+
+
+class ArrivingRecords:
+    """Does what `check` does, while the records arrive."""
+
+    def __init__(self, segment: Segment, index: int, blocks: Blocks, records: memoryview) -> None:
+        _require(len(records) == segment.records_size(blocks) and segment.has(blocks))
+        self._intact = np.zeros(len(blocks), np.bool_)
+        self.advance = _on_arrival(kernels.check_arrived, segment, blocks, records, self._intact, index)
+
+    def intact(self) -> Mask:
+        """Call this once all have arrived."""
+        self.advance(self.advance.size)
+        return self._intact
+
+
+def _on_arrival(
+    function: object, segment: Segment, blocks: Blocks, data: memoryview, results: NDArray[np.generic], index: int = 0
+) -> OnArrival:
+    numbers = _numbers(blocks)[0]
+    pointers = pointer_to(numbers), pointer_to(data), results.ctypes.data
+    context = header_of(segment) + struct.pack("7q", len(blocks), len(data), 0, *pointers, index)
+    return OnArrival(function, ctypes.create_string_buffer(context), len(data), (numbers, data, results))
 
 
 def salvage(segment: Segment, blocks: Blocks, records: Mapping[int, memoryview], out: memoryview) -> Decoded:

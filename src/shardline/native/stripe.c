@@ -152,14 +152,22 @@ typedef struct {
     Segment segment;
     int64_t count, size, done;
     const int64_t *numbers;
-    const uint8_t *blocks;
-    uint64_t *checksums;
+    const uint8_t *bytes;
+    void *results;
+    int64_t index; /* of the fragment, if the bytes are records */
 } Arriving;
 
 void checksum_arrived(Arriving *arriving, int64_t left) {
     int64_t stop = left ? (arriving->size - left) / BLOCK_BYTES : arriving->count;
-    checksum_listed(&arriving->segment, arriving->numbers, arriving->done, stop, arriving->blocks, arriving->checksums);
+    checksum_listed(&arriving->segment, arriving->numbers, arriving->done, stop, arriving->bytes, arriving->results);
     arriving->done = stop;
+}
+
+void check_arrived(Arriving *arriving, int64_t left) {
+    int64_t stride = record_stride(&arriving->segment), first = arriving->done;
+    arriving->done = left ? (arriving->size - left) / stride : arriving->count;
+    check_records(&arriving->segment, arriving->index, arriving->numbers + first, arriving->done - first,
+                  arriving->bytes + first * stride, (uint8_t *)arriving->results + first);
 }
 
 /* `spans` hold all bytes from the first of these blocks to the last. With `checksums`, it takes those of the copies. */

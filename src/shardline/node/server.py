@@ -190,10 +190,11 @@ class Node:
         self._monitor.require("write")
         size = partial.fragment.segment.records_size(partial.next_blocks)
         async with self._inbound.enter(connection, is_urgent, size) as (buffer, release_permit):
-            await connection.fetch_payload(records := buffer[partial.size % ALIGNMENT :][:size])
+            arriving = partial.expect(records := buffer[partial.size % ALIGNMENT :][:size])
+            await connection.fetch_payload(records, arriving.advance)
             release_permit(size)
             self._traffic.bytes_in += size
-            await self._monitor.call("write", self._disk.append, partial, records)
+            await self._monitor.call("write", self._disk.append, partial, records, arriving)
 
     @contextlib.contextmanager
     def _writing_partial(self, fragment: api.Fragment, is_from_job: bool) -> Iterator[PartialFragment]:
