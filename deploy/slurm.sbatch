@@ -21,6 +21,7 @@ SHARDLINE_REQUIRE_SERVICE=1 # fail with the reason, instead of starting an agent
 AGENTS=${AGENTS:-service}
 # With AGENTS=job, what an agent that Slurm kills has not committed stays here for this user's next job on the node.
 SHARDLINE_MEMORY_DIR=${SHARDLINE_MEMORY_DIR-/dev/shm}
+TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1 # or ranks that `torchrun --max-restarts` starts again may hang
 set +a
 
 # The agent may die. It also exits at once while another job of this user on the node has one, which goes with that job.

@@ -4,6 +4,10 @@
 
 It takes a snapshot after every step. Kill it at any moment and start it again with 6 or 12, and it goes on from the
 last one. It needs no signal handler for that. It learns to continue arithmetic sequences, on the CPU.
+
+With `--max-restarts`, torchrun itself needs this setting. Restarted ranks may otherwise hang before they train:
+
+    TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1 torchrun --max-restarts 3 --nproc-per-node 8 examples/train.py --store ...
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """Trains with Lightning and FSDP2, and resumes by itself on any number of ranks that divides the batch of 24.
 
-    torchrun --nproc-per-node 2 examples/train_lightning.py --store ./checkpoints
+torchrun --nproc-per-node 2 examples/train_lightning.py --store ./checkpoints
 """
 
 import argparse

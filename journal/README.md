@@ -114,6 +114,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [The adapter for Megatron Core](megatron.md)
 - [JAX: a save that survives donation](jax.md)
 - [Numbering Lightning's saves](numbering-lightning-s-saves.md)
+- [Adapters for Lightning, DeepSpeed and Transformers](three-more-trainers.md)
 - [What an import keeps](what-an-import-keeps.md)
 - [Large segments for an import, and the scrub of a large disk](import-segments.md)
 

@@ -75,7 +75,9 @@ def train(engine, end):
         samples = engine.global_samples + torch.arange(RANK, BATCH, RANKS)
         dist.all_reduce(loss := sum(micro_step(engine, each * 5 % 31) for each in samples.chunk(2)))
         losses.append(loss.item() / RANKS)
-    if hasattr(zero := engine.optimizer, "_hp_optimizer_states_linked"):  # It has linked only its first group's moments.
+    if hasattr(
+        zero := engine.optimizer, "_hp_optimizer_states_linked"
+    ):  # It has linked only its first group's moments.
         zero._hp_optimizer_states_linked = False
         zero._lazy_init_hp_params_optimizer_state()
     return losses
@@ -87,7 +89,9 @@ def whole(engine):
     for name, each in engine.module.named_parameters():
         if each.requires_grad:
             moments = [deepspeed.utils.safe_get_full_optimizer_state(each, key) for key in ("exp_avg", "exp_avg_sq")]
-            found[name] = [part.flatten().tolist() for part in (deepspeed.utils.safe_get_full_fp32_param(each), *moments)]
+            found[name] = [
+                part.flatten().tolist() for part in (deepspeed.utils.safe_get_full_fp32_param(each), *moments)
+            ]
     return found
 
 

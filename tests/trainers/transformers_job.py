@@ -80,7 +80,9 @@ def begin():
     assert losses(build("files", 1, **best), f"out/checkpoint-{stock.state.best_global_step}") == whole
     losses(build("best", 0, [Stop], **best))
     assert losses(resumed := build("best", 1, **best), STOP - 1) == whole
-    assert stock.state.best_global_step < STOP - 1 and torch.equal(resumed.model.lm_head.weight, stock.model.lm_head.weight)
+    assert stock.state.best_global_step < STOP - 1 and torch.equal(
+        resumed.model.lm_head.weight, stock.model.lm_head.weight
+    )
     with pytest.raises(NotFoundError):
         resumed.train(resume_from_checkpoint=77)
 

@@ -50,7 +50,9 @@ class Checkpointer(shardline.torch.Checkpointer):
 
 def _engines_in(state: State) -> dict[str, EngineState]:
     if not isinstance(state, Mapping):
-        raise InvalidInputError(f"The state must be a dict, such as {{'engine': engine}}, not a {type(state).__name__}.")
+        raise InvalidInputError(
+            f"The state must be a dict, such as {{'engine': engine}}, not a {type(state).__name__}."
+        )
     for key, value in state.items():
         _refuse_engines_within(f"{key}", value)
     keys = sorted((key for key, value in state.items() if isinstance(value, DeepSpeedEngine)), key=str)

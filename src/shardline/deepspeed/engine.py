@@ -1,10 +1,10 @@
 """An engine's state, under names and shapes that depend neither on the world size nor on the ZeRO stage.
 
-    module.<name>                  the weights, buffers and extra state
-    master.<name>                  the optimizer's own copy of a weight
-    moments.<name>.<key>           what the optimizer has for each item of a weight
-    groups                         each group's names, options and step counts
-    scheduler, scaler and counts
+module.<name>                  the weights, buffers and extra state
+master.<name>                  the optimizer's own copy of a weight
+moments.<name>.<key>           what the optimizer has for each item of a weight
+groups                         each group's names, options and step counts
+scheduler, scaler and counts
 """
 
 from collections.abc import Iterator

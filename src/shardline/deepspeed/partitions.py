@@ -38,7 +38,9 @@ class Partition(NamedTuple):
 def partitions_of(name: str, engine: Any) -> list[Partition]:
     zero = engine.optimizer
     if feature := _unknown_feature(engine):
-        raise InvalidInputError(f"{name!r} uses {feature}, and Shardline cannot save the whole state of such an engine.")
+        raise InvalidInputError(
+            f"{name!r} uses {feature}, and Shardline cannot save the whole state of such an engine."
+        )
     if zero is None or type(zero) is DeepSpeedZeRoOffload:  # This engine only evaluates.
         return []
     if type(zero) is DeepSpeedZeroOptimizer_Stage3:
