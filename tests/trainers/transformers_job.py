@@ -79,7 +79,8 @@ def begin():
     whole = losses(stock := build(None, 0, **best), None)
     assert losses(build("files", 1, **best), f"out/checkpoint-{stock.state.best_global_step}") == whole
     losses(build("best", 0, [Stop], **best))
-    assert losses(resumed := build("best", 1, **best), STOP - 1) == whole
+    resumed = build("best", 1, **best)
+    assert losses(resumed, STOP - 1) == whole
     assert stock.state.best_global_step < STOP - 1 and torch.equal(
         resumed.model.lm_head.weight, stock.model.lm_head.weight
     )

@@ -1,7 +1,7 @@
 """The `Checkpointer` for a loop that trains with a DeepSpeed engine."""
 
 from collections.abc import Mapping
-from typing import Any, Unpack
+from typing import Any, Unpack, cast
 
 from deepspeed import DeepSpeedEngine
 from torch.utils.hooks import RemovableHandle
@@ -36,9 +36,7 @@ class Checkpointer(shardline.torch.Checkpointer):
         engines, contents = _engines_in(state), pinned.contents(**options)
         filled = {**state, **{key: engine.to_fill(contents) for key, engine in engines.items()}}
         super().fill(pinned, filled, **options)
-        for key, value in filled.items():
-            if key not in engines:
-                state[key] = value
+        cast(dict[str, Any], state).update({key: value for key, value in filled.items() if key not in engines})
         for key, engine in engines.items():
             engine.load(filled[key])
 

@@ -65,7 +65,7 @@ class SavesToShardline(Strategy):
         self.saved_paths: set[str] = set()
         self.resume: int | None = None
         """The step from which `fit` resumes."""
-        self.earlier_resume = self.resume
+        self.earlier_resume: int | None = None
         self._place = None if isinstance(store, Checkpointer) else (check_store(store), check_run_name(run))
         self._is_open = self._place is None
         if isinstance(store, Checkpointer):
@@ -125,7 +125,7 @@ class SavesToShardline(Strategy):
     def _close(self) -> None:
         if self._place and self._is_open:
             self._is_open, last, self._last_snapshot = False, self._last_snapshot, None
-            with contextlib.closing(vars(self).pop("ckpt")) as ckpt:  # Lightning may pickle a strategy.
+            with contextlib.closing(self.__dict__.pop("ckpt")) as ckpt:  # Lightning may pickle a strategy.
                 # `fit` may stop early just after a snapshot that was skipped, which is no error.
                 if last and not self.lightning_module.trainer.interrupted and last.wait().status == "failed":
                     raise ckpt.error_for(last.wait())
@@ -211,7 +211,8 @@ class SavesToShardline(Strategy):
 
     def rest_of(self, step: int) -> dict[str, Any]:
         """Return Lightning's checkpoint without the weights and the optimizers."""
-        self.ckpt.restore(state := {"rest": ({},)}, step)
+        state: dict[str, tuple[dict[str, Any]]] = {"rest": ({},)}
+        self.ckpt.restore(state, step)
         return {"step_of_path": {}} | state["rest"][0]
 
     def next_step(self) -> int:
@@ -219,7 +220,7 @@ class SavesToShardline(Strategy):
         last = self.ckpt.wait()
         if last and last.reason and last.step == self.resume:
             self.resume = self.earlier_resume
-        return self.broadcast(max(self.highest_step, last.step if last else 0) + 1)  # Trainers may share `ckpt`.
+        return int(self.broadcast(max(self.highest_step, last.step if last else 0) + 1))  # Trainers may share `ckpt`.
 
     def agreed_path(self, path: object) -> str:
         """As in the base class, rank 0 says where a path leads. Other hosts may have other links."""
@@ -227,7 +228,8 @@ class SavesToShardline(Strategy):
 
     def learn_from_latest(self) -> int | None:
         """Return the run's latest step. It knows best, but for the paths that this process has saved."""
-        if (step := self.ckpt.restore(state := {"rest": ({},)})) is not None:
+        state: dict[str, Any] = {"rest": ({},)}
+        if (step := self.ckpt.restore(state)) is not None:
             (rest,) = state["rest"]
             self.highest_step = max(self.highest_step, step)
             self.step_of_path |= {path: each for path, each in paths_in(rest).items() if path not in self.saved_paths}

@@ -74,12 +74,13 @@ class Trainer(transformers.Trainer):
             return super().train(source, None, *arguments, **keywords)
 
     def _open(self) -> Checkpointer:
-        options = {"keep_last": self.args.save_total_limit or None} | self._options
+        store, run = self._place
+        options: dict[str, Any] = {"keep_last": self.args.save_total_limit or None} | self._options
         if not self.is_deepspeed_enabled:
-            return Checkpointer(*self._place, **options)
+            return Checkpointer(store, run, **options)
         import shardline.deepspeed
 
-        return shardline.deepspeed.Checkpointer(*self._place, **options)
+        return shardline.deepspeed.Checkpointer(store, run, **options)
 
     def _objects(self) -> dict[str, Any]:
         if self.is_deepspeed_enabled:
