@@ -333,6 +333,8 @@ def locate(arrays: Sequence[Array | DeviceArray], dimensions: int) -> tuple[NDAr
 
 
 def _check(box: Box, rank: int) -> Tensor:
+    if box.dtype in (VALUE, EMPTY_LIST) and box.shape == box.offset == box.global_shape == ():
+        return Tensor(box.name, box.dtype, ())  # a state may have ten thousand, and Shardline has made their boxes
     what = f"{box.name!r} on rank {rank}"
     try:
         shape, offset = tuple(map(operator.index, box.global_shape)), tuple(map(operator.index, box.offset))
