@@ -166,6 +166,8 @@ def _dict_of(pairs: list[Any]) -> dict[Any, Any]:
 
 
 def _from_tree(tree: Any) -> Any:
+    if type(tree) is str:  # the trees of a large state have millions
+        return tree
     match tree:
         case ["array" | "scalar" as kind, description, shape, bytes(data)]:
             dtype = _dtype_of(_from_tree(description))

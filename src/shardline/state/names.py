@@ -18,8 +18,8 @@ _OUTLINE = "shardline_outline-"
 class Listing:
     """A checkpoint's tensors and plain values, under the names that they have after any `rename`."""
 
-    def __init__(self, saved: Mapping[str, Tensor]) -> None:
-        self._saved, self._names = saved, sorted(saved)
+    def __init__(self, saved: Mapping[str, Tensor], may_be_renamed: bool = True) -> None:
+        self._saved, self._names, self.may_be_renamed = saved, sorted(saved), may_be_renamed
 
     def __contains__(self, name: object) -> bool:
         return name in self._saved

@@ -1,6 +1,7 @@
 """What a checkpoint's trees say about each name, for one restore."""
 
 from collections.abc import Callable, Iterator, Mapping
+from itertools import chain
 from typing import Any
 
 from shardline.state.names import Listing, beginnings, is_outline, prefixes_above
@@ -11,12 +12,15 @@ class Saved:
     """Has the tree that this rank saved, or else those of all ranks. All names are the new ones, after any `rename`."""
 
     def __init__(self, listing: Listing, trees: list[Tree], own_values: Mapping[str, Any], is_own: bool) -> None:
-        new_names = listing.new_names
+        new_names = listing.new_names if listing.may_be_renamed else {}
         self.listing, self.is_own = listing, is_own
-        self.own_values = {new_names[name]: value for name, value in own_values.items() if name in new_names}
+        listed = new_names if listing.may_be_renamed else listing
+        self.own_values = {new_names.get(name, name): value for name, value in own_values.items() if name in listed}
         in_parts = {prefix[:-1] for tree in trees if "" not in tree.branches for prefix in tree.branches}
-        leaves = (set(tree.leaves()) - (in_parts if "" in tree.branches else set()) for tree in trees)
-        self.leaves = {new_names.get(name, name) for names in leaves for name in names}
+        leaves = chain.from_iterable(
+            set(each.leaves()) - in_parts if "" in each.branches else each.leaves() for each in trees
+        )
+        self.leaves = {new_names.get(name, name) for name in leaves} if new_names else set(leaves)
         self.is_exact = any(tree.is_exact for tree in trees)
         self.notes: dict[str, Note] = {}
         self.same: dict[str, str] = {}

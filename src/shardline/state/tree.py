@@ -13,9 +13,10 @@ from typing import Any, NamedTuple
 from shardline.errors import InvalidInputError
 from shardline.format.values import pack_value, unpack_value
 
-TREES = "shardline_tree"
+HIDDEN_PREFIX = "shardline_"
+TREES = f"{HIDDEN_PREFIX}tree"
 """The name of the PerRank value that has a `RankEntry`. A tree's name is this, a dash and its hash."""
-SOURCE = "shardline_source/"
+SOURCE = f"{HIDDEN_PREFIX}source/"
 """Begins the names under which an import keeps its source's side files and headers."""
 ARRAY, PLACED, OBJECT = "array", "placed", "object"
 """Kinds of notes: a NumPy array, a leaf whose place on a rank only the program can say, and an object's state."""

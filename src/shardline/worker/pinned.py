@@ -1,10 +1,13 @@
 """A checkpoint or a held snapshot that a launch has chosen, and that the store keeps while it is read."""
 
 import contextlib
+import copy
 import logging
+from bisect import bisect_left
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property, partial
+from operator import attrgetter
 from typing import Any, NamedTuple, Unpack
 
 import numpy as np
@@ -19,8 +22,9 @@ from shardline.rpc.host_channel import SharedMemory
 from shardline.state.names import Listing, is_outline
 from shardline.state.older import trees_of_outlines
 from shardline.state.saved import Saved
-from shardline.state.tree import TREES, RankEntry, Tree, is_hidden, is_tree
+from shardline.state.tree import HIDDEN_PREFIX, TREES, RankEntry, Tree, is_hidden, is_tree
 from shardline.worker.agent_client import AgentClient
+from shardline.worker.collecting import without_collections
 from shardline.worker.filling import Arrays, being_filled
 from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
 from shardline.worker.restore import RestoreTarget
@@ -60,8 +64,11 @@ class Description:
 class Contents(Listing):
     """A checkpoint's entries, with the options of one restore."""
 
-    def __init__(self, saved: list[Tensor], fitting: Fitting) -> None:
-        super().__init__(fitting.renamed(saved))
+    def __init__(self, saved: list[Tensor], fitting: Fitting, may_be_renamed: bool = True) -> None:
+        super().__init__(fitting.renamed(saved), may_be_renamed)
+        self.use(fitting)
+
+    def use(self, fitting: Fitting) -> None:
         self.new_name, self.fits, self.skips_missing = fitting.new_name, fitting.fits, fitting.skips_missing
         self.fitted = fitting.fitted
 
@@ -101,7 +108,10 @@ class Pinned:
         return Description(self.step, self.world_size, self.tensors, values)
 
     def contents(self, **options: Unpack[RestoreOptions]) -> Contents:
-        return Contents(self._saved, Fitting(**options))
+        if options.get("rename") is not None:
+            return Contents(self._saved, Fitting(**options))
+        (contents := copy.copy(self._contents)).use(Fitting(**options))
+        return contents
 
     def trees(self) -> list[Tree]:
         """Return one tree with the keys of all ranks, or none for a flat state or an older checkpoint."""
@@ -110,6 +120,9 @@ class Pinned:
 
     def saved(self, contents: Contents, held_names: Iterable[str]) -> Saved:
         """Return this rank's own tree, unless the job has another size or the rank holds what only others saved."""
+        return without_collections(partial(self._read_saved, contents, held_names))
+
+    def _read_saved(self, contents: Contents, held_names: Iterable[str]) -> Saved:
         values: dict[str, Any] = {}
         if own := self._own_entry:
             trees, positions = self._trees(own.trees), np.frombuffer(own.positions, "<i4").tolist()
@@ -193,7 +206,7 @@ class Pinned:
 
     @cached_property
     def _tree_names(self) -> list[str]:
-        return [each.name for each in self.listed if is_tree(each.name) and each.name != TREES]
+        return [each.name for each in self.listed[self._ours] if is_tree(each.name) and each.name != TREES]
 
     @property
     def _own_entry(self) -> RankEntry | None:
@@ -205,13 +218,27 @@ class Pinned:
 
     @cached_property
     def _saved(self) -> list[Tensor]:
-        return [each for each in self.listed if not is_hidden(each.name)]
+        saved = self.listed.copy()
+        saved[self._ours] = [each for each in saved[self._ours] if not is_hidden(each.name)]
+        return saved
+
+    @cached_property
+    def _contents(self) -> Contents:
+        return Contents(self._saved, Fitting(), may_be_renamed=False)
+
+    @cached_property
+    def _ours(self) -> slice:
+        """The part of `listed` that has all hidden entries."""
+        edges = HIDDEN_PREFIX, f"{HIDDEN_PREFIX}\U0010ffff"
+        return slice(*(bisect_left(self.listed, edge, key=attrgetter("name")) for edge in edges))
 
     @cached_property
     def listed(self) -> list[Tensor]:
-        """All entries, with those that Shardline has saved for itself."""
+        """All entries in order of name, with those that Shardline has saved for itself."""
         ask = partial(api.AskContents, serial=self.serial, number=self.number, round=self.pin.round)
-        return next(each for each, _ in self._ask(ask) if isinstance(each, api.Contents)).tensors
+        return without_collections(
+            lambda: next(each for each, _ in self._ask(ask) if isinstance(each, api.Contents)).tensors
+        )
 
     def settle(self) -> None:
         """Tell the store that this rank has its bytes, and wait until it is certain that all ranks get this step."""
