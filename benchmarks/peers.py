@@ -10,6 +10,7 @@ same disk. Prints Markdown. Needs free disk for three times the state.
 
 With `--store folder` or `s3`, both libraries use the same storage, and so do plain clients that show its limit. Those
 read each unique byte once. The S3 server is MinIO (`minio` on the PATH), and `capped` limits its link for the restores.
+`folder` also times nodes on the same disk, which store 1.5 times the bytes.
 """
 
 import json

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from datetime import timedelta
-from mmap import PAGESIZE, mmap
+from mmap import MADV_HUGEPAGE, MAP_PRIVATE, PAGESIZE, mmap
 from pathlib import Path
 from statistics import median
 from typing import Any
@@ -41,6 +41,7 @@ from benchmarks.rivals.ranks import (
     time_saves,
 )
 from benchmarks.support import links
+from shardline.bench.job import own_store
 
 sys.path.append(str(Path(__file__).parents[2] / "tests/support"))
 from s3_server import BUCKET, S3Server
@@ -117,7 +118,7 @@ class PlainHttp:
 def time_plain(_: State, client: PlainFiles | PlainHttp, files: Path, size: int, repeats: int) -> Seconds:
     """The ranks write equal shares of the state's unique bytes, and read them back cold."""
     share = size // dist.get_world_size() // _PLAIN_STREAMS // PAGESIZE * PAGESIZE
-    buffers = {secrets.token_hex(8): memoryview(mmap(-1, share)) for _ in range(_PLAIN_STREAMS)}
+    buffers = {secrets.token_hex(8): _in_huge_pages(share) for _ in range(_PLAIN_STREAMS)}
     noise, seconds = np.random.default_rng().bytes(share), {}
 
     def timed(figure: str, move: Callable[[str, memoryview], None], content: bytes) -> None:
@@ -140,6 +141,11 @@ def time_plain(_: State, client: PlainFiles | PlainHttp, files: Path, size: int,
     return seconds
 
 
+def _in_huge_pages(size: int) -> memoryview:
+    (memory := mmap(-1, size, MAP_PRIVATE)).madvise(MADV_HUGEPAGE)
+    return memoryview(memory)
+
+
 def in_a_folder(settings: Settings, parent: Path | None) -> Iterator[Row]:
     for name, flags in (("Plain files", 0), ("Plain files, direct I/O", os.O_DIRECT)):
         with scratch(parent) as folder:
@@ -149,6 +155,8 @@ def in_a_folder(settings: Settings, parent: Path | None) -> Iterator[Row]:
     with scratch(parent) as folder:
         yield from _library("Shardline", settings, folder, [Shardline(str(folder), settings.workers_max)])
         yield "Objects of a save", "Shardline", [len(list(folder.glob("*/saves/*/*")))]
+    with scratch(parent) as folder, own_store(folder) as local:
+        yield from _library("Shardline on nodes", settings, folder, [Shardline(local.store, settings.workers_max)])
 
 
 def on_s3(settings: Settings, parent: Path | None, mbit: float | None = None) -> Iterator[Row]:
