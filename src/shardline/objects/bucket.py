@@ -44,9 +44,7 @@ _PARTS_AT_ONCE = 2
 _ABORTS_AT_ONCE = 8
 _RANGES_AT_ONCE = 8
 _RANGE_BYTES = PIECE_BYTES_MAX // 4
-"""One stream is slow, so a read is cut into several. That ends once the provider has asked for fewer requests."""
-_CHUNK_BYTES = 256 * KIB
-"""An answer is taken in pieces that the allocator reuses. Fresh memory for all of it would triple a read's CPU."""
+"""A cloud's streams are slow, so a read is cut into several. That ends once the provider asks for fewer requests."""
 _GAP_BYTES_MAX = 256 * KIB
 """Reading through a smaller gap costs less than another request does."""
 _NO_BUCKET = re.compile("<Code>(NoSuchBucket|ContainerNotFound|InvalidBucketName)")
@@ -133,13 +131,12 @@ class Bucket:
         def fetch(start: int, stop: int) -> bool:
             with self._asking("read"), _unless_absent():
                 answer = obstore.get(self._store, self._prefix + name, options={"range": (start, stop)})
-                for chunk in answer.stream(_CHUNK_BYTES):
-                    with copying:
-                        if is_over:  # the buffer is the caller's again
-                            break
-                        np.asarray(buffer[start - first :])[: len(chunk)] = np.frombuffer(chunk, np.uint8)
-                    start += len(chunk)
-            return start == stop
+                data = np.frombuffer(answer.bytes(), np.uint8)  # `stream` would hold the GIL while it copies.
+                with copying:
+                    if not is_over and len(data) == stop - start:  # Once it is over, the buffer is the caller's again.
+                        np.asarray(buffer[start - first : stop - first])[:] = data
+                        return True
+            return False
 
         async def request(start: int, stop: int) -> bool:
             return await _call(fetch, start, stop)
