@@ -20,6 +20,7 @@ _SILENCE_SECONDS = 5.0
 """A fault this long can keep a host silent for the 10 s after which it is lost, since it must find the leader again."""
 _PATIENCE_SECONDS = 299.0
 """For so long a restart waits for a store that can serve the last commit, but cannot make another."""
+_READER_WAITS_SECONDS = 10.0
 _RESTART_SECONDS = 3.0
 """A process that is started again needs a moment, and the leader another to hear from it."""
 
@@ -107,7 +108,7 @@ class _Snapshots:
         for restore, got, at in self.answers:
             if restore.began > claim.since and (got is None or self.model.precedes(got, snapshot)):
                 rolls_back = restore.launch is snapshot.launch and not restore.is_held  # "latest" judges that one
-                if claim.promise == "rescue" and (rolls_back or self._may_be_apart(restore.launch, at)):
+                if claim.promise == "rescue" and (rolls_back or self._may_be_apart(restore, snapshot, at)):
                     continue  # the next restore must still get it
                 if not self._may_be_lost(claim, min(at, claim.in_memory_until)):
                     what = f"{snapshot} was {'/'.join(sorted(snapshot.statuses))} and {claim.cause}"
@@ -117,7 +118,7 @@ class _Snapshots:
     def _of_freshness(self, restore: Restore, got: Save | None, at: float) -> Iterator[Violation]:
         """Beside a live job too, "held" gets the newest snapshot that was held, or says that it has lost that."""
         for snapshot in filter(None, (self._newest(number, restore.began) for number in list(self.of_launch))):
-            if (got is None or self.model.precedes(got, snapshot)) and not self._may_be_apart(restore.launch, at):
+            if (got is None or self.model.precedes(got, snapshot)) and not self._may_be_apart(restore, snapshot, at):
                 is_taken_back = (
                     "taken back" in restore.answers[0].warning
                     and self.gone.get(snapshot.launch.number, inf) > restore.began
@@ -138,15 +139,17 @@ class _Snapshots:
             for got in filter(None, gots)
         )
 
-    def _may_be_apart(self, launch: Launch, at: float) -> bool:
-        """Without servers, a reader that could not reach the job's coordinator goes by the commits alone."""
-        is_serverless = isinstance(self.model.history[0], record.Serverless)
-        was_cut = self._victims(
-            launch.at, at, "partition", "one-way partition", "pause", "kill", "kill all", "full disk"
-        )
-        return self.model.excuses.allow(
-            "reader apart from its job", is_serverless and launch.is_read_only and bool(was_cut)
-        )
+    def _may_be_apart(self, restore: Restore, missed: Save, at: float) -> bool:
+        """Without servers, a reader that could not reach the job's coordinator goes by the commits alone.
+
+        If the job was taking snapshots when it came, it must first have waited, unless it could not write.
+        """
+        launch, is_serverless = restore.launch, isinstance(self.model.history[0], record.Serverless)
+        was_cut = self._victims(launch.at, at, "partition", "one-way partition", "pause", "kill", "kill all")
+        must_wait = any(each.whole < launch.at for each in self.of_launch[missed.launch.number])
+        has_given_up = was_cut and (not must_wait or at - launch.at >= _READER_WAITS_SECONDS)
+        is_apart = launch.is_read_only and bool(has_given_up or self._victims(launch.at, at, "full disk"))
+        return self.model.excuses.allow("reader apart from its job", is_serverless and is_apart)
 
     def _may_be_lost(self, claim: _Claim, at: float) -> bool:
         snapshot, allow = claim.snapshot, self.model.excuses.allow

@@ -52,6 +52,12 @@ class Snapshots(Story):
         self.launch(writes=False, run=RUN).add(record.Restoring(len(self.launches) - 1, 0, 0), *meanwhile)
         return self.get(step, launch=1, ranks=(0,))
 
+    def read_apart(self, kind: str, seconds: float) -> Self:
+        """There are no servers, and a reader gets the last commit after a fault of that length."""
+        self.history.insert(0, record.Serverless())
+        self.launch(writes=False, run=RUN).add(record.Restoring(2, 0, 0), record.Fault(kind, "a", ("a",)))
+        return self.add(record.Lifted(kind, "a"), after=seconds).get(1, launch=1, ranks=(0,))
+
     def recall(self, step: int, other_step: int | None = None, warning: str = "") -> Self:
         """A reader asks for "held". Its second rank may get another step."""
         self.launch(writes=False, run=RUN, held=[0]).add(record.Restoring(number := len(self.launches) - 1, 0, 0))
@@ -169,6 +175,9 @@ STORIES = {
         "rescue",
         Snapshots().roll_back_in_vain().suffer("kill", "host-0").die().restart(1),
     ),
+    "a reader that gives its job's coordinator up": ("", Snapshots().die().read_apart("partition", 10)),
+    "one that gives it up too soon": ("rescue", Snapshots().die().read_apart("partition", 1)),
+    "one that cannot write, and so does not wait": ("", Snapshots().die().read_apart("full disk", 1)),
     "a skip with nothing in flight": ("skip", Snapshots().snapshot(1, 3, "skipped")),
     "a save that is skipped for a snapshot": ("skip", Snapshots().save(1, 3, ("skipped",) * 2)),
     "a close that commits nothing": ("told", Snapshots().add(record.Finished(1, 0)).restart(1)),

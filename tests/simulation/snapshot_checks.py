@@ -77,9 +77,11 @@ def check_skip(
 
 
 def has_heir(history: History, launch: Launch) -> bool:
-    """Whether a newer launch that may save has asked for this one's held snapshot, which takes one of its arenas."""
-    asking = (each.launch for each in history.restores if each.is_held and each.launch.run == launch.run)
-    return any(each.started > launch.started and not each.read_only for each in asking)
+    """Whether a newer writer has asked for this one's held snapshot, which takes an arena until a later one commits."""
+    committed = (each for each in history.versions.values() if each.launch is launch and each.confirmed < math.inf)
+    since = max((each.calls[0].began for each in committed), default=-math.inf)
+    asking = (each.launch for each in history.restores if each.is_held and each.stopped >= since)
+    return any(each.run == launch.run and each.started > launch.started and not each.read_only for each in asking)
 
 
 def _count_needed(calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_mirrored: bool) -> int:

@@ -7,8 +7,11 @@ import pytest
 from shardline.hosting.seats import unpack_seat
 from shardline.limits import RESCUE_PATIENCE_SECONDS
 from simulation import stories
+from simulation.cases.test_snapshots import MODEL
 from simulation.cluster import Shape
+from simulation.drills import Drill
 from simulation.programs import Action
+from simulation.scenario import play
 from simulation.serverless.story import tell
 
 SNAPSHOTS = Action("restore"), Action("save"), Action("snapshot"), Action("snapshot", 20), Action("save", 9999)
@@ -122,3 +125,9 @@ def test_on_servers_it_waits_for_hosts_that_must_first_try_many_silent_coordinat
         assert story.restored(new) == [2]
 
     stories.tell(script, Shape(domains=3, coordinators=9, hosts=3), seed)
+
+
+@pytest.mark.parametrize("coordinators", [1, 2])
+def test_a_restart_that_is_first_to_reach_a_new_leader_resumes_from_the_snapshot(coordinators):
+    shape = Shape(domains=3, hosts=3, coordinators=coordinators)
+    play(lambda cluster, history: Drill(cluster, history, MODEL).run_with_late_hosts(), shape)

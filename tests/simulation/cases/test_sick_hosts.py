@@ -58,17 +58,36 @@ def test_the_owner_counts_if_it_ends_first(seconds: float, uploads: int, monkeyp
     play(script, SHAPE)
 
 
+async def crash_with_one_copy_of_step_3_on_host1(cluster, history, monkeypatch, upload_seconds):
+    job = start(cluster, history, [Action("save"), Action("snapshot"), Action("snapshot", 5), FOR_GOOD])
+    await outcomes(job, 2)
+    cluster.network.cuts.append(({"host1"}, set(cluster.hosts)))
+    assert await outcomes(job, 3) == ["committed", "held", "staged"]
+    time_uploads(monkeypatch, [10, upload_seconds, 10, 10])
+    job.kill()
+
+
+@pytest.mark.parametrize(("seconds", "step"), [(200, 3), (math.inf, 2), (FAILS, 2)])
+def test_a_restart_on_all_hosts_waits_for_its_only_copy_but_not_for_ever(seconds, step, monkeypatch):
+    async def script(cluster, history):
+        await crash_with_one_copy_of_step_3_on_host1(cluster, history, monkeypatch, seconds)
+        new = restart(cluster, history)
+        await asyncio.sleep(40)
+        assert history.commits[-1].attempt.step == 2
+        if step == 2:  # the checker cannot see that this host's only copy is out of reach
+            cluster.memory_losses.append((cluster.loop.now, "host1"))
+        assert await step_of(new, history, 400) == step
+        assert bool(warnings_of(cluster, new)) == (step == 2)
+
+    play(script, SHAPE)
+
+
 @pytest.mark.parametrize(("seconds", "step"), [(50, 3), (math.inf, 2), (FAILS, 2)])
 def test_a_newer_snapshot_that_needs_it_does_not_cost_the_held_one(
     seconds: float, step: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        job = start(cluster, history, [Action("save"), Action("snapshot"), Action("snapshot", 5), FOR_GOOD])
-        await outcomes(job, 2)
-        cluster.network.cuts.append(({"host1"}, set(cluster.hosts)))
-        assert await outcomes(job, 3) == ["committed", "held", "staged"]
-        time_uploads(monkeypatch, [10, seconds, 10, 10])
-        job.kill()
+        await crash_with_one_copy_of_step_3_on_host1(cluster, history, monkeypatch, seconds)
         with monkeypatch.context() as patch:
             patch.setattr(cluster, "hosts", ["host0", "host2"])
             new = restart(cluster, history)

@@ -9,7 +9,7 @@ import pytest
 from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch.keeping import Keeping
 from shardline.coordinator.records.store import Records
-from shardline.errors import RefusedError
+from shardline.errors import NotSavedError, RefusedError
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Keep
 from shardline.protocol.query_api import Checkpoints, ListCheckpoints
@@ -120,5 +120,15 @@ def test_a_restart_that_gives_it_up_still_waits_for_the_commit_of_an_earlier_one
         job.kill()
         assert await step_of(restart(cluster, history), history, 30) == 2
         await flushing
+
+    play(script, SHAPE)
+
+
+def test_flush_fails_and_says_why() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await go_back_and_hold_step_3(cluster, history, 100)
+        await keep_despite_a_snapshot(cluster, 3)
+        error = await asyncio.wait_for(flush(cluster), 20)
+        assert isinstance(error, NotSavedError) and "kept step 3" in str(error)
 
     play(script, SHAPE)

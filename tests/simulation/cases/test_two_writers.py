@@ -19,7 +19,7 @@ from simulation.cases.test_outages import change_leader, flush
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
 from simulation.programs import Action
 from simulation.scenario import play
-from simulation.snapshot_checks import launches_on
+from simulation.snapshot_checks import has_heir, launches_on
 
 
 @pytest.mark.parametrize("changes_leader", [False, True])
@@ -40,6 +40,29 @@ def test_a_live_job_keeps_the_snapshot_that_a_second_writer_will_adopt(upload_se
         if changes_leader:
             change_leader(cluster)
         assert await restored(start(cluster, history, OLD, [HELD]), history, 30) == [2] * 4
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("ending", ["the job commits", "the other closes", "the other dies"])
+def test_the_job_gets_that_arena_back_when(ending):
+    async def script(cluster, history):
+        def keeps_step_2():
+            launches = (each for host in OLD for each in launches_on(cluster, host))
+            return any(part.attempt.step == 2 for each in launches for part in each.saves.parts())
+
+        snapshots = [Action("snapshot"), Action("snapshot", 3), Action("snapshot", 2)]
+        await outcomes(old := start(cluster, history, OLD, [Action("save"), *snapshots, FOR_GOOD]), 2)
+        new = start(cluster, history, SPARES, [HELD, Action("restore", 12) if "closes" in ending else FOR_GOOD])
+        assert await restored(new, history, 1) == [2, 2]
+        assert await outcomes(old, 4) == ["committed", *["held"] * 3] and keeps_step_2()
+        if ending == "the job commits":
+            assert has_heir(history, old.launch) and await flush(cluster) == 4
+        elif ending == "the other dies":
+            new.kill()
+        await asyncio.sleep(15)
+        assert not keeps_step_2()
+        assert ending != "the job commits" or not has_heir(history, old.launch)
 
     play(script, SHAPE)
 
