@@ -30,11 +30,8 @@ def test_a_slow_follower_gets_every_step_and_keeps_the_best(store, run, caplog):
         job.commit(8)
         readers.each(lambda ckpt: ckpt.keep(4))
         assert followers.next() == 6 and "skip" not in caplog.text
-        assert [each.reasons for each in admin.checkpoints(run)] == [
-            ["operator"],
-            ["follower"],
-            ["keep_last", "follower"],
-        ]
+        reasons = [["operator"], ["follower"], ["keep_last", "follower"]]  # once the leader knows that all have left 4
+        eventually(lambda: [each.reasons for each in admin.checkpoints(run)] == reasons)
 
         followers.loops.clear()
         eventually(lambda: admin.checkpoints(run)[1].reasons == [])
@@ -43,6 +40,22 @@ def test_a_slow_follower_gets_every_step_and_keeps_the_best(store, run, caplog):
         job.each(lambda ckpt: ckpt.wait())
         job.commit(10)
         assert job.ranks[0].steps() == [4, 9, 10]
+
+
+def test_one_rank_keeps_its_step_though_the_others_have_gone_on(store, run):
+    with store.launch(run, 1, keep_last=1) as job, store.launch(run, 2, read_only=True) as readers:
+        job.commit(1)
+        assert (followers := Followers(readers)).next() == 1
+        slow, fast = followers.loops
+        for step in 2, 3, 4:
+            job.commit(step)
+            assert next(fast) == step
+        job.commit(5)
+        readers.ranks[0].keep(1)
+        assert [next(slow), next(slow)] == [2, 3]
+        readers.ranks[0].keep(3)
+        assert [next(slow), followers.next()] == [4, 5]
+        eventually(lambda: [each.step for each in Admin(store.store).checkpoints(run) if each.reasons] == [1, 3, 5])
 
 
 def test_a_follower_says_what_it_skips_and_goes_on_after_a_rewind(healthy, run, caplog):

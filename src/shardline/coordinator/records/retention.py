@@ -86,10 +86,14 @@ def _rules(run: Run, retention: Retention) -> Iterator[tuple[str, Sequence[Check
 
 
 def _followed(run: Run) -> Iterator[int]:
-    """A follower's present step stays too, since it may want to `keep` that once it has evaluated it."""
-    for cursor in (launch.follower.cursor for launch in run.launches if launch.follower):
-        yield from (each.serial for each in run.checkpoints if (each.number, each.step) == (cursor.commit, cursor.step))
-        yield from (each.serial for each in run.unread(cursor)[:FOLLOWED_MAX])
+    """The step that any rank of a follower is at stays too, since it may want to `keep` that once it has evaluated it.
+
+    The follower's own cursor is that of its fastest rank. A pin has the one before, until all ranks have read on.
+    """
+    for follower, pins in ((launch.follower, launch.pins) for launch in run.launches if launch.follower):
+        places = {(each.commit, each.step) for each in (follower.cursor, *(pin.cursor for pin in pins)) if each}
+        yield from (each.serial for each in run.checkpoints if (each.number, each.step) in places)
+        yield from (each.serial for each in run.unread(follower.cursor)[:FOLLOWED_MAX])
 
 
 def _last_of_periods(history: Sequence[Checkpoint], seconds: int, count: int) -> list[Checkpoint]:
