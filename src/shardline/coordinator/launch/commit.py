@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 
+from shardline.coordinator import branches
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave, StateOnLeader
@@ -26,6 +27,7 @@ async def commit(
     plan, stored_as = save.plan, SaveId(run, save.upload.serial)
     _require_assigned(plan, reports)
     warnings = await compare_copies(plan, [each.found for each in reports], save.barrier.has_latecomers)
+    await branches.release_ended(context.records, run)
 
     # The hosts' data is durable, so the manifest may now point to it.
     segments = [segment for report in reports for segment in report.segments]
