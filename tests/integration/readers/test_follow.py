@@ -45,8 +45,8 @@ def test_a_slow_follower_gets_every_step_and_keeps_the_best(store, run, caplog):
 def test_one_rank_keeps_its_step_though_the_others_have_gone_on(store, run):
     with store.launch(run, 1, keep_last=1) as job, store.launch(run, 2, read_only=True) as readers:
         job.commit(1)
-        assert (followers := Followers(readers)).next() == 1
-        slow, fast = followers.loops
+        slow, fast = (followers := Followers(readers)).loops
+        assert followers.next() == 1
         for step in 2, 3, 4:
             job.commit(step)
             assert next(fast) == step
