@@ -6,6 +6,7 @@
 |---|---|---|
 | The history of a bucket had 1,696 kB from memory during faults, against a floor of 4,500. | The floor is one to three restores. Three more runs without servers had 1.2, 1.8 and 6.3 times the floor. | A rate near its floor makes the run longer. |
 | `test_a_new_leader_completes_the_retention...`, once in 24 runs under load | It polled for a status that lasts only while the nodes take the new term. | A proxy holds the leader there. |
+| A segmentation fault in `test_copies.py`, inside torch's `find_torch_dispatch_rule` | Two ranks' threads were the first to use an operator on a stand-in tensor. Torch made two objects for it, and kept a bare pointer to the one that was later freed. Forcing that order gave the same crash. | The stand-in keeps those objects alive. |
 | History: 52 violations, all in the first 21 launches | They began 10 s before the store served, with a timeout of 15 s. | They wait for the store. |
 | History: a copy "was waited for until 5.3 s" | The rank had spent that time on a note to the conductor, which was counting its floors. | That time is left out. |
 | History: `RefusedError`, "has ended on rank 0 without its bytes" | Rank 0 had heard of the fence and closed before the restore. The checker knew only of kills. | It knows this cause too. |

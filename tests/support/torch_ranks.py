@@ -62,6 +62,11 @@ def is_identical(left: torch.Tensor, right: torch.Tensor) -> bool:
     return (left.dtype, left.shape) == (right.dtype, right.shape) and torch.equal(bits(left), bits(right))
 
 
+# Torch makes an operator's object at its first use, and remembers it by a bare pointer. If two ranks' threads are first
+# together, one object replaces the other, and a later call crashes on the one that was freed. So all are kept here.
+_OPERATORS = {0: torch.ops.aten._foreach_copy_.default}
+
+
 class Remote(torch.Tensor):
     """Stands in for a tensor on an accelerator: it has no memory of its own, and only torch can copy it."""
 
@@ -75,5 +80,6 @@ class Remote(torch.Tensor):
 
     @classmethod
     def __torch_dispatch__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
+        _OPERATORS[id(function)] = function
         args, kwargs = tree_map_only(Remote, lambda tensor: tensor.hidden, (args, kwargs or {}))
         return tree_map_only(torch.Tensor, Remote, function(*args, **kwargs))
