@@ -131,10 +131,10 @@ class Bucket:
         def fetch(start: int, stop: int) -> bool:
             with self._asking("read"), _unless_absent():
                 answer = obstore.get(self._store, self._prefix + name, options={"range": (start, stop)})
-                data = np.frombuffer(answer.bytes(), np.uint8)  # `stream` would hold the GIL while it copies.
+                data: Any = answer.bytes()  # `stream` would hold the GIL while it copies.
                 with copying:
                     if not is_over and len(data) == stop - start:  # Once it is over, the buffer is the caller's again.
-                        np.asarray(buffer[start - first : stop - first])[:] = data
+                        np.asarray(buffer[start - first : stop - first])[:] = np.frombuffer(data, np.uint8)
                         return True
             return False
 
