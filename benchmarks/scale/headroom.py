@@ -62,7 +62,7 @@ def layout_of(rank: int, world_size: int, writers: int, columns: int) -> bytes:
 class Mailbox:
     """Stands where a worker's link would."""
 
-    is_backed_up = False
+    is_backed_up = has_failed = False
 
     def __init__(self) -> None:
         self.messages: asyncio.Queue[Any] = asyncio.Queue()
