@@ -5,21 +5,39 @@
 Every host wants all the weights, and gets them from its peers. Only the bytes that its workers asked for count, over
 the time of the slowest worker. The nodes' links are not capped. `--trace` prints how full the links are over time.
 
-A link's queue holds 5 ms. With eleven hosts of one worker each, the pieces are large beside a block, as they are at
-the real size. With `--workers-per-host 8` they are smaller than a block, and a host takes in much that nobody wants.
+A link's queue holds 5 ms. The model has one layer, so that its pieces are large beside a block, as they are at the real
+size. With `--layers 11` they are not, and a host takes in much that nobody wants.
+
+`--ailment` makes one restore, early in which the last host is paused or its link becomes ten times slower. It prints
+how long the other hosts' links were in use. Compare that with `--ailment none`.
 """
 
+import os
+import signal
+import subprocess
 import threading
 import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from enum import StrEnum
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Any
 
 import numpy as np
 import typer
 
 from benchmarks.support.network import Network, enter_own_namespaces, judge
+from shardline.bench.workload import Model, Workload, WorkloadLayout
 
-_TRACE_SECONDS = 0.5
+_TRACE_SECONDS, _SAMPLE_SECONDS = 0.5, 0.05
+_QUIET_SAMPLES = 160
+"""The ailing host recovers once the others have taken in next to nothing for 8 s."""
+
+
+class Ailment(StrEnum):
+    NONE = "none"
+    PAUSED = "paused"
+    SLOW = "slow"
 
 
 def main(
@@ -27,30 +45,74 @@ def main(
     hosts: int = 11,
     workers_per_host: int = 1,
     mib: int = 4096,
+    layers: int = 1,
     mtu: int = 60_000,
     queue_bytes: int = 250_000,
     weights_only: bool = False,
     runs: int = 3,
+    ailment: Ailment | None = None,
     trace: bool = False,
 ) -> None:
     enter_own_namespaces()
     machines, nodes = [f"host{number}" for number in range(hosts)], [f"node{number}" for number in range(6)]
     network = Network(dict.fromkeys(nodes) | dict.fromkeys(machines, mbit), mtu, f"bfifo limit {queue_bytes}")
-    rate = mbit * 1e6 / 8
+    rate, runs = mbit * 1e6 / 8, 1 if ailment else runs
     if trace:
         threading.Thread(target=_trace, args=(network, machines, rate), daemon=True).start()
     options = f"--size {mib}MiB --workers-per-host {workers_per_host} --writers {8 * workers_per_host} --saves 1"
     options += f" --readers {','.join([str(workers_per_host * hosts) + ':weights' * weights_only] * runs)}"
-    with TemporaryDirectory(prefix="shardline-") as temporary:
+    options += f" --layers {layers}"
+    with TemporaryDirectory(prefix="shardline-") as temporary, ThreadPoolExecutor(1) as thread:
         network.start_store(Path(temporary), nodes)
-        restores = network.bench(Path(temporary), machines, options)["restores"]
+        bench = thread.submit(network.bench, Path(temporary), machines, options)
+        if ailment:
+            judge("The other hosts' links were in use (s)", [_ail(network, machines, mbit, ailment, bench)])
+        restores = bench.result()["restores"]
         network.stop_all()
     shares = [each["delivered_bytes"] / hosts / rate / each["restore_seconds"] for each in restores]
     judge("Restore (s)", [each["restore_seconds"] for each in restores])
     taken = [(each["peer_bytes"] + each["node_bytes_out"]) / each["delivered_bytes"] for each in restores]
     judge("Bytes taken in over bytes delivered", taken)
     judge("Busiest node over the mean", [each["busiest_node_ratio"] for each in restores])
-    raise typer.Exit(not judge("Bytes delivered, as a share of the hosts' links", shares, at_least=0.75))
+    judge("Storage read, times over", [each["node_bytes_out"] / each["unique_bytes"] for each in restores])
+    workload = Workload(Model.DENSE, mib << 20, 8 * workers_per_host, layers)
+    layout = WorkloadLayout(workers_per_host * hosts, weights_only)
+    needs = [sum(piece.nbytes for piece in workload.pieces(layout, rank)) for rank in range(layout.workers)]
+    least_seconds = np.reshape(needs, (hosts, -1)).sum(axis=1).max() / rate
+    judge("As a share of the neediest host's link", [least_seconds / each["restore_seconds"] for each in restores])
+    target = None if ailment else 0.9
+    raise typer.Exit(not judge("Bytes delivered, as a share of the hosts' links", shares, at_least=target))
+
+
+def _ail(network: Network, machines: list[str], mbit: float, ailment: Ailment, bench: Future[Any]) -> float:
+    """Return the seconds from when the first of the others has 1% of its bytes until the last has 99%."""
+
+    def set_ailing(is_ailing: bool) -> None:
+        if ailment is Ailment.SLOW:
+            network.change_cap(victim, mbit / 10 if is_ailing else mbit)
+        elif ailment is Ailment.PAUSED:
+            for pid in subprocess.check_output(["ip", "netns", "pids", victim]).split():
+                os.kill(int(pid), signal.SIGSTOP if is_ailing else signal.SIGCONT)
+
+    def sample() -> bool:
+        time.sleep(_SAMPLE_SECONDS)
+        traffic = network.traffic()
+        times.append(time.monotonic())
+        taken.append([traffic[name][0] for name in others])
+        return not bench.done()
+
+    *others, victim = machines
+    times, taken, second = list[float](), list[list[int]](), mbit * 1e6 / 8
+    while sample() and min(taken[-1]) < second:
+        pass
+    set_ailing(True)
+    while sample() and sum(taken[-1]) - sum(taken[-_QUIET_SAMPLES:][0]) > second / 10:
+        pass
+    set_ailing(False)
+    while sample():
+        pass
+    shares = np.array(taken) / taken[-1]
+    return times[np.argmax(shares.min(axis=1) >= 0.99)] - times[np.argmax(shares.max(axis=1) >= 0.01)]
 
 
 def _trace(network: Network, machines: list[str], rate: float) -> None:

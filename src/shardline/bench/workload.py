@@ -99,6 +99,7 @@ class Workload:
     model: Model
     size: int
     writers: int
+    layers_per_stage: int = LAYERS_PER_STAGE
 
     def grid(self, workers: int) -> Grid:
         if self.model in (Model.FSDP, Model.TORCHTITAN):
@@ -115,7 +116,7 @@ class Workload:
     def layers(self) -> int:
         if self.model is Model.TORCHTITAN:
             return TORCHTITAN_LAYERS
-        return LAYERS_PER_STAGE * self.grid(self.writers).stages
+        return self.layers_per_stage * self.grid(self.writers).stages
 
     @cached_property
     def experts(self) -> int:

@@ -12,7 +12,7 @@ from typer import BadParameter, Option
 from shardline.bench import report
 from shardline.bench.job import BenchJob, BenchSettings, Trainer, own_store, unwind_on_signals
 from shardline.bench.machines import Machines
-from shardline.bench.workload import Model, Workload, WorkloadLayout
+from shardline.bench.workload import LAYERS_PER_STAGE, Model, Workload, WorkloadLayout
 from shardline.cli.options import Json, parse_size
 from shardline.errors import AuthenticationError
 from shardline.objects.address import has_servers
@@ -32,6 +32,7 @@ WARM_HELP = "The fraction of the writers' hosts whose agents live on into the re
 def bench(
     model: Annotated[Model, Option(help=MODEL_HELP)] = Model.DENSE,
     size: Annotated[str, Option(help="Unique bytes in a checkpoint, such as 500MB or 2GiB.")] = "1GiB",
+    layers: Annotated[int, Option(min=1, help="Layers in each pipeline stage.")] = LAYERS_PER_STAGE,
     writers: Annotated[int, Option(min=1, help="Workers that save.")] = 16,
     readers: Annotated[str, Option(help=READERS_HELP)] = "12,24",
     saves: Annotated[int, Option(min=1, help="Saves to take, each of new bytes.")] = 3,
@@ -67,7 +68,7 @@ def bench(
 
     Exits with 1 if anything fails or a byte is wrong, and with 2 for a bad option.
     """
-    workload = Workload(model, parse_size(size), writers)
+    workload = Workload(model, parse_size(size), writers, layers)
     layouts = tuple(_parse_layout(text) for text in readers.split(",") if text)
     settings = BenchSettings(
         workload, layouts, saves, workers_per_host, threads, warm, run, keep_last, seed, timeout, trainer, device

@@ -90,14 +90,16 @@ class Client:
         on_arrival: OnArrival | None = None,
         silence_seconds: float = CONTROL_SECONDS,
         on_heard: Callable[[Message], None] = lambda _: None,
+        on_connection: Callable[[Connection | None], None] = lambda _: None,
     ) -> R:
         """Raise the server's error, or `UnavailableError`. The address of a node or an agent should be `named`.
 
         `payload` is sent when the server asks for it. If the server then expects more, `next_payload` gives the next
-        part, or an empty one to end the stream. The reply's payload must fill `into` exactly.
+        part, or an empty one to end the stream. The reply's payload must fill `into` exactly. `on_connection` is given
+        the call's connection, and None once the call has let go of it.
         """
         role = _ROLES.get(type(request).__module__, "")
-        async with self._connection(address, silence_seconds, role) as connection:
+        async with self._connection(address, silence_seconds, role, on_connection) as connection:
             await connection.send(request)
             while True:
                 reply: R | Failure | Queued | Proceed | Received = await connection.receive(_reply_decoder(reply_type))
@@ -116,17 +118,22 @@ class Client:
         return reply
 
     @contextlib.asynccontextmanager
-    async def _connection(self, address: str, silence_seconds: float, role: str) -> AsyncIterator[Connection]:
+    async def _connection(
+        self, address: str, silence_seconds: float, role: str, on_connection: Callable[[Connection | None], None]
+    ) -> AsyncIterator[Connection]:
         try:
             connection = self._reuse(address, role) or await self._connect(address, silence_seconds, role)
             connection.silence_seconds = silence_seconds
             try:
                 connection.set_keepalive(True)
+                on_connection(connection)
                 yield connection
                 connection.set_keepalive(False)
             except BaseException:
                 connection.close()
                 raise
+            finally:
+                on_connection(None)
         except ShardlineError:  # some of ours are OSErrors too
             raise
         except OSError as error:

@@ -4,17 +4,17 @@ import asyncio
 import contextlib
 import logging
 import math
-import statistics
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Sequence
 
 from shardline.agent.context import AgentContext
+from shardline.agent.restore.intake import LOOK_SECONDS, Intake
 from shardline.agent.restore.peer_server import checksum_of, verify
 from shardline.errors import DataLossError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import ArrivingBlocks
 from shardline.format.tables import pack_table
-from shardline.limits import CONTROL_SECONDS, SILENT_PEER_SECONDS_MIN, TRANSFER_SECONDS
+from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, SILENT_PEER_SECONDS_MIN, TRANSFER_SECONDS
 from shardline.native.library import OnArrival
 from shardline.plan.restore.overlaps import PlannedFetch
 from shardline.protocol.peer_api import GetBlocks, IsWarm, Served, Warm
@@ -23,8 +23,6 @@ from shardline.runtime.tasks import TaskScope, cancel_all, maybe_in_thread
 
 log = logging.getLogger(__name__)
 
-_LOOK_SECONDS = SILENT_PEER_SECONDS_MIN / 4
-_TIMES_TYPICAL = 6
 _TIMES_THE_OTHER = 1.5
 """A holder that takes this much longer than the part's other holder did is left for that one, once that is idle."""
 
@@ -49,7 +47,7 @@ class PeerClient:
         self._probed: set[str] = set()
         """Peers that were silent and have delivered nothing since. They are not probed a second time."""
         self._probes = TaskScope()
-        self._durations: deque[float] = deque([0.0], maxlen=16)
+        self._intake = Intake()
         self._in_flight = Counter[str]()
         self._last_duration: dict[str, float] = {}
 
@@ -113,8 +111,9 @@ class PeerClient:
         while True:
             with contextlib.suppress(ShardlineError):
                 await self._context.client.call(owner, IsWarm(save), Warm, silence_seconds=CONTROL_SECONDS)
+                self._intake.forgive(owner)
                 return self._shunned.discard(owner)
-            await asyncio.sleep(_LOOK_SECONDS)
+            await asyncio.sleep(2 * LOOK_SECONDS)
 
     async def _ask(
         self,
@@ -126,40 +125,40 @@ class PeerClient:
     ) -> bytes:
         """Wait while the peer says that it waits for storage, since going elsewhere would only lengthen the queue.
 
-        For a snapshot that is not stored, wait as long as bytes move, unless one of the `others` would be quicker.
+        The last holder of a snapshot that is not stored is waited for as long as bytes move.
         """
         is_stored = request.segments.placement_at(request.wanted[0][0]).stored_as(request.save) is not None
-        silence = TRANSFER_SECONDS if is_stored else CONTROL_SECONDS
-        started = last_heard = last_looked = clock.now()
-
-        def heard(_: object) -> None:
-            nonlocal last_heard
-            last_heard = clock.now()
-
-        call = asyncio.create_task(
-            self._context.client.call(
-                owner, request, Served, into=into, on_arrival=on_arrival, silence_seconds=silence, on_heard=heard
+        async with self._intake.taking(owner, len(into)) as transfer:
+            if owner in self._shunned:
+                raise UnavailableError("it has failed meanwhile")
+            call = asyncio.create_task(
+                self._context.client.call(
+                    owner,
+                    request,
+                    Served,
+                    into=into,
+                    on_arrival=on_arrival,
+                    silence_seconds=TRANSFER_SECONDS if is_stored else LOST_HOST_SECONDS,
+                    on_heard=transfer.hear,
+                    on_connection=transfer.use,
+                )
             )
-        )
-        try:
-            while not (await asyncio.wait([call], timeout=_LOOK_SECONDS))[0]:
-                # Slow is relative: where all peers take seconds, the network or this host is to blame.
-                now, usual = clock.now(), _TIMES_TYPICAL * statistics.median(self._durations)
-                # If this process was paused, that time does not count against the peer.
-                last_heard, last_looked = min(last_heard + max(now - last_looked - _LOOK_SECONDS, 0), now), now
-                is_silent = is_stored and now - last_heard > max(SILENT_PEER_SECONDS_MIN, usual)
-                # Storage may take longer than any fixed time, so keep waiting while other owners deliver.
-                is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
-                is_outrun = any(now - started > self._seconds_to_beat(each) for each in others)
-                if is_silent or (is_stored and is_stalled) or is_outrun or owner in self._shunned:
-                    raise (_SilentPeerError if is_silent else UnavailableError)(
-                        f"no blocks after {now - started:.1f} s"
-                    )
-        finally:
-            await cancel_all([call])
-        served = call.result()
-        self._durations.append(seconds := clock.now() - started)
-        self._last_duration[owner] = seconds
+            try:
+                while not (await asyncio.wait([call], timeout=LOOK_SECONDS))[0]:
+                    now, started = clock.now(), transfer.began
+                    has_another_source = is_stored or not self._shunned.issuperset(others)
+                    is_silent = self._intake.is_held_up_by(owner) and has_another_source
+                    # Storage may take longer than any fixed time, so keep waiting while other owners deliver.
+                    is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
+                    is_outrun = request.if_in_memory and any(now - started > self._seconds_to_beat(o) for o in others)
+                    if is_silent or (is_stored and is_stalled) or is_outrun or owner in self._shunned:
+                        raise (_SilentPeerError if is_silent else UnavailableError)(
+                            f"no blocks after {now - started:.1f} s"
+                        )
+            finally:
+                await cancel_all([call])
+            served = call.result()
+        self._last_duration[owner] = clock.now() - transfer.began
         self._context.traffic.bytes_in += len(into)
         return served.checksums
 

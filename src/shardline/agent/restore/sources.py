@@ -27,6 +27,7 @@ from shardline.plan.restore.fetches import (
     BlockRun,
     Fetch,
     RunSet,
+    Seat,
     by_section,
     plan_fetches,
     sections_of,
@@ -92,6 +93,7 @@ class BlockFetcher:
         self._patience = min(KEEP_SECONDS, timeout / 8)
         self.nonce, self._began = clock.new_id(), clock.now()
         self._owners = api.Owners(is_ready=False)
+        self._seat = Seat()
         self._partitions: dict[int, Partition] = {}
         self._owners_of: dict[int, list[str]] = {}
         self._wanted_of: Counter[int] = Counter()
@@ -123,7 +125,8 @@ class BlockFetcher:
             self._owners = owners
             on_waiting()
         partitions = self._learn(restore)
-        fetches = plan_fetches(self._demands, partitions, np.random.default_rng(clock.new_id()), restore.world_size)
+        rng = np.random.default_rng(clock.new_id())
+        fetches = plan_fetches(self._demands, partitions, rng, restore.world_size, self._seat)
         self._wanted_of.clear()
         for fetch in fetches:
             self._wanted_of[fetch.partition] += size_of(fetch.runs)
@@ -200,13 +203,13 @@ class BlockFetcher:
         # 2. The partition's owner, which loads it once for all its readers, and after that the fallbacks.
         if hosts := self._owners_of.get(fetch.partition):
             request = self._request_for(fetch)
-            for host in hosts:
+            for tried, host in enumerate(hosts, 1):
                 if host == self._context.peer_address:
                     await self._locate_the_rest(fetch)
                     if await self._read_here(self._request_for(fetch), planned, out):
                         return size
                     break  # this host's server has tried storage, perhaps with placements that are out of date
-                if await self._peers.fetch(host, request, planned, out):
+                if await self._peers.fetch(host, request, planned, out, hosts[tried:]):
                     return size
         # 3. Storage.
         await self._locate_the_rest(fetch)
@@ -271,7 +274,8 @@ class BlockFetcher:
             return no_partitions()
         addresses, own = self._owners.addresses, self._context.peer_address
         partitions = unpack_table(Partitions, self._owners.partitions)
-        partitions = partitions_for(partitions, self._demands, addresses.index(own) if own in addresses else -1)
+        self._seat = Seat(addresses.index(own) if own in addresses else -1, len(addresses))
+        partitions = partitions_for(partitions, self._demands, self._seat.host)
         runs = list(zip(partitions.start.tolist(), partitions.stop.tolist(), strict=True))
         candidates = candidates_of(partitions, len(addresses)).tolist()
         readers, due, until = partitions.readers.tolist(), partitions.due_from.tolist(), partitions.due_until.tolist()

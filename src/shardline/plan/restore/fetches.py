@@ -1,8 +1,9 @@
 """Cuts what a host wants into fetches, each of which is one request. It works on runs, and never lists their blocks."""
 
+import math
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import groupby
+from itertools import count, groupby
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from shardline.plan.restore.owners import (
     SMALL_EXTENT_BYTES,
     STRIPS_FRACTION_MAX,
     DemandedRuns,
+    Floats,
     Partitions,
     Runs,
 )
@@ -46,6 +48,24 @@ class Fetch(NamedTuple):
         return self.runs[0][0] // SECTION_BYTES != (self.runs[-1][1] - 1) // SECTION_BYTES
 
 
+class Seat(NamedTuple):
+    """A host's place among those that share a restore."""
+
+    host: int = 0
+    hosts: int = 1
+
+    def turns_at(self, owners: Ints) -> Floats:
+        """When this host asks each owner, as a fraction of a lap. No other host has the same turn at the same owner.
+
+        Neighbours often want the same blocks, so a stride near the golden section puts their turns far apart.
+        """
+        stride = next(each for each in count(round(0.618 * self.hosts)) if math.gcd(each, self.hosts) == 1)
+        return (owners - self.host) * stride % self.hosts / self.hosts
+
+
+_ALONE = Seat()
+
+
 class _Wanted(NamedTuple):
     start: int
     stop: int
@@ -53,12 +73,12 @@ class _Wanted(NamedTuple):
 
 
 def plan_fetches(
-    demands: DemandedRuns, partitions: Partitions, rng: np.random.Generator, world_size: int = 1
+    demands: DemandedRuns, partitions: Partitions, rng: np.random.Generator, world_size: int = 1, seat: Seat = _ALONE
 ) -> list[Fetch]:
     """Return the fetches in the order in which to make them.
 
     All hosts take each owner's partitions in the order in which they are due, so an owner caches only a few at a time.
-    The order among the owners is random, so that the hosts do not all begin with the same one.
+    They go round the owners in laps, each beginning with itself, so that an owner has one reader at a time.
     """
     most, total = EXTENT_BYTES, (demands.stop - demands.start).sum()
     fewest = _FETCHES_MIN_IN_A_CROWD if world_size >= _CROWD_RANKS else _FETCHES_MIN
@@ -69,15 +89,18 @@ def plan_fetches(
         partitions.due_from.tolist(),
         partitions.due_until.tolist(),
     )
+    turns = seat.turns_at(partitions.owner).tolist()
+    E = __import__("os").environ
+    laps = max(1, round(DUE_MAX / np.median(partitions.due_until - partitions.due_from))) if len(partitions) and E.get("LAPS") else 1 << 20
     timed: list[tuple[float, Fetch]] = []
     for partition, rows in _demands_by_partition(demands, partitions):
         if partition == NO_PARTITION:
             parts = [part for section in by_section(_runs_of(rows)) for part in _by_size(section, most)]
-            timed += [(rng.random() * DUE_MAX, Fetch(part, partition)) for part in parts]
+            timed += [(int(rng.random() * laps) / laps * DUE_MAX, Fetch(part, partition)) for part in parts]
             continue
         fetches = _cut_partition(partition, rows, may_be_wide=readers[partition] > FEW_READERS)
         step = (due_until[partition] - due_from[partition]) / len(fetches)
-        timed += [(due_from[partition] + (n + rng.random()) * step, fetch) for n, fetch in enumerate(fetches)]
+        timed += [(due_from[partition] + (n + (rng.random() if E.get("RANDOM_ORDER") else turns[partition])) * step, fetch) for n, fetch in enumerate(fetches)]
     return [fetch for _, fetch in sorted(timed, key=lambda pair: pair[0])]
 
 
@@ -136,8 +159,8 @@ def _cut_partition(partition: int, rows: list[_Wanted], may_be_wide: bool) -> li
     else:
         sparse = [row for row in rows if row.density <= STRIPS_FRACTION_MAX]
         dense = [row for row in rows if row.density > STRIPS_FRACTION_MAX]
-    runs, count = _runs_of(sparse), 1 + wanted_of(sparse) // _STRIPS_BYTES
-    most = -(-size_of(runs) // (count * BLOCK_BYTES)) * BLOCK_BYTES
+    runs, parts = _runs_of(sparse), 1 + wanted_of(sparse) // _STRIPS_BYTES
+    most = -(-size_of(runs) // (parts * BLOCK_BYTES)) * BLOCK_BYTES
     fetches = [
         Fetch(part, partition, is_sparse=True) for part in (_by_size(runs, most) if may_be_wide else by_section(runs))
     ]
