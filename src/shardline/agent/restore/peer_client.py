@@ -127,7 +127,8 @@ class PeerClient:
 
         The last holder of a snapshot that is not stored is waited for as long as bytes move.
         """
-        is_stored = request.segments.placement_at(request.wanted[0][0]).stored_as(request.save) is not None
+        placement = request.segments.placement_at(request.wanted[0][0])
+        is_stored = placement.stored_as(request.save) is not None
         async with self._intake.taking(owner, len(into)) as transfer:
             if owner in self._shunned:
                 raise UnavailableError("it has failed meanwhile")
@@ -146,11 +147,11 @@ class PeerClient:
             try:
                 while not (await asyncio.wait([call], timeout=LOOK_SECONDS))[0]:
                     now, started = clock.now(), transfer.began
-                    has_another_source = is_stored or not self._shunned.issuperset(others)
+                    has_another_source = is_stored or set(placement.in_memory_at) - self._shunned != {owner}
                     is_silent = self._intake.is_held_up_by(owner) and has_another_source
                     # Storage may take longer than any fixed time, so keep waiting while other owners deliver.
                     is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
-                    is_outrun = request.if_in_memory and any(now - started > self._seconds_to_beat(o) for o in others)
+                    is_outrun = any(now - started > self._seconds_to_beat(each) for each in others)
                     if is_silent or (is_stored and is_stalled) or is_outrun or owner in self._shunned:
                         raise (_SilentPeerError if is_silent else UnavailableError)(
                             f"no blocks after {now - started:.1f} s"

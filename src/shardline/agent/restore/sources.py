@@ -33,9 +33,11 @@ from shardline.plan.restore.fetches import (
     sections_of,
     size_of,
 )
+from shardline.plan.restore.holders import balanced, handed_to, thinly_read
 from shardline.plan.restore.overlaps import Overlaps, PlannedFetch
 from shardline.plan.restore.owners import DUE_MAX, Partitions, candidates_of, no_partitions, partitions_for
 from shardline.protocol import coordinator_api as api
+from shardline.protocol import restore_api
 from shardline.protocol.agent_api import Loan
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments
 from shardline.rpc.host_channel import Arena
@@ -67,7 +69,7 @@ async def asking_others_to_wait(context: AgentContext, restore: api.RestoreId) -
         while True:
             await asyncio.sleep(_hold_seconds(restore) * 2)
             with contextlib.suppress(ShardlineError):
-                await context.leader.call(api.Demand(restore, [], 0, "", None, 0), api.Owners)
+                await context.leader.call(restore_api.Demand(restore, [], 0, "", None, 0), restore_api.Owners)
 
     asking = asyncio.create_task(keep_asking())
     try:
@@ -92,8 +94,8 @@ class BlockFetcher:
         # An owner must give up on a slow reader well before the other readers give up on the owner.
         self._patience = min(KEEP_SECONDS, timeout / 8)
         self.nonce, self._began = clock.new_id(), clock.now()
-        self._owners = api.Owners(is_ready=False)
         self._seat = Seat()
+        self._owners = restore_api.Owners(is_ready=False)
         self._partitions: dict[int, Partition] = {}
         self._owners_of: dict[int, list[str]] = {}
         self._wanted_of: Counter[int] = Counter()
@@ -116,15 +118,17 @@ class BlockFetcher:
     ) -> list[Fetch]:
         hold = _hold_seconds(restore)
         own, *common = map(pack_table, self._parts)
-        demand = api.Demand(restore, ranks, self.nonce, self._context.peer_address, own, hold, common)
+        demand = restore_api.Demand(restore, ranks, self.nonce, self._context.peer_address, own, hold, common)
         while is_shared and not self._owners.is_ready:
-            owners = await self._context.leader.call(demand, api.Owners, held_seconds=hold)
+            owners = await self._context.leader.call(demand, restore_api.Owners, held_seconds=hold)
             if owners.batch:
-                whole = await self._context.leader.call(api.GetOwners(restore, owners.batch), api.Owners)
+                whole = await self._context.leader.call(
+                    restore_api.GetOwners(restore, owners.batch), restore_api.Owners
+                )
                 owners = replace(whole, is_resumed=owners.is_resumed)
             self._owners = owners
             on_waiting()
-        partitions = self._learn(restore)
+        partitions = await self._learn(restore)
         rng = np.random.default_rng(clock.new_id())
         fetches = plan_fetches(self._demands, partitions, rng, restore.world_size, self._seat)
         self._wanted_of.clear()
@@ -156,7 +160,7 @@ class BlockFetcher:
             await cancel_all(tasks)
             await self._peers.close()
             if self._owners.partitions:
-                self._context.send_to_leader(api.Progress(restore, ranks(), DUE_MAX), api.Watermark)
+                self._context.send_to_leader(restore_api.Progress(restore, ranks(), DUE_MAX), restore_api.Watermark)
 
     def finish(self, fetch: Fetch) -> None:
         """Call this when the fetch has been fetched, or is not needed."""
@@ -201,15 +205,16 @@ class BlockFetcher:
             if await self._peers.fetch_from_any(self._holders_of(fetch), request, planned, out):
                 return size
         # 2. The partition's owner, which loads it once for all its readers, and after that the fallbacks.
+        # A snapshot's holders may have taken the owner's place.
         if hosts := self._owners_of.get(fetch.partition):
             request = self._request_for(fetch)
-            for tried, host in enumerate(hosts, 1):
+            for host in hosts:
                 if host == self._context.peer_address:
                     await self._locate_the_rest(fetch)
                     if await self._read_here(self._request_for(fetch), planned, out):
                         return size
                     break  # this host's server has tried storage, perhaps with placements that are out of date
-                if await self._peers.fetch(host, request, planned, out, hosts[tried:]):
+                if await self._peers.fetch(host, request, planned, out):
                     return size
         # 3. Storage.
         await self._locate_the_rest(fetch)
@@ -260,15 +265,20 @@ class BlockFetcher:
         def position() -> int:
             return max(self._partitions[self._unfinished[0]].due_until - 1, 0) if self._unfinished else DUE_MAX
 
-        progress, hold = api.Progress(restore, [], position() if self._unfinished else 0), _hold_seconds(restore)
+        progress, hold = (
+            restore_api.Progress(restore, [], position() if self._unfinished else 0),
+            _hold_seconds(restore),
+        )
         while True:
             await asyncio.sleep(hold / 8)
             await self._has_advanced.until(lambda: position() != progress.position, 2 * hold)
             progress.ranks, progress.position = ranks(), position()
             with contextlib.suppress(ShardlineError):
-                self._context.peer_server.release(restore, await self._context.leader.call(progress, api.Watermark))
+                self._context.peer_server.release(
+                    restore, await self._context.leader.call(progress, restore_api.Watermark)
+                )
 
-    def _learn(self, restore: api.RestoreId) -> Partitions:
+    async def _learn(self, restore: api.RestoreId) -> Partitions:
         """Return the partitions that this host reads from or owns."""
         if not self._owners.partitions:
             return no_partitions()
@@ -278,13 +288,26 @@ class BlockFetcher:
         partitions = partitions_for(partitions, self._demands, self._seat.host)
         runs = list(zip(partitions.start.tolist(), partitions.stop.tolist(), strict=True))
         candidates = candidates_of(partitions, len(addresses)).tolist()
+        if holders := await self._holders_to_ask(partitions):
+            partitions = handed_to(holders, partitions, addresses)
         readers, due, until = partitions.readers.tolist(), partitions.due_from.tolist(), partitions.due_until.tolist()
         for first, stop in pairwise([*np.flatnonzero(run_starts(partitions.number)).tolist(), len(partitions)]):
             self._partitions[first] = Partition(
                 tuple(runs[first:stop]), readers[first], due[first], 0, until[first], restore
             )
-            self._owners_of[first] = [addresses[host] for host in candidates[first]]
+            hosts = holders.get(int(partitions.number[first]), []) + [addresses[host] for host in candidates[first]]
+            self._owners_of[first] = list(dict.fromkeys(hosts))
         return partitions
+
+    async def _holders_to_ask(self, partitions: Partitions) -> dict[int, list[str]]:
+        """By a partition's number, the hosts that go before its owner."""
+        if not self._save.is_held or not (middles := thinly_read(partitions, self._demands)):
+            return {}
+        sections = sections_of((address, address + 1) for address in middles.values())
+        located = await self._context.leader.call(restore_api.Locate(self._save, sections), restore_api.Placements)
+        segments = Segments(located.placements, located.first_sections)
+        holders = {number: segments.placement_at(address).in_memory_at for number, address in middles.items()}
+        return balanced({number: hosts for number, hosts in holders.items() if hosts}, partitions)
 
     def _own_partitions(self) -> list[Partition]:
         return [
@@ -347,7 +370,7 @@ class BlockFetcher:
     async def _locate(self, everything: bool = False) -> None:
         sections = self._all_sections if everything else self._sections
         try:
-            located = await self._context.leader.call(api.Locate(self._save, sections), api.Placements)
+            located = await self._context.leader.call(restore_api.Locate(self._save, sections), restore_api.Placements)
         except UnavailableError as error:
             self._locate_error = error
             raise
@@ -356,7 +379,7 @@ class BlockFetcher:
         self._locate_error = None
         self._context.peer_server.note_located(self._save, located)
         self._sections, self._unlocated = sections, {} if everything else self._unlocated
-        known = {first: api.Placement(each, [], is_complete=False) for first, each in self._unlocated.items()}
+        known = {first: restore_api.Placement(each, [], is_complete=False) for first, each in self._unlocated.items()}
         known.update(zip(located.first_sections, located.placements, strict=True))
         self._segments = Segments([known[first] for first in sorted(known)], sorted(known))
         self._has_warm_caches = any(placement.in_memory_at for placement in located.placements)
