@@ -17,7 +17,7 @@ from shardline.runtime import clock
 from shardline.tiers.interface import EXTENTS_AT_ONCE
 
 LOOK_SECONDS = SILENT_PEER_SECONDS_MIN / 8
-_TURNS_MIN = int(__import__("os").environ.get("TURNS", 2))
+_TURNS_MIN = 2
 """One request fills the link while the other ends and the next begins."""
 _IDLE_FRACTION = 1 / 4
 """A link that brings less than this much of its usual rate counts as idle."""
@@ -34,6 +34,8 @@ class Transfer:
     queued_at: float | None = None
     """When the peer last said that it waits for storage or for room."""
     counted: int = 0
+    counted_at: float = 0.0
+    """When new bytes were last counted."""
     is_done: bool = False
     _moved_before: int | None = None
 
@@ -51,7 +53,13 @@ class Transfer:
             self.counted = self.size
         elif self.connection and self._moved_before is not None:
             self.counted = min(self.connection.bytes_moved() - self._moved_before, self.size)
+        if self.counted > before:
+            self.counted_at = clock.now()
         return self.counted - before
+
+    @property
+    def is_moving(self) -> bool:
+        return self.counted > 0 and clock.now() - self.counted_at < SILENT_PEER_SECONDS_MIN
 
     @property
     def is_queued(self) -> bool:

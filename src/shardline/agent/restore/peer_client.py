@@ -125,7 +125,8 @@ class PeerClient:
     ) -> bytes:
         """Wait while the peer says that it waits for storage, since going elsewhere would only lengthen the queue.
 
-        The last holder of a snapshot that is not stored is waited for as long as bytes move.
+        For a snapshot that is not stored, wait as long as bytes move, unless one of the `others` would be quicker.
+        Its last holder is given up only when the connection fails.
         """
         placement = request.segments.placement_at(request.wanted[0][0])
         is_stored = placement.stored_as(request.save) is not None
@@ -147,8 +148,8 @@ class PeerClient:
             try:
                 while not (await asyncio.wait([call], timeout=LOOK_SECONDS))[0]:
                     now, started = clock.now(), transfer.began
-                    has_another_source = is_stored or set(placement.in_memory_at) - self._shunned != {owner}
-                    is_silent = self._intake.is_held_up_by(owner) and has_another_source
+                    is_needed = transfer.is_moving or set(placement.in_memory_at) - self._shunned == {owner}
+                    is_silent = self._intake.is_held_up_by(owner) and (is_stored or not is_needed)
                     # Storage may take longer than any fixed time, so keep waiting while other owners deliver.
                     is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
                     is_outrun = any(now - started > self._seconds_to_beat(each) for each in others)

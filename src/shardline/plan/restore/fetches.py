@@ -90,17 +90,15 @@ def plan_fetches(
         partitions.due_until.tolist(),
     )
     turns = seat.turns_at(partitions.owner).tolist()
-    E = __import__("os").environ
-    laps = max(1, round(DUE_MAX / np.median(partitions.due_until - partitions.due_from))) if len(partitions) and E.get("LAPS") else 1 << 20
     timed: list[tuple[float, Fetch]] = []
     for partition, rows in _demands_by_partition(demands, partitions):
         if partition == NO_PARTITION:
             parts = [part for section in by_section(_runs_of(rows)) for part in _by_size(section, most)]
-            timed += [(int(rng.random() * laps) / laps * DUE_MAX, Fetch(part, partition)) for part in parts]
+            timed += [(rng.random() * DUE_MAX, Fetch(part, partition)) for part in parts]
             continue
         fetches = _cut_partition(partition, rows, may_be_wide=readers[partition] > FEW_READERS)
         step = (due_until[partition] - due_from[partition]) / len(fetches)
-        timed += [(due_from[partition] + (n + (rng.random() if E.get("RANDOM_ORDER") else turns[partition])) * step, fetch) for n, fetch in enumerate(fetches)]
+        timed += [(due_from[partition] + (n + turns[partition]) * step, fetch) for n, fetch in enumerate(fetches)]
     return [fetch for _, fetch in sorted(timed, key=lambda pair: pair[0])]
 
 
