@@ -260,6 +260,8 @@ class Agent:
         if isinstance(request, GetBlocks):
             with context.link.serving_a_restore(size_of(request.wanted)):
                 await context.peer_server.serve(request, connection)
+                if request.strips and request.save.is_held:  # They fit in the kernel's buffer, so `serve` ends at once.
+                    await connection.until_delivered(lambda: True)
             return None
         if (launch := self._launches.get(request.launch)) is None:
             raise NotFoundError("The partner has no workers of this launch.")
