@@ -160,7 +160,7 @@ def share_out(hosts: Sequence[HostDemand], common: Sequence[DemandedRuns] = ()) 
         middles = (starts_of(size) + size // (2 * BLOCK_BYTES) * BLOCK_BYTES)[is_heavy]
         runs, number, reached, size, load = _weigh_partitions(shared, np.union1d(cuts, middles), parts)
     owner, readers = _assign(load, size, len(hosts)), _count_readers(reached, hosts, len(common), len(size))
-    columns = (column[number] for column in (owner, readers, *_schedule(owner, size)))
+    columns = (column[number] for column in (owner, readers, *schedule(owner, size)))
     return Partitions(runs.start, runs.stop, number, *columns)
 
 
@@ -337,7 +337,7 @@ def _assign(load: Ints, size: Ints, hosts: int) -> Ints:
     return owners
 
 
-def _schedule(owner: Ints, size: Ints) -> tuple[Ints, Ints]:
+def schedule(owner: Ints, size: Ints) -> tuple[Ints, Ints]:
     """Spread each owner's partitions over the restore, one after the other and by their sizes."""
     order, share = np.argsort(owner, kind="stable"), np.bincount(owner, size).astype(np.int64)
     before = np.empty_like(size)
