@@ -89,7 +89,8 @@ def _ail(network: Network, machines: list[str], mbit: float, ailment: Ailment, b
 
     def set_ailing(is_ailing: bool) -> None:
         if ailment is Ailment.SLOW:
-            network.change_cap(victim, mbit / 10 if is_ailing else mbit)
+            network.tc(victim, "qdisc del DEVICE root")  # Changing the cap would shrink a `bfifo` to one byte.
+            network.cap(victim, mbit / 10 if is_ailing else mbit)
         elif ailment is Ailment.PAUSED:
             for pid in subprocess.check_output(["ip", "netns", "pids", victim]).split():
                 os.kill(int(pid), signal.SIGSTOP if is_ailing else signal.SIGCONT)
