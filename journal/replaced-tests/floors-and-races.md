@@ -20,7 +20,7 @@ This is the chance in percent that a store passes, by a model with Poisson arriv
 So the new rule is as strict or stricter where a floor is three events. **Where it is one event, a store at half to three quarters of the floor passes more often than before.** A store that never does the thing always fails.
 The tests' timeout in pytest rose from 10 minutes to an hour, since it would have cut such a run short. The checker's own limits are unchanged.
 
-A first form asked for 1.25 times every floor, the totals too. A starved store at 1.1 times then went on past 279 faults. Its totals had also been judged without the 30 to 50 commits that launches finish after the last fault.
+A first form asked for 1.25 times every floor, the totals too. A starved store at 1.1 times then went on past 279 faults. Its totals had also been judged without the commits that launches finish after the last fault.
 
 ## Other changes to the history checker
 
