@@ -1,6 +1,7 @@
 """A server goes on accepting connections after a shortage."""
 
 import asyncio
+import select
 import socket
 import subprocess
 import sys
@@ -78,3 +79,21 @@ def test_a_server_outlasts_a_moment_in_which_asyncio_itself_has_no_memory() -> N
     if ended.returncode and b"MemoryError" not in ended.stderr:
         pytest.fail(ended.stderr.decode())
     assert ended.returncode == 0
+
+
+@pytest.mark.skipif(sys.version_info[:2] != (3, 11), reason="The fault is in asyncio, which a later Python may mend.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`sock_accept` sets the result of a cancelled future.")
+def test_a_server_that_stops_just_as_a_client_connects_logs_no_error(caplog):
+    async def stop_at_a_connection():
+        with server.listen("127.0.0.1:0") as listener:
+            accepting = asyncio.create_task(server.accept_forever(listener, mock.AsyncMock()))
+            await asyncio.sleep(0)
+            with socket.create_connection(listener.getsockname()):
+                (waiting := select.poll()).register(listener, select.POLLIN)
+                waiting.poll()
+                await asyncio.sleep(0)  # The loop sees the connection, and runs this task before it accepts that.
+                accepting.cancel()
+                await asyncio.wait([accepting])
+
+    asyncio.run(stop_at_a_connection())
+    assert "InvalidStateError" not in caplog.text
