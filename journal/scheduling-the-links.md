@@ -34,3 +34,15 @@ That gains nothing without storage to turn to. Strips also fit in the kernel's b
 
 Each host goes round the owners in an order in which no other host has the same turn at the same owner (`Seat` in `plan/restore/fetches.py`). Two requests share the link, and more where requests are short.
 A request that brings next to nothing gives its turn away. Nobody passes on another's bytes, as in a true ring, so a dead host holds up only its own partitions.
+
+Commit 975e27c9 has the variants as switches. These are single runs on four overloaded cores, with 11 hosts, 350 MiB, links of 60 Mbit/s and queues of 125 kB. They chose the design, and are too noisy for more.
+
+| Order | Requests at once | Share of the links |
+|---|--:|--:|
+| Random | 8 | 59% |
+| Laps | 4 | 63% |
+| Laps (kept) | 2 | 68% |
+
+At 200 Mbit/s the cores were the limit. Side by side, random order gave 41%, laps with two requests 48%, and 43% with all reads from storage at the start of a lap. In another pair, laps gave 41% with three requests and 58% with eight.
+
+Two trials failed because of the test bed. A queue of 62,500 bytes drops the kernel's packets of 64 KiB, so the save never ended. And changing a cap shrinks a `bfifo` to one byte, which cut the slow host off.
