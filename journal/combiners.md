@@ -39,3 +39,9 @@ One seed in five of the simulator has groups of two or three ranks, and `simulat
 ## What is left
 
 The leader's calls and connections grow with the groups, but its bookkeeping still grows with the hosts: two statuses and two watches of each for a snapshot. The profile of that is flat. To go further, a combiner would have to merge its hosts' parts into one, and the rules about holders, silence and slow mirrors would have to move into it.
+
+[At the full size](../docs/performance.md#the-leader-at-the-real-size) a snapshot costs 0.25 ms a host, four times the aim. The old code was not run at that size. The other misses:
+
+- **A first start** keeps the leader busy for 12 s, since 4,096 hosts connect at once, and another job's new connection waits behind them. Spreading those calls would cure the wait, but would delay the spare hosts of every restart.
+- **A new leader** needs about 6 s to be elected, and then collects all layouts and plans 660,000 names again, as for a first commit. The standby has no copy of the plan.
+- **The restore** had not ended when each run was stopped, and the cause is not known. It ends at 1,536 ranks and 41,250 names. Over a hundred hosts plan in each process of the benchmark, so combiners there may miss their keepalives.
