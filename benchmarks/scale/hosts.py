@@ -219,7 +219,7 @@ class Host:
 
 def _share_a_process() -> None:
     """Hosts that share a process look their pieces up in turn, and do not cut them up for their workers."""
-    real, turn = vars(host_restore)["look_up"], asyncio.Semaphore(2)
+    real, turn = vars(host_restore)["look_up"], asyncio.Semaphore(16)  # each of them lingers at a combiner
 
     async def look_up(*arguments: object) -> object:
         async with turn:
