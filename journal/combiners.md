@@ -44,4 +44,4 @@ The leader's calls and connections grow with the groups, but its bookkeeping sti
 
 - **A first start** keeps the leader busy for 12 s, since 4,096 hosts connect at once, and another job's new connection waits behind them. Spreading those calls would cure the wait, but would delay the spare hosts of every restart.
 - **A new leader** needs about 6 s to be elected, and then collects all layouts and plans 660,000 names again, as for a first commit. The standby has no copy of the plan.
-- **The restore** had not ended when each run was stopped, and the cause is not known. It ends at 1,536 ranks and 41,250 names. Over a hundred hosts plan in each process of the benchmark, so combiners there may miss their keepalives.
+- **The restore** had not ended when each of those runs was stopped. The benchmark let only two hosts of a process read the manifest at once, so each of their calls waited the whole 0.2 s for its group. With sixteen, a restore on 1,536 ranks fell from 50 s to 13.
