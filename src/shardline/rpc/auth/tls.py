@@ -13,9 +13,9 @@ from shardline.errors import InvalidInputError
 from shardline.native.openssl import Context
 
 # TLS keeps checkpoints from those who can watch the network. It is off because it needs certificates, and costs speed:
-# an agent took 3.11 GB/s from its peers with it, and 4.32 without. Turn it on unless you trust the network and every
+# an agent took 3.4 GB/s from a peer with it, and 5.0 without. Turn it on unless you trust the network and every
 # user of its machines. The second variable gives etcd another authority, which is needed only where jobs can reach an
-# etcd that you started yourself. See journal/security.md and journal/tls-on-threads.md.
+# etcd that you started yourself. See journal/security.md and journal/the-pump.md.
 TLS_VARIABLE, ETCD_TLS_VARIABLE = "SHARDLINE_TLS", "SHARDLINE_ETCD_TLS"
 CHEAP_GROUP = "prime256v1"
 """A server must name its groups, or a stranger could choose a costly one. Python's `ssl` takes only one, and all
