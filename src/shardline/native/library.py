@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
+from shardline.trial import t
 
 Memory = memoryview | bytearray | bytes
 
@@ -44,7 +45,7 @@ def isal() -> ctypes.CDLL:
     library = ctypes.CDLL(str(path))
     kernels.checksum_bytes.argtypes = [ctypes.c_uint64, ctypes.c_void_p, ctypes.c_uint64]
     kernels.checksum_bytes.restype = ctypes.c_uint64
-    checksum = library.crc64_ecma_refl_by16_10 if kernels.has_wide_multiply() else library.crc64_ecma_refl
+    checksum = library.crc64_ecma_refl_by16_10 if t("crc", 1) and kernels.has_wide_multiply() else library.crc64_ecma_refl
     kernels.bind_isal(checksum, library.ec_encode_data)
     return library
 

@@ -5,6 +5,7 @@ Python's `ssl` module moves one record of 16 KiB in each call, which holds a pro
 
 import ctypes
 import os
+import select
 import ssl
 import threading
 import weakref
@@ -14,6 +15,7 @@ from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
+from shardline.trial import t
 from shardline.native.library import kernels, pointer_to
 
 _SET_MODE, _SET_CHAIN_BYTES_MAX, _CLEAR_MODE, _SET_LOWEST_VERSION = 33, 51, 78, 123
@@ -99,6 +101,8 @@ class Context:
         library.SSL_CTX_set_options(handle, _IGNORE_UNEXPECTED_EOF)
         # A ticket that came unasked would make an idle connection look closed.
         library.SSL_CTX_set_num_tickets(handle, 0)
+        if t("aes128"):
+            library.SSL_CTX_set_ciphersuites(c_void_p(handle), b"TLS_AES_128_GCM_SHA256")
         library.SSL_CTX_set_default_passwd_cb_userdata(handle, _NO_PASSWORD)  # OpenSSL would otherwise prompt for one.
         _require(library.SSL_CTX_load_verify_file(handle, bytes(authority)))
         _require(library.SSL_CTX_use_certificate_chain_file(handle, bytes(certificate)))
@@ -142,6 +146,17 @@ class Session:
                 raise ConnectionResetError("a ClientHello does not end with its record")
             raise self._error_for(code)
         self.has_pending = bool(library.SSL_has_pending(self._handle))
+        handle = c_void_p(self._handle)
+        if t("ahead"):
+            library.SSL_set_read_ahead(handle, 1)
+            library.SSL_set_default_read_buffer_len(handle, c_size_t(t("ahead") << 10))
+        if t("batch"):
+            library.BIO_new.restype = library.BIO_f_buffer.restype = library.SSL_get_wbio.restype = c_void_p
+            self._buffer = c_void_p(library.BIO_new(c_void_p(library.BIO_f_buffer())))
+            library.BIO_int_ctrl(self._buffer, 117, c_long(t("batch") << 10), 1)
+            library.BIO_up_ref(sock := c_void_p(library.SSL_get_wbio(handle)))
+            library.BIO_push(self._buffer, sock)
+            library.SSL_set0_wbio(handle, self._buffer)
         certificate = _require(library.SSL_get0_peer_certificate(self._handle))
         encoded = ctypes.create_string_buffer(library.i2d_X509(certificate, None))
         library.i2d_X509(certificate, byref(c_void_p(ctypes.addressof(encoded))))
@@ -164,6 +179,10 @@ class Session:
         library.ERR_clear_error()
         with self._lock:
             mover(self._socket, self._for_reading if is_reading else self._for_writing, byref(code))
+            while not is_reading and t("batch") and library.BIO_ctrl(self._buffer, 11, c_long(0), None) != 1:
+                if not library.BIO_test_flags(self._buffer, 8):
+                    break
+                select.select([], [self._socket], [], 1)
             if is_reading:
                 self.has_pending = not code.value and bool(library.SSL_has_pending(self._handle))
         if code.value:

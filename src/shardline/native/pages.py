@@ -6,6 +6,7 @@ from ctypes import c_int, c_int64, c_ulong, c_void_p
 
 import numpy as np
 
+from shardline.trial import t
 from shardline.native.copy import Ints
 from shardline.native.library import kernels, pointer_to
 
@@ -47,5 +48,5 @@ def map_aligned(descriptor: int) -> memoryview:
 def fill_with_huge_pages(shared: memoryview) -> None:
     """Take the huge pages that lie wholly in this memory, if the kernel (6.1 or later) has some. No byte changes."""
     pages = shared[-pointer_to(shared) % HUGE_PAGE_BYTES :]
-    if size := len(pages) - len(pages) % HUGE_PAGE_BYTES:
+    if t("huge", 1) and (size := len(pages) - len(pages) % HUGE_PAGE_BYTES):
         kernels.fill_with_huge_pages(c_void_p(pointer_to(pages)), c_int64(size), c_int64(HUGE_PAGE_BYTES))

@@ -7,6 +7,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 #include <time.h>
+#include <stdlib.h>
 
 #include "gmac.h"
 
@@ -128,7 +129,7 @@ void pump_in(int socket, const Tls *tls, int *error, Flow *flow, int patience_ms
 }
 
 void pump_out(int socket, const Tls *tls, int *error, Flow *flow, int patience_ms) {
-    if (tls) cork(socket, 1); /* Each record of 16 KiB would otherwise travel alone, and wake the receiver. */
+    if (tls && !getenv("NO_CORK")) cork(socket, 1); /* Each record of 16 KiB would otherwise travel alone, and wake the receiver. */
     take_turn(send_a_slice, POLLOUT, socket, tls, error, flow, patience_ms);
     if (tls) cork(socket, 0);
 }

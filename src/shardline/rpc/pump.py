@@ -13,6 +13,7 @@ from ctypes import byref, c_int64, c_void_p
 
 import numpy as np
 
+from shardline.trial import t
 from shardline.native.library import OnArrival, kernels, pointer_to
 from shardline.rpc.auth.tags import RunningTag
 from shardline.rpc.streams import Stream
@@ -66,7 +67,7 @@ class Inflow(Pump):
             raise ValueError("The buffer does not fit the payload.")
         super().__init__(stream, [into], tag)
         self._window, self._on_arrival = ReceiveWindow(stream.socket), on_arrival
-        if on_arrival:
+        if on_arrival and t("cached", 1):
             self._flow.check = ctypes.cast(on_arrival.function, c_void_p)
             self._flow.context = ctypes.addressof(on_arrival.context)
 

@@ -11,6 +11,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from shardline.trial import t
 from shardline.format.records import SaveId
 from shardline.format.segments import Blocks, Scattered, Segment
 from shardline.format.store import RecordCopy
@@ -19,7 +20,7 @@ from shardline.plan.boxes import Ints
 from shardline.protocol.coordinator_api import NodeSet, Placement
 from shardline.tiers.stats import NodeStats
 
-EXTENTS_AT_ONCE = 8
+EXTENTS_AT_ONCE = t("streams", 8)
 """How many reads a `Reader` has buffers for."""
 
 Source = Callable[[int, int], Awaitable[Scattered]]

@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from shardline.trial import t
 from shardline.agent.context import AgentContext
 from shardline.agent.restore.sources import BlockFetcher, asking_others_to_wait, look_up
 from shardline.agent.restore.window import Window
@@ -34,11 +35,11 @@ from shardline.tiers.interface import EXTENTS_AT_ONCE
 T = TypeVar("T")
 
 _BATCH_BYTES_MAX = 2 * MIB
-_SLOTS = EXTENTS_AT_ONCE * 3 // 2
+_SLOTS = t("slots", 12)
 """The fetches go on while the workers copy from a few more slots."""
 _BATCHES_AT_ONCE = 4 * EXTENTS_AT_ONCE
 """A loan needs no slot, so each worker can have its next ones waiting."""
-_BORROWERS_MAX = 2
+_BORROWERS_MAX = t("borrowers", 2)
 """Each worker checks a lent block for itself. For more of them it costs less to check it once, in the window."""
 _STRAGGLER_SECONDS = 10.0
 _RETRY_SECONDS = 0.5

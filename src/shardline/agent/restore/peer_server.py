@@ -9,6 +9,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from shardline.trial import t
 from shardline.agent.restore.cache import KEEP_SECONDS, CachedPartition, PartitionCache
 from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import DataLossError, NotFoundError, ShardlineError, UnavailableError
@@ -87,7 +88,7 @@ class PeerServer:
                     buffer = await stack.enter_async_context(self._warm_buffers.borrow())
                 connection.silence_seconds = CONTROL_SECONDS  # others wait for their turn
                 placement, blocks = request.segments.find(request.wanted)
-                if request.strips is None and (found := self._warm_cache.locate(run, placement.segment, blocks)):
+                if t("inplace", 1) and request.strips is None and (found := self._warm_cache.locate(run, placement.segment, blocks)):
                     await connection.send(Served(found.checksums), *(payload := found.views()))
                     self._traffic.bytes_out += (size := sum(map(len, payload)))
                     self.count_warm(run, size)

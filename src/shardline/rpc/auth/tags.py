@@ -12,6 +12,7 @@ from itertools import count
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from shardline.trial import t
 from shardline.native.library import kernels
 from shardline.runtime.tasks import maybe_in_thread
 
@@ -25,7 +26,7 @@ class RunningTag:
 
     def __init__(self, key: bytes, nonce: bytes) -> None:
         self._cipher, self._nonce = algorithms.AES(key), nonce
-        self.gmac = self._begin() if kernels.has_wide_multiply() else None
+        self.gmac = self._begin() if t("gmac", 1) and kernels.has_wide_multiply() else None
 
     async def finish(self, *payload: memoryview) -> bytes:
         if not self.gmac:
