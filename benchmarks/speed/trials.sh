@@ -10,8 +10,8 @@ r bbr=1 --way raw --way peer
 for each in gmac=0 cached=0 inplace=0 slots=8 streams=16,slots=20; do r $each $C; done
 for each in crc=0 huge=0; do r $each $C $O; done
 r borrowers=0 $O
-r tls=1 --tls --way peer
+for each in tls=1 batch=256 batch=256,ahead=256; do r $each --tls --way peer; done
 export NO_CORK=nocork
-for each in tls=1 batch=256 batch=256,ahead=64 batch=256,ahead=256; do r $each --tls --way peer; done
+for each in tls=1 batch=256 batch=256,ahead=256; do r $each --tls --way peer; done
 r batch=256,ahead=256 --tls $C
 for each in huge=1 huge=0; do echo -n "mirror $each"; TRIAL=$each .venv/bin/python -m benchmarks.speed.mirror --bare --size 6GB --mirrors 4 | awk '/^\| [0-9]/ {printf " %s/%s", $4, $6} END {print ""}'; done
