@@ -46,3 +46,29 @@ Commit 975e27c9 has the variants as switches. These are single runs on four over
 At 200 Mbit/s the cores were the limit. Side by side, random order gave 41%, laps with two requests 48%, and 43% with all reads from storage at the start of a lap. In another pair, laps gave 41% with three requests and 58% with eight.
 
 Two trials failed because of the test bed. A queue of 62,500 bytes drops the kernel's packets of 64 KiB, so the save never ended. And changing a cap shrinks a `bfifo` to one byte, which cut the slow host off.
+
+## On a quiet machine
+
+7dc69517 and efc159da ran alternately three times on 32 cores, both with a model of one layer (`python -m benchmarks.speed.dense_restore --runs 1`). The old commit ran two benchmarks side by side, and the new one seven.
+That was too many for our limit of 95 s, which cut the runs that have a dash. One of those, on 29 hosts, had not begun to fetch, and we do not know why.
+
+| | Before | After |
+|---|---|---|
+| 11 hosts, 400 Mbit/s: share of the links | 90.3, 89.9, 89.1% | -, 90.5, 90.0% |
+| ... storage read | 1.046, 1.049, 1.058 | -, 1.031, 1.020 |
+| 29 hosts, 100 Mbit/s, 1 GiB: share of the links | 73.7, 75.3, 76.2% | 74.6, -, 76.4% |
+| ... storage read | 1.087, 1.073, 1.058 | 1.036, -, 1.034 |
+| 11 hosts, `--ailment none`: share of the links | | -, 88.9, 88.4% |
+| One host paused: the others' time over that | | -, 1.16, 1.16 |
+| One link ten times slower | | -, 1.24, 1.24 |
+| `columns-workers` (s) | | 33.5, 28.2, 12.2 |
+| `columns-rack` (s) | | 29.3, 40.5, 22.6 |
+
+The runs with an ailing host were cut before that host had finished, so their ratios are read from the traces, to half a second, and their bytes were not all checked. Single whole runs on the busy cores gave 1.27 and 1.30.
+In these layouts the neediest host wants as much as the mean, within 0.2%.
+
+**The laps gained no time here.** The old order reaches 90% too once pieces are larger than a block, so the gain on the busy cores did not carry over. What the change gains is fewer reads from storage.
+With 11 hosts the links are 97% full, and the rest is start and tail. With 29 they are 88% full, far from the ring's 99%. Our guess is that the hosts drift out of step, since nothing holds them to their turns.
+An owner that serves its readers one at a time would be the next thing to try.
+
+Columns still miss their 12 s, and vary with the moment of the failure. We suspect the upload that is under way, which gives way only between sections, but did not profile it.
