@@ -127,6 +127,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [The cost of a byte](cost-of-a-byte.md)
 - [What limited saves and restores, in the order found](requests-and-links.md)
 - [How fast a snapshot is held](mirror-speed.md)
+- [The pump, loans and huge pages](the-pump.md)
 - [Slow and lossy links: why work was repeated](slow-links.md)
 - [Short queues: one cause for nodes marked down and for slow dense restores](short-queues.md)
 - [Snapshots on separate machines](snapshots-on-machines.md)

@@ -1,0 +1,59 @@
+# The pump, loans and huge pages
+
+**Problem.** A restore from a peer reached a quarter of raw TCP's rate. Each payload was gathered, tagged, sent, received, tagged again and checksummed in separate passes, each with its own hand-over to a thread.
+A restore from the host's own memory copied every byte twice, and new shared memory came in small pages.
+
+## What was built
+
+- **A pump** moves a payload in one native call, through a socket or TLS, and tags and checksums each slice of 256 KiB in the cache. It keeps its thread only while 4 MiB move every 20 ms or it need not wait. The event loop does all other waiting.
+- **Loans.** A worker reads blocks from its own host's arena with `pread`, checks its private copy, and only then uses it. If it declines, as a worker with a device does, the window brings the same blocks.
+- **Huge pages** for arenas, mirrors and the window, by `MADV_COLLAPSE`.
+
+## What each gains by itself
+
+99923ca5 has the switches, and `benchmarks/speed/trials.sh` runs them. This is one run on a quiet machine of 32 cores, with 8 GiB and CUBIC. A cell has the median of three rounds in GB/s, and the CPU seconds a GB.
+Two more runs with everything on gave 5.1 and 5.5 from a peer, and 17.1 and 20.0 from the host's own memory, so smaller differences mean nothing.
+
+| | From a peer | From its own memory |
+|---|--:|--:|
+| Everything | 5.4 (1.41) | 19.8 (0.34) |
+| ... but blocks are gathered before they are sent | 4.1 (1.61) | |
+| ... but checksums are taken afterwards, here on the event loop | 4.4 (1.36) | |
+| ... but the library makes the tag in a pass of its own | 5.3 (1.41) | |
+| ... but with 8 slots in the window, and not 12 | 5.2 (1.36) | |
+| ... but with the CRC that ISA-L chooses | 5.5 (1.36) | 20.0 (0.35) |
+| ... but with small pages | 5.3 (1.49) | 18.0 (0.36) |
+| ... but with no loans | | 11.5 (0.47) |
+| ... and 16 streams, which was not kept, since more streams collide on a real link | 6.8 (1.64) | |
+| 2346c71 | 3.8 (1.55) | 7.0 (0.51) |
+| Raw TCP | 16.0 (0.67) | |
+
+A first mirror of 6 GB took 1.47 s with huge pages and 2.37 s without. Later ones took 1.2 to 1.3 s either way. Where the hypervisor takes free pages back, a first mirror still took 3.8 times a later one.
+
+## What was tried
+
+The figures in this section are single runs on six cores of a busy machine, with 4 GiB and CUBIC.
+
+**Slices in Python.** The first pump (9d276e5a) left the tag to `cryptography`, and so took the GIL three times a slice. We guessed that this was cheap. Slices of 0.5, 2, 8 and 32 MiB gave 2.1, 3.6, 4.7 and 5.5 GB/s, and at 2 MiB the cores idled a third of the time. One native call gave 6.7.
+
+**The tag.** C cannot call the OpenSSL inside `cryptography`, and the system's 3.0 takes 0.24 s a GB against 0.07. So `native/gmac.c` computes GMAC's hash where the processor has 512-bit carry-less multiplies, and a test holds it to the library's tags.
+AES stays in the library, which also makes all tags on other processors. The gain showed on six cores, and not on 32.
+
+**The checksum.** A fold of our own (9b9973bd) took 0.02 s a GB in the cache against 0.04. ISA-L has an equally fast one that it does not choose on this processor, so we call that. It does not show in a whole restore.
+
+**The cost of a fetch.** With fetches of one block, an agent made 550 a second from a peer and now makes 990. From its own memory it made 1,130, and now makes 5,700. The remaining profile is flat. Keeping the GIL over brief native calls (76ada1f8) gained nothing.
+
+## TLS
+
+On the quiet machine with BBR, TLS gave 3.4 GB/s against 5.0 without. Corking the socket gave 1.8, and was removed. Writing records in batches of 256 KiB gave 3.8, and reading ahead as well 3.9.
+Those two are worth building, but the trial's flush blocks, and it keeps 512 KiB for every connection.
+
+## What is missed
+
+A restore from a peer reaches 0.34 of raw TCP with CUBIC and 0.60 with BBR, where the targets are 0.6 and 0.8. On the six cores it reached 0.46 and 0.80.
+On 32 cores only about three of each side's eight threads are busy, and a stream's time is about the sum of both ends' CPU time, as if they took turns. The cause was not found.
+A larger receive buffer, `SO_RCVLOWAT` and no clamp on the window made no difference beyond the noise of the busy machine.
+
+A restore from nodes did not gain, and costs 2.1 CPU seconds a GB as before. Coding is not part of the pump.
+
+A restore from the hosts' memory was 1.6 to 2.1 times as fast as DCP's from the page cache (`benchmarks.rivals.from_memory`, 2 GiB on the six cores), which is no better than before, and the target is 4. A third of the agent's samples were in taking the window's new pages.
