@@ -18,3 +18,8 @@ The simulator's rule has always left a launch's own restores out. The history ch
 | "rescue" in `tests/history/check_snapshots.py` | It passes over a plain restore of the snapshot's own launch, which "latest" still judges, and goes on to the next restore. Before, it stopped at the first restore that missed the snapshot, so an excuse for that one hid the restart. A launch's own `"held"` is judged as before. |
 
 Three new stories in `test_history_snapshots.py` hold the rule in place. Both records now pass it. `simulation/cases/test_own_restore.py` plays the story, with a dead rank or host and with or without a new leader.
+
+## The second reader's verdict
+
+Accepted. The promises give a launch's own plain restore the last commit, so the old rule was wrong. The new one excuses no loss, since the restart must still get the snapshot, and one of the stories fails if it does not.
+[The independent checker](../checks/promises-checked-with-followers-and-combiners.md) has always judged a launch's own restore in this way.

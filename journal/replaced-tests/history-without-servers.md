@@ -16,4 +16,7 @@ The test now runs each kind by itself, with 40 faults, which is 80 where the fir
 There are three new excuses, and not two. A read-only launch may also be refused as "read-only or full" while the folder is full. That one and the `StorageError` are documented, and hold only for the time of that fault.
 
 **The excuse for a reader is wider than the limit in the documents.** Those allow an older step only if the reader has failed to reach the job's coordinator. The checker allows it after a kill, pause or partition of any host during the reader's launch,
-since its record does not say which host coordinates. It also covers a reader that asks for `"held"`. It never covers a restart, wrong bytes, or a step older than the latest commit. I left it as it is.
+since its record does not say which host coordinates. It also covers a reader that asks for `"held"`. It never covers a restart, wrong bytes, or a step older than the latest commit.
+
+**It has since been narrowed.** If the job had a whole snapshot when the reader came, the reader must have waited the documented 10 s, unless the storage was full. Three stories in `test_history_snapshots.py` hold that in place.
+A fault of any host still counts, since the record does not name the coordinator's.

@@ -10,7 +10,7 @@ Accepted. Each case compares the same weights and steps as before, and the three
 
 ## Since the strategy moved into the package
 
-A second reader has yet to check these.
+A second reader has accepted these, from the code. The first is stricter. `THEN_TEST` clears `ckpt_path` for a new run itself, so only the tests that run the example unchanged show that `"shardline"` begins one.
 
 - `test_averages_and_links_resume_and_an_optimizer_that_has_grown_is_refused` required a refusal after `BaseFinetuning`. That job resumes now, so the test requires the weights of an unbroken run, bit for bit.
 - The other tests assert what they did. Their programs now open the Checkpointer that the example used to open, ask the store whether the run is new, and give the model real batches.

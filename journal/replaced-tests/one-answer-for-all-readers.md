@@ -9,3 +9,7 @@ See [the decision](../one-answer-for-all-readers.md). None of these is a fault t
 | `test_fuzz.py`, the requests to mutate | It had `GetListings`, which is gone. | It has `GetOwners`, and `GetPages` for segments. |
 | `test_round_trip.py`, many buckets | Four million keys go to the leader in several requests, and give one page. | The host searches the root for them, and gets one page. |
 | `test_many_names.py`, `test_blends.py` | | They keep their assertions, and also require that tallies cancel just when the comparison finds nothing. |
+
+## The second reader's verdict
+
+Accepted. `test_true_size.py` is stricter, since one bound now covers all hosts, and so are the tests of tallies. The fuzzer's new condition on the sharers also holds if there are none, but the old test did not look at them at all.

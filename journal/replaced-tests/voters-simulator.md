@@ -46,7 +46,7 @@ Accepted, after the repairs below. I compared the names of all deleted tests wit
 - `test_repair_leaves_room_for_the_next_saves` killed two nodes within 10 ms of a commit. Repair leaves a new commit alone for a round, so whether the older ones took all room was a race: 4 of 6 seeds passed. It now waits for that round, and 10 of 10 pass with the same assertions.
 - `test_a_restore_times_out_if_the_store_never_serves_for_long_enough_to_give_hosts_up` was right, and [found a bug](../bugs/restore-outlasts-its-timeout.md).
 
-These changes keep the storm within the fault model. They take cases away. A second reader has accepted all but the last, which came later.
+These changes keep the storm within the fault model. They take cases away. Second readers have accepted them all. The last one removes only a wait that the fifth promise documents, and the restores on full disks keep their limit.
 
 | Seed's story | Change |
 |---|---|
