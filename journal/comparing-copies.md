@@ -61,3 +61,10 @@ and the coordinator compares those that both holders took. A host's report is as
 Batch-norm statistics under DDP differ by design, so failing needs a way out. A tensor named in `may_differ` is never cut, and all its boxes come from
 the first replica. Ranks that disagreed on that would leave a gap, so the flag travels in the layout and the planner refuses a disagreement.
 A bare string is refused too: taken as a list of characters, its `*` would switch the comparison off for every tensor.
+
+## The limits in detail
+
+- Where several replicas each write a part of a box, every part is also hashed whole on a second rank, so that the stored box equals one rank's copy. That reads each such box once more in the job, during the stall.
+  On an accelerator, a rank fetches those parts into temporary memory on the host, which is on average as large as its own share of the replicas.
+- Beyond that, other declared replicas are compared by a sample of at least 256 items. It has 1,024 for a box of 8 to 64 MiB, and one in every 64 KiB of a larger box. With n items, a save misses a difference in
+  a fraction p of the box with a chance of at most (1 - p)^n. For 1,024 items that is 3 in 100,000 if 1% of the box differs, and 36% if 0.1% does. Each step takes another sample.

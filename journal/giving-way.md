@@ -86,3 +86,9 @@ So nodes still count, but not those of any one domain. The lead now follows a li
 The third issue is gone with the count of nodes, and the second with the hold-off. For the first, each claim of the lead now carries 10 kB of padding, so a coordinator that cannot write a record cannot claim either.
 
 **Still there.** A standby takes over from a leader that begins three terms in five minutes, since each new claim removes its challenge. A leader that wants to resign to a standby which cannot claim refuses that standby's calls, so the standby does not relay meanwhile.
+
+## The limits in detail
+
+- A standby also takes over from a leader whose terms keep ending, as when its path to etcd drops large packets. That can take two minutes.
+- Coordinators count hosts that have an agent, and not jobs. Commands such as `import` are relayed, but do not move the lead.
+- Nobody relays between hosts and nodes, or between the leader and nodes. A slow link counts as working if it answers within 3 s.

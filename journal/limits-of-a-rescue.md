@@ -33,3 +33,22 @@ The error now says so, and the steps for an upgrade say to leave the agents runn
 
 A job that has closed leaves no such doubt once its agents have reported that, which takes a round trip and a write to the catalog. `flush` then exits with 0 under any leader (`test_short_waits.py`).
 If the agents or the leader are killed within that moment, nobody who is left knows that the job took no further snapshot, and it is the case above.
+
+## The limits in detail
+
+- An agent that gets SIGTERM waits up to 600 s for the newest snapshot to be committed. It does not wait for one that would replace a step that an operator has kept.
+  If a dead job's snapshot waits for silent hosts, the agent goes after 10 s and leaves its part to its partner. If the snapshot is held and both must stop, they wait on.
+- A partner uploads a host's part too if that host is silent for 2 s, fails, or falls behind. Once half of the parts are stored, a host is behind if it has gone at less than half their speed, and at the latest after 100 s more.
+  If a newer snapshot is only `staged`, and so needs that host, the held one is committed first. A restart that leaves the slow host out goes on from there, and warns.
+  It waits for the newer one if it uses that host again, or if the last mirror has failed, since the held one may then be old.
+- A host counts as lost once it has been silent for 10 s of a restore's wait, in which all hosts of the restoring launch reached the store without a break.
+  So if a host and its partner are both lost, a restart gives the snapshot up within 15 s of its `restore`. Until one has done so, each read-only restore of the run waits for those 10 s too, which is a known issue.
+- A host that answers the leader is not silent, even if it has yet to find the leader itself. It gets five minutes. An agent that was started after the job's death is asked only if it is among the restart's, or has its predecessor's port.
+- If all hosts of a job fall silent together, they may have a `save` that the leader has not heard of. For ten minutes, or for `save_deadline` if that is shorter, restores and `flush` give them the same 10 s, until a restart has done so.
+  That `flush` then fails. A new leader begins those ten minutes anew.
+- If more nodes come up during a rescue, its upload begins anew on all of them, provided that this is sooner than going on.
+- If the store has been serving for five minutes, and in them no try to commit the snapshot has got further than an earlier one, a restore goes on from the last commit, or from nothing in a new run.
+  That is so with disks that stay full, or a commit that stays stuck. The time runs across restarts of the job, and begins anew under a new leader. The first restart waits for at least 30 s, for one more try.
+  A snapshot that is damaged is given up at once.
+- A snapshot of a step that an operator has kept fails, as a save does, and the one before it stays. If the snapshot comes first, `keep` waits.
+- When an agent with no memory folder is replaced, the mirrors that it held are gone. The leader then commits the newest snapshot at once, and `status` no longer shows it as held.

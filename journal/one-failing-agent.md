@@ -66,3 +66,10 @@ That was 1.19 times until a batch was kept to about one lot.
 
 In seed 8003688 the pause was not the cause: two owners had idle connections to three machines that had since lost power, each connection broke at its first use, and so all readers went around those owners for good and storage was asked for 191 blocks, where 181 are allowed.
 A read now asks a node whose connection broke once more, after the nodes that it has not asked; since this also changes that seed's earlier history, the evidence is the scripted case in `test_power_cuts.py`, which failed on all three of its seeds before.
+
+## The limits in detail
+
+- An agent gives up on a peer that has kept its link below a quarter of its usual rate for 2 s. Peers that do so together share the blame, so two are given up after 4 s. The agent asks that peer again once it answers a probe. If a peer keeps saying that it is waiting for storage,
+  the agent believes it until no peer has delivered anything for a quarter of `timeout`.
+- An agent holds at most 4 GiB for its peers. In a restore that needs more, the hosts wait for one that lags. They wait up to 30 s or an eighth of `timeout` at each partition,
+  and 30 s in all if it is silent. A host that is slower still reads what it has missed from storage, which can be the whole checkpoint. A host that cannot reach its peers reads all that it wants from storage.

@@ -20,3 +20,8 @@ keepalives. A real power cut leaves no such socket, but a firewall or a proxy ca
 so repair now cancels that node's rebuild and starts it again at once.
 
 The simulator's network models the keepalives (`tests/simulation/cases/test_power_cuts.py`), and `tests/contract/test_network.py` checks them on real TCP.
+
+## The limits in detail
+
+- A save, a restore or a repair that waits for a node which has lost power goes on within 5 s of the node's return. On Linux before 6.15, a request that was sent
+  during the outage can wait longer, up to 30 s in all.

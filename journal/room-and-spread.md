@@ -50,3 +50,9 @@ A run's latest checkpoint may use that room while it could not lose a domain. A 
 an old step that had not been repaired, so it freed less than the save took. No rule for repair can cure that. The case now asks for the two saves that are promised, brings the nodes back, and asks for 24 more.
 
 **Another.** The collector at first passed over nodes that had failed to take a note. A full disk can have refused the store's note and still hold the run's, which is the only one that a deletion needs.
+
+## The limits in detail
+
+- Repair leaves room on each disk for two saves of the largest run, give or take a fragment. A checkpoint that does not fit stays short of its full margin, and `status` counts its fragments as waiting for a node.
+  A drain waits too. A segment that could not lose a domain uses that room all the same, and so does one whose stripe needs every node of the store, and a new disk may always become about as full as the others.
+  While every node is up, none has a new disk and none is far fuller than the rest, the room may shrink to one save, so that a disk gets back what it has lost.

@@ -67,3 +67,11 @@ Four of the 16 hosts, two of them partners, got SIGTERM with 45 s of grace. No c
 With 256 hosts of 2 MiB on three cores and no caps, a commit took 7.2 s. Sixty-four hosts got 10.8 s of grace and were gone after 10.3 s, and 192 resumed with no step lost.
 
 Uploading the stopping hosts' parts first would save the step in the third row. It needs every other host to wait on hosts that may already be gone, so it was left out.
+
+## The limits in detail
+
+- Each further mirror on a host takes three more shares of memory, and the time of one more transfer. The check for room at the first snapshot counts one mirror, and a host refuses a further one that does not fit.
+- A part has up to three partners, all outside its rack. It goes to the next if one refuses it, is silent for 5 s at the start or for 30 s later, or takes more than 2 s beyond twice the time that half of the hosts needed.
+  So a host that takes mirrors slowly or not at all costs that wait in each snapshot, and another host keeps two. If it is the only host outside a rack, snapshots are held at its pace, or only `staged`.
+- A host that sends slowly is left to finish. Meanwhile the job skips snapshots, and one that has waited behind it is only `staged`, so that the next mirror begins with a new step.
+- A new leader lets the running mirrors finish, and judges the hosts from the next snapshot on.

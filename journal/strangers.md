@@ -86,3 +86,15 @@ Each was reproduced with real processes, and has a test in `test_strangers.py`.
   Refusing every standby whose URLs the nodes do not name would also refuse one that knows the real etcd by another URL. Posting a challenge and seeing whether the leader removes it would
   mistake a slow etcd for a copy. Neither was built. Such a standby now writes a probe and asks the serving leader whether it sees it. One that has never heard a serving leader still takes over,
   since that is also how a store resumes on a restored snapshot. That gave a wrong answer, and [was fixed later](a-catalog-that-may-be-a-copy.md).
+
+## The limits in detail
+
+- A copy's catalog has the addresses of the real leader and the real nodes. But a leader uses only nodes that have called it, and it takes a relayed request only from
+  a standby that shares a calling node with it. So a copy leaves the real store alone, provided that no node calls a coordinator of both. Give a copy another token all the same: with the real one, it stands by
+  for as long as the real leader answers.
+- A coordinator takes the lead from another only after one of the store's nodes has called it, so it must be in the nodes' `--store`.
+- A coordinator with the wrong catalog learns so from the nodes that call it, which say where their catalog is. `recover --move-catalog` moves the store to such a catalog on purpose.
+- A coordinator whose `--etcd` shares no URL with the last leader's may be on a copy. It does not lead until a serving leader has once shown that both use the same etcd, which takes about 2 s,
+  until all coordinators answer and have its URLs, or until you run `recover --move-catalog`. So changing every URL of the etcd while a coordinator is down needs that command.
+- If a new store's coordinators are on two empty etcds, one gets all the nodes, and the other is refused.
+- A coordinator with the leader's address can cause a change of leader when either of the two starts.

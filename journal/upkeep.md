@@ -84,3 +84,19 @@ Before surplus copies were collected, the same run had 10, 54, 100, 193, 208 and
 **What is not level.** A run's record grows by about 230 bytes for each kept checkpoint, with the launch that wrote it. Every change sends the whole record to the catalog and to each node, so a save's
 messages grow too, though not their number. That ends at the limit of 1,000 kept steps, and is small beside the data, but it has not been fixed. The leader's memory grows by
 about 5 KiB for each kept checkpoint, and the node's by under 1 KiB. This run cannot tell those from a leak of some tens of bytes a save.
+
+## The limits in detail
+
+- A node with more than 64 saves looks at 64 folders in each poll. So files that somebody else deletes are noticed within 4 s for every 500 saves, or 8 s in a store of more than 256 nodes.
+  A file that is cut short is also noticed when the node lists that save again, which it does for one save every 10 s.
+- An idle node scrubs fast enough to read its disk in three days, which is 110 MiB/s for 30 TB, and at no less than 32 MiB/s. This needs a disk that is
+  twice as fast as that. A busy node scrubs an eighth as fast. The scrub lists one save at a time, so its memory does not grow with the disk. After a restart the scrub goes on from where it was about a minute earlier. Rot that it had found, and that was not yet repaired, is found again in the next pass.
+- For some seconds after a change of leader, a store with many checkpoints has not counted the fragments of them all. `ls` then says "not yet counted" (`null` in JSON), and `status`
+  says how many remain. Such a checkpoint is taken for neither lost nor safe. It is not repaired and it lets no drain end, but it can be restored at once.
+- The leader polls the nodes twice a second, or once a second if there are more than 256.
+  A node is down after a poll has had no answer for 3 s. If the node has sent two heartbeats in that time, it is polled once more first.
+- A rebuild that fails is tried again after 5 s. Such tries take turns, and get at most half of a node's time while it has other work, so lost segments starve no others.
+- If an upload gave up a segment and wrote it again elsewhere, the orphan is deleted about 20 s after the commit, provided that the checkpoint can then lose a domain.
+- If a node comes back after its fragments were rebuilt, each exists twice. The duplicate is deleted once no node has come, gone or changed for ten minutes, no node is draining, the store is idle,
+  and the other copy has just been read in full. It is deleted from the fuller disk, unless the segment's margin, or its spread over nodes and domains, needs it there.
+  A disk with less room than repair leaves free loses its duplicates at once.

@@ -93,3 +93,8 @@ A second reader checked the seven proofs against `voters/`, `records/` and `node
 - An exact copy of the catalog cannot be told from the real one, so a leader on it serves without `recover`. By 1 the old leader then stops, but only `recover` keeps it stopped despite an old disk.
 - 5 covers restores and listings. `status` calls no roll, so that it answers without a majority, and it may show a deposed leader's last step.
 - Only the node that has an unknown record spares its checkpoints. The others may have deleted their fragments before it returned. Nobody was told of such a commit.
+
+## The limits in detail
+
+- Full disks stop no restore and no `rm`. Each node sets 1 MiB aside for records, and twice its largest record.
+- A change that was under way when the majority went takes effect when it returns. A verb or a rewind that gives up after `status` has shown the loss has changed nothing.

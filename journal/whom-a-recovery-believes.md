@@ -63,3 +63,13 @@ Sending all records each time would cost their size at every change of the witne
 - `recover --force` believes the nodes that answer. On a blank catalog those may be another store's, if [no real one answers](bugs/forced-recovery-chooses-another-store.md). A copy's disk at a real node's address still looks like a rollback, and only the operator's consent guards against it.
 - If real nodes are refused although they have the only record copies of a commit, `recover --force` follows the others unless the operator has stopped those first, as the manual says. It names the nodes that it leaves out, and [lists their checkpoints as deletions](bugs/forced-recovery-drops-a-commit-without-asking.md).
 - If a disk is emptied during the write of the store's record, and the node dies before its second look, that record stays alone until a leader refills the node. A run's record copy that has rotted leaves the same state.
+
+## The limits in detail
+
+- A new leader notices the loss if any node that answers knows more than its catalog. A copy of the catalog that lacks nothing passes for the real one, and its leader fences the old one like any other.
+- Plain `recover` fences so many voters that every majority includes two of them, since one may have an old disk. Emptied voters do not count.
+- `recover --force` makes do with the nodes that answer, and gives the store a new id, so that no earlier leader can act on them. The others rejoin when they return. Saves then get serials from 2^32 up, so that none is used twice.
+- A node that comes late with an older term's record that the catalog does not know stops nothing. It sets the record aside and keeps its own fragments of those checkpoints, and `status` warns.
+- With a blank catalog, the leader waits for as many nodes as `coordinator --nodes` says, so set that to the real number. It makes no new store while a node with records answers.
+- `recover` fills a blank catalog only from a store that has half of those nodes, and half of all that answer. With `--force`, half of those that answer will do, unless two stores answer.
+- If no voter that answers holds the last term that served, an intact catalog looks like a clone's. The leader then waits for the silent voters, or stops if as many lack that term as `recover` needs.
