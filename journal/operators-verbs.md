@@ -40,3 +40,8 @@ also leaves a single mechanism for it and for `shardline keep`. The marks are in
 
 Decoding on the operator's machine would pull 5 TB through one link, and never touch parity. So the nodes read their own disks, side by side. Each record's checksum covers its cell and the writer's checksum
 of the block. What this does not exercise is the decoder, which every restore does.
+
+## The limits in detail
+
+A draining node that is up waits for every save that was in flight when its drain began. It waits no longer once a host that the save needs has been silent for a minute.
+If a stripe is wider than the store has domains, a duplicate on that node can give it a margin. The drain copies such a duplicate within its domain, and gives it up if no other node there can take it.

@@ -28,3 +28,9 @@ a restore can combine their good blocks. A step that is lost through damage alon
 - A job that saves through DCP's `StorageWriter` has no launch between its saves, so the store cannot tell that it is running.
 - Removing the latest step needs nodes that can store a record, which a plain `rm` does not.
 - The simulator's random operator does not remove runs. The rules have unit tests, and the verbs have tests with real processes.
+
+## The limits in detail
+
+- For `rm --lost`, the leader must find that some segment has too few fragments left. Damaged fragments count, since a restore can use the good blocks of each.
+- A step that is only out of reach is not lost. So this is refused while a node is down, unless that node is draining: `drain` is how you say that a node will not come back.
+- Giving up the latest step is refused while a job has the run open for saving. The newest remaining step that no rewind went past becomes the latest, as after a `rewind`.

@@ -31,3 +31,9 @@ So while a node of the domain is down, repair takes only segments with no margin
 **One domain at a time.** Two could pass the check of the checkpoints, but would leave no margin, and so start the very repair that was to be avoided.
 
 The cases are in `tests/simulation/cases/test_maintenance.py`, and the operator in the storms announces maintenance too. `tests/integration/admin/test_maintenance_verb.py` restarts the leader on real processes.
+
+## The limits in detail
+
+- Maintenance ends by itself, and `status` shows the time that is left. No clocks need agree. A change of leader can add a minute, and the time without a leader.
+- A store with fewer than five domains has no margin left while one is away, so it still rebuilds whatever has a node to go to.
+- `recover --force` ends it, unless the store serves.

@@ -7,7 +7,7 @@ Three parts of that list were not inherent, and are fixed: [two empty etcds](two
 
 In the first history, all disks turn read-only, and then all processes restart. In the second, an operator also removes an old step before the restart, and the catalog is put back to before that. No disk has changed in either, the catalogs are equal, and no memory has survived. The store must list the step in the first, since it is a committed checkpoint.
 
-The only way out is not to confirm such an `rm`. But [the limits](../../docs/limits.md#witnesses) promise that it works while no disk takes writes, and the leader cannot tell a disk that will stay so from one that the removal is about to free.
+The only way out is not to confirm such an `rm`. But [the limits](../../docs/limits.md#voters) promise that it works while no disk takes writes, and the leader cannot tell a disk that will stay so from one that the removal is about to free.
 
 The harm is small. A disk that is merely full deletes first and then stores the record, so the rollback is noticed. The latest step and a whole run are removed only with a commit's witnesses. A step that comes back is restored with its own bytes, or its restore raises, and `rm` removes it again.
 
