@@ -76,3 +76,13 @@ The next things to try are chunks of 4 MiB, and `readinto` on a signed URL, as t
 **A commit to a folder** reaches 88% of plain writes with fsync: 1.13 s against 1.00 s. Our time includes the local copy, which takes about 0.1 s, and about 25 ms for the records and the manifest. The upload cannot begin before the copy ends.
 
 **A restore on 3,072 ranks from a folder** read 1.12, 1.13 and 1.19 times the unique bytes in three runs, where S3 gave 1.04 in one. All 32 cores were busy. In the third run the agents' logs showed no warning of going around a peer, so the cause is not known.
+
+## Writing and deleting objects
+
+- **In a folder,** it is written as `.shardline-unfinished-<random>-<name>` and fsynced. It is then hard-linked to its name, and the folders above it are fsynced. No locks are taken.
+- **In a bucket,** a segment of several sections is a multipart upload with one part for each. The marker and the records are created with `If-None-Match`. Before Shardline relies on a server,
+  it creates `.shardline-probe-<random>` twice, and refuses the server if the second write succeeds.
+
+A place with no marker becomes a store only if it is empty. The folder of a save is deleted once a record declares its serial dead, with its unfinished files and, on S3, its multipart uploads.
+The run's coordinator looks again for what late writers have added: within a minute of a deletion, at least every ten minutes, and when it starts. Nothing is deleted for its age.
+A committed save keeps what a lost host had uploaded to it until the save is retired.

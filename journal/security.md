@@ -95,3 +95,40 @@ Found by trying: with `HTTPS_PROXY` set, a member never served, since etcd asks 
 Found by reading, and each now has a test. A gate that was paused when etcd died kept the port for ever. A member started again before its old gate had ended failed on the port.
 SIGKILL to the whole group left the folder. Removing the folder cut the gate off from etcd. Members founded without TLS waited for ever, and now say what to do.
 No way was found to get a stranger's bytes to etcd.
+
+## The defences in detail
+
+Both ends then derive a key for each direction from the token and the nonces, and every message and payload carries a tag that is made with it (AES-GMAC, 16 bytes).
+So nobody without the token can add, change, repeat or reorder a request or a reply, not even one who listens on a port that the store calls and passes the handshake on.
+The server also says its role and its name, and the client sends nothing if they are those of another server than it meant. No address is compared, so NAT and forwarders work.
+Coordinators have no names, since a client takes any of them.
+
+Jobs share a secret, so the server also signs its role, its name and its half of a key exchange (Ed25519 and X25519), and the keys of all requests and replies depend on that exchange.
+Nodes and coordinators sign with the store's key, which is derived from the operator's token, and whose public half is part of the job token. An agent's name is the hash of a key that only its process has.
+So a job cannot pass for a node, a coordinator or another job's agent, and cannot change what passes between others, whatever port it holds.
+
+A node that knows of a commit takes no job's fragment for that save. It may have missed the commit, so it also demands the key that a segment's id was hashed from. The writer shows that key only to nodes, and encrypts it even without TLS.
+Shardline's own writers forget it when the upload ends. What the nodes hold of a checkpoint is as trustworthy as its writer, who could give different nodes different bytes, before the commit or on a node that has missed it. That is a known issue.
+
+A standby relays with the kind of token that its client showed. While the coordinators are cut from each other, a job can move the lead by posing as many hosts.
+
+| Against | The limit |
+|---|---|
+| Idle or crawling strangers | 30 s for the whole handshake. At most 8,192 at once, or half of the process's descriptors; the oldest is pushed out. |
+| Floods of requests for `/metrics` | All who wait share one rendering, and a pause follows each. |
+| Idle jobs | Clients leave a server 1,024 descriptors, or three eighths of its limit if that is less. A new client pushes out the connection that has been idle for longest, or else waits. |
+| Crawling jobs | A transfer below 16 KiB/s loses its turn, and after 10 s its buffer, if the node has no other. A job with many connections can still keep others waiting. |
+| Huge lengths | A stranger's are never read, except by TLS, where a ClientHello must fit in one record, and a chain of certificates in 32 KiB. A job's request has at most 32 MiB, and takes memory only as its bytes arrive. |
+| Compression bombs | A table may expand to the size that it declares, and to 256 MiB at most. The boxes and names of all hosts in a save may take 1 GiB, which is 13 million boxes of two axes, or 30 million replicas. Planning takes a few times that. |
+| Bad numbers | Ranks, sizes, seconds, boxes and strips are checked for range and overflow before they reach the planner or C. |
+| Path tricks | A run's name has no slash, no leading dot and no control character. All else in a path is a number. An import follows no name or link out of its folder. |
+| Code in a checkpoint | The store unpickles nothing that it is sent (only `import --trust-pickle` does, from a DCP folder, and it calls only a fixed list of constructors). torchtitan pickles its loader's state, and the adapter lets only that list and the program's `torch.serialization.add_safe_globals` through. A pickle is measured first, and refused if it nests more than 2,000 objects or repeats them without end. The memory that it may ask for is [bounded by its size](bugs/small-pickle-asks-for-any-memory.md), but for what the program's own safe classes take. Transformer Engine unpickles its extra state, so the PyTorch and Megatron checkpointers and the DCP reader check that first. Bytes that a trainer unpickles in any other place are not checked. A registered type's name is looked up and never imported. An array of objects is refused. |
+
+| Port | Who gets in | What anyone may ask |
+|---|---|---|
+| Client | Whoever proves each request with an HMAC, under a key that is derived from the token and the connection's nonces. The member proves each reply likewise, but for the first, which brings the nonce. A reply without a proof only makes a coordinator try another member. A small gate process holds the port, and etcd listens behind it on a Unix socket in a private temporary folder. | `GET /health`, `/version` and `/metrics`, whose error names any member that this one waits for; `POST /v3/maintenance/status` |
+| Peer | Other members, always over mutual TLS, whatever the URL says. Each derives the same certificate from the token, and it never expires. | Nothing |
+
+A member and its gate end together. They need a temporary folder that they can write, and outlive its removal. A member with another token than its fellows
+finds them silent, and waits. The gate holds 256 strangers at most, each for 30 s without a request, and pushes out the oldest from the host that has the most.
+It does not limit their rate, so a flood of probes slows the catalog. `etcdctl` cannot pass it, and uses the socket.
