@@ -38,5 +38,13 @@ The plan gives them 238 GB, and has hosts send 200 GB in the mean and 201 at mos
 
 ## What is left
 
-A restore through an adapter, or with options, lists all of the checkpoint's names in every worker. For 660,000 names that takes the agent 0.55 s, and each worker 1.9 s.
-On another number of ranks, each worker also reads the stored trees of all ranks, and ranks with different names have different trees. That was not measured at this size. Its reads grow with hosts times ranks.
+A restore through an adapter, or with options, lists all of the checkpoint's names in every worker. On another count of ranks, each worker also reads the stored trees of all ranks, and ranks with different names have different trees.
+`benchmarks/scale/trees.py` has 660,000 names and 16,897 trees. We made the list once for each restore, skipped the tables for renaming when nothing is renamed, and paused the garbage collector meanwhile. Each cell is one run, and the changes were not timed apart.
+
+| A worker's CPU seconds | Before | After |
+|---|--:|--:|
+| On the same ranks | 1.0 | 0.65 |
+| On another count | 6.6 | 4.4 |
+
+Listing also takes the agent 0.55 s. Fetching the trees was not measured: each host does that by itself, from the parts of all writers.
+The cure is to store one joined tree with the checkpoint, which is not built. Restoring by names alone when there are many trees would be a guess.
