@@ -57,3 +57,7 @@ A larger receive buffer, `SO_RCVLOWAT` and no clamp on the window made no differ
 A restore from nodes did not gain, and costs 2.1 CPU seconds a GB as before. Coding is not part of the pump.
 
 A restore from the hosts' memory was 1.6 to 2.1 times as fast as DCP's from the page cache (`benchmarks.rivals.from_memory`, 2 GiB on the six cores), which is no better than before, and the target is 4. A third of the agent's samples were in taking the window's new pages.
+
+## A first save that was not prepared
+
+For a while, such a save touched its whole arena within the call, to give it huge pages. That held up an overlapped save, and eight tests showed it. The copy touches the pages as it goes again. So an arena of under 1/128 of the free memory keeps small pages, unless a restore or `prepare` came first. The figures above were taken before that change.

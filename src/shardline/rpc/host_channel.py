@@ -81,7 +81,7 @@ class Arena(SharedMemory):
         arena = cls(blank.detach())
         arena.is_file = True
         os.ftruncate(arena.fd, size)
-        arena._reserve(size - _GENERATION.size, _GENERATION.size)
+        arena.reserve(size - _GENERATION.size, _GENERATION.size)
         return arena.mapped()
 
     @classmethod
@@ -100,9 +100,9 @@ class Arena(SharedMemory):
         """Call this before the first write. Small pages cost ten times as much to take, to map again and to free."""
         if self._gets_huge_pages and not fill_with_huge_pages(self.view[start : start + size]):
             self._gets_huge_pages = False
-        self._reserve(start, size)
+        self.reserve(start, size)
 
-    def _reserve(self, start: int, size: int) -> None:
+    def reserve(self, start: int, size: int) -> None:
         """A write to a page for which the file system has no room would kill the process with SIGBUS."""
         try:
             if self.is_file and size:

@@ -120,12 +120,10 @@ class ArenaSlot:
 
     def arena_for_copy(self, size: int, deadline: float) -> Arena:
         arena = self._arena_of(size)
-        if (untouched := arena.capacity - self._touched_bytes) and untouched > min(
-            available_bytes() / _SHARES, _TOUCHED_AT_ONCE
-        ):
+        if (untouched := arena.capacity - self._touched_bytes) and untouched > available_bytes() / _SHARES:
             self._touch(arena, deadline)
-        else:  # the copy may touch so few pages as it goes
-            self._allocate_the_rest(arena)
+        else:  # with so much to spare, the copy may touch the pages as it goes
+            self._reserve_the_rest(arena)
         return arena
 
     def release(self) -> None:
@@ -144,8 +142,8 @@ class ArenaSlot:
         """An arena that would end with the agent is replaced as soon as some agent offers a file."""
         return arena.capacity >= size and (arena.is_file or not self._files.blanks)
 
-    def _allocate_the_rest(self, arena: Arena) -> None:
-        arena.allocate(self._touched_bytes, arena.capacity - self._touched_bytes)
+    def _reserve_the_rest(self, arena: Arena) -> None:
+        arena.reserve(self._touched_bytes, arena.capacity - self._touched_bytes)
         self._touched_bytes = arena.capacity
 
     def _touch(self, arena: Arena, deadline: float) -> None:
