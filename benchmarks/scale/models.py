@@ -1,7 +1,8 @@
-"""The states that the ranks hold, at their real sizes. Only layouts are made, and no bytes."""
+"""The states that the ranks hold, as layouts at their real sizes, or narrowed so that their bytes fit."""
 
 import math
 import zlib
+from collections.abc import Iterator
 from dataclasses import dataclass
 from enum import StrEnum
 from functools import lru_cache
@@ -18,6 +19,7 @@ from shardline.plan.layout import Holdings, Layout, cut_rows
 _STATES = (("model", "bfloat16"), ("master", "float32"), ("exp_avg", "float32"), ("exp_avg_sq", "float32"))
 _ITEMSIZES = {"bfloat16": 2, "float32": 4, VALUE: 9, PER_RANK: 8192}
 _LAYERS, _STAGES, _WIDTH, _WORDS = 64, 8, 7168, 163_840
+_BYTES_PER_NAME = 39e12 / 660_000
 _HIDDEN = (1536, 2048, 2560, 3072)
 """Of the experts, by layer in turn."""
 _DENSE = {
@@ -79,7 +81,7 @@ class Model:
     writers: int
 
     def state_of(self, rank: int, ranks: int) -> RankState:
-        held = self._experts(rank, ranks) if self.kind is Kind.MOE else self._slices(rank, ranks)
+        held = self.experts(rank, ranks) if self.kind is Kind.MOE else self._slices(rank, ranks)
         held.append(_whole(_tiny_entries(self.kind)))
         if ranks == self.writers:
             generator = _Tensors([Tensor("rng", PER_RANK, (ranks,))])
@@ -90,7 +92,7 @@ class Model:
         rows = (sharded := _sharded(self.kind, self.names, self.writers)).shapes[:, 0]
         return [_Held(sharded, np.arange(len(rows)), rows * rank // ranks, rows * (rank + 1) // ranks)]
 
-    def _experts(self, rank: int, ranks: int) -> list[_Held]:
+    def experts(self, rank: int, ranks: int) -> list[_Held]:
         """16,384 ranks split a layer's experts 64 ways, 12,288 do so 48 ways, and 24,576 do so 96 ways."""
         stages = math.gcd(ranks, _STAGES)
         stage, place = divmod(rank, width := ranks // stages)
@@ -100,6 +102,23 @@ class Model:
         layers = range(_LAYERS * stage // stages, _LAYERS * (stage + 1) // stages)
         own = _expert_tensors(layers, range(experts * share // ways, experts * (share + 1) // ways))
         return [*_as_zero_does(own, copy, copies), *_as_zero_does(_dense_tensors(layers), place, width)]
+
+
+@dataclass(frozen=True)
+class NarrowExperts(workload.Workload):
+    """The mixture of experts with all its names and rows, and only as many columns as make about `size` bytes."""
+
+    names: int = 660_000
+
+    def pieces(self, layout: workload.WorkloadLayout, rank: int) -> Iterator[workload.WeightPiece]:
+        scale = self.size / (self.names * _BYTES_PER_NAME)
+        for among, *boxes, replica, replicas in Model(Kind.MOE, self.names, self.writers).experts(rank, layout.workers):
+            for number, start, stop in np.column_stack(boxes).tolist():
+                if stop > start:
+                    rows, columns = among.shapes[number].tolist()
+                    width, name = max(1, round(columns * scale)), among.tensors[number].name
+                    box = (rows, width), (start, 0), (stop - start, width)
+                    yield workload.WeightPiece(name, int(among.itemsizes[number]), *box, replica, replicas)
 
 
 def _with_states(shapes: dict[str, tuple[int, ...]]) -> _Tensors:
