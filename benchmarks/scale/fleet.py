@@ -1,6 +1,6 @@
 """Thousands of ranks with real bytes take snapshots, lose a rack and the leader, and resume on another split.
 
-    python -m benchmarks.scale.fleet       # 4,096 ranks in 64 racks; wants 32 cores and 120 GB
+    python -m benchmarks.scale.fleet --ranks-per-host 8 --hosts-per-rack 8    # 4,096 ranks in 64 racks, on 32 cores
     python -m benchmarks.scale.fleet --writers 16384 --host-size 9MiB --machines 133 --machine N --servers a,b,c,d,e
 
 Each host is an agent, and a process whose threads are its ranks. Several machines all run the same command, with the
