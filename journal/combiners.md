@@ -45,3 +45,9 @@ The leader's calls and connections grow with the groups, but its bookkeeping sti
 - **A first start** keeps the leader busy for 12 s, since 4,096 hosts connect at once, and another job's new connection waits behind them. Spreading those calls would cure the wait, but would delay the spare hosts of every restart.
 - **A new leader** needs about 6 s to be elected, and then collects all layouts and plans 660,000 names again, as for a first commit. The standby has no copy of the plan.
 - **The restore** had not ended when each of those runs was stopped. The benchmark let only two hosts of a process read the manifest at once, so each of their calls waited the whole 0.2 s for its group. With sixteen, a restore on 1,536 ranks fell from 50 s to 13.
+
+## A group at work
+
+In a launch of more than 256 ranks, the hosts of each 256 form a *group*, and call the leader through one of their agents, the *combiner* (`agent/group/`). It sends their requests of one type as one batch.
+The view, each page of a manifest and the answer to equal requests then cross the leader's link once for each group. The leader takes a batch apart (`coordinator/batches.py`), so its rules know only hosts.
+A host that loses its combiner asks the leader, which appoints the first to ask. A combiner that loses the leader hands over to a host that still reaches it.

@@ -49,3 +49,11 @@ Reading back costs a quarter to a third of the plain rate. It stays, because peo
 | An archive whose server is frozen | 0.181 s | 0.251 s | 38.6 s |
 
 At first that last `close` took 79 s: it waited for the running try to fail, and then for one more. Now any failure while it waits ends the wait.
+
+## The mechanism in the code
+
+A copy reads a pinned checkpoint in *pieces*, and writes them at the same addresses into an *arrival*, which is an open save that belongs to no launch (`copying/`, `coordinator/records/arrivals.py`).
+The target's record lists the pieces that are done, so any process can go on with it. A manifest with the original's pages then commits it.
+
+For an archive, the leader names one agent as the *archivist*. That one pins the commit and speaks to the archive's catalog, and the leader deals the pieces to all hosts (`agent/archiver.py`, `coordinator/launch/archiving.py`).
+The leader never calls the archive.

@@ -35,3 +35,12 @@ The guard of samples has since [given way to a clone](overlap-without-guesses.md
 
 **A restore cannot reach 80% of a raw copy yet.** Every byte passes through the agent, which checks it and copies it to the window. That gives one host 7 to 10 GB/s at best, and PCIe 5 carries about 50.
 The workers would have to read their host's arena themselves. `benchmarks/device_restore.py` times the same restore to the host too, so that this limit shows.
+
+## The copies as they are made
+
+- The copy thread waits for the queued kernels, and then copies 64 MiB at a time on one side stream. If the kernels do not end within `stall_limit`, the save fails.
+- On CUDA each arena is page-locked once, by `prepare` or else by its first copy. If CUDA refuses, Shardline logs a warning, and copies are slower.
+- The parts of replicas that a rank only checks come through a page-locked buffer of 64 MiB, or of the size of the largest such part.
+- A restore queues its copies on the current stream, and waits once for each batch that the agent delivers. A large one page-locks the memory that it reads from.
+- `shardline bench --device cuda` times saves and restores of tensors on the device, and checks every byte. `python -m benchmarks.lost_time calls --device cuda --ranks 1 --tokens 65536` times the call in a training loop,
+  and `python -m benchmarks.speed.device_restore` compares a restore with DCP's and with a raw copy.

@@ -40,3 +40,9 @@ coordinators at once should halve that. It was left, at three seconds for a rare
 still passed. The proxy delivered the held transaction and hung up at once, and it never took effect. The proxy now
 lingers for a second, and the test fails without the guards. The test of deletion has the old leader release a pin on a
 record that its successor has not touched, so that the leader key alone protects it; it fails without that one check.
+
+## A leader that is cut off
+
+A leader that does not reach the catalog keeps its term while a majority of the voters does, and serves only the snapshots of running jobs.
+A leader that lacks a majority, hosts or several domains steps down for a standby that has them (`transfer.py`), and a host that reaches only a standby has its requests relayed (`relay.py`).
+A coordinator that was started with the wrong catalog learns so from the nodes that call it, and keeps out (`coordinator/election/identity.py`).

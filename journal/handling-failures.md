@@ -65,3 +65,15 @@ The history checker found a sound program that was stopped (`--seed 7000003`). I
 rank's save for "different numbers of restores". That rank went on to its next rollback, and the slow rank's save then raised. The leader now draws that conclusion only about ranks that it has heard from since the save began.
 And a rank that came too late for an attempt is not stopped on that attempt's evidence alone, since the others may simply be a rollback ahead.
 That was only half of it. Three more cases, in the run with failure domains, had a healthy host. If another rank had already had the restore pinned, the agent had nothing to ask, and never told the leader that its rank was restoring. It now does.
+
+## The exact rules of close and describe
+
+The program's own faults are a state that cannot be saved, such as boxes that leave a gap, a local copy that fails or overruns `stall_limit`, and ranks that
+leave a save out, save different steps, mix `save` and `snapshot` at one step or have ended.
+
+`close` commits the newest snapshot that all ranks took. It waits through failed tries for up to `save_deadline`, and then raises that the outcome is unknown.
+If the last snapshot was skipped and the program has not looked at that, it raises too. If some ranks had stopped before it, `close` only logs a warning.
+When `close` raises in an exit function that does not catch the error, the process exits with 1, without the exit functions that were registered before Shardline was imported.
+
+An exception is not on its way in an `except` block that has no `raise` left to run, unless that block is sure to call `sys.exit(1)`.
+In a launch that has taken snapshots, `describe` pins nothing. The next restore raises if the step has been retired, and after `None` it reads a snapshot that has been committed since.

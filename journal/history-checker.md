@@ -629,3 +629,37 @@ A twelfth, store 0 of seed 1 on c235b142, was stopped after two minutes, since f
 
 **The floor on held snapshots has little to spare on SQLite.** It asks for one in three faults, and three such stores had 61 for 57, 71 for 57 and 53 for 59 at about the end of their planned faults.
 The last then fell 17 behind, since the launches that aimed at its other floors have no mirror or take only two or three snapshots. It caught up after 297 faults, of the 667 that it may take.
+
+## The tests of each promise
+
+Besides the history checker, these tests check [the promises](../docs/promises.md).
+
+### Saved means committed
+
+`test_planner.py` and `test_round_trip.py` (`test_any_layout_restores_any_other`);
+`test_true_size.py` (the planning at 5 TB); `test_receipts.py`;
+`test_commit.py`; `test_copies.py`; `test_value_types.py`; `test_torch_objects.py`; `test_warm.py`; `test_sharing.py` (dead, frozen, slow and corrupting peers); `test_node.py` (fsync order, failed fsync); `test_formats.py` (flipped bits, misplaced bytes);
+`test_repair.py` (`test_rot_beyond_repair_is_an_error_and_never_wrong_bytes`, full disks).
+
+### One step
+
+`test_jobs.py`; `test_first_save.py`; `test_retention.py`; `test_races.py`; `simulation/cases/test_cases.py` (the 2 s); `test_lifecycle.py` (`test_no_checkpoint_yet_is_also_one_answer_for_all_ranks`);
+`test_failover.py` (`test_a_restore_keeps_its_step_and_its_pin_though_the_leader_is_lost`).
+
+### Only the local copy blocks
+
+`test_races.py` (`test_the_first_save_returns_with_everything_but_the_workers_frozen`,
+`test_ranks_that_skip_alternate_steps_fall_back_into_step`); `test_stragglers.py`; `test_lifecycle.py`; `test_overlap.py`; `test_torch_overlap.py`; `test_memory.py`; `test_unexpected_errors.py`.
+
+### Failure domains and retention
+
+`test_domains.py`; `test_domain_rules.py`; `test_sick_disks.py`; `test_disk_monitor.py`; `test_repair.py`; `test_rebuild.py`; `simulation/cases/test_upkeep.py`; `simulation/cases/test_no_loss.py`; `test_commit.py`; `test_stragglers.py`; `test_races.py` (pins and deletions); `test_verbs.py`.
+
+### Held snapshots
+
+`test_snapshots.py`; `test_held.py`; `test_from_memory.py`; `test_racks.py`; `test_slow_hosts.py`; `test_training_through_outages.py`; `test_storage_outages.py`; `test_torchrun.py` (`test_a_killed_job_resumes_from_its_last_overlapped_snapshot_on_3_ranks`); `slurm/preemption.py`, which `make slurm` runs.
+The history checker [judges it too](checking-snapshots.md).
+
+### Slips of a program
+
+`test_jobs.py`; `test_first_save.py`; `test_retention.py`; `test_silence.py`; `test_torch_dcp.py`; `test_torch_objects.py`.

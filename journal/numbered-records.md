@@ -75,3 +75,18 @@ and every one that was deleted during it. If six records are written and the old
 
 A folder is safe, since its names come from one `getdents` and are kept even if they have gone by the `stat`. A range scan of an ordered index is safe too. A server that reads a folder's names first, and then drops those that have gone, is not.
 We cannot probe a store for this. On MinIO, three readers made 12,573 calls beside a writer that made 5,550 records in 40 s, on an overloaded machine, and none got a record that was older than its call. That is evidence and no proof.
+
+## The mechanism in the code
+
+- **The record names the leader.** Taking over is one more record, and only that deposes a leader. Each coordinator looks at the records every 2 s, and before it answers a question.
+- **No error of the storage ends a leader.** It repeats the request, and holds snapshots meanwhile. Its door says that it is *stuck*, so a host that can write takes over (`hosting/follower.py`).
+- **A *guest* is a coordinator beside the leader.** A verb is one, and so is the agent of a reader that cannot reach the job's hosts. The record names the guest of each such launch, and the leader leaves those alone.
+  A guest knows only of commits, so its restores wait for no rescue. One that may not write keeps its launch in memory, and pins nothing (`private_log.py`).
+- **Old records are deleted, so a late write can take a free number.** Such a *stray* is never the highest, so no reader believes it. After each write, the writer lists the records, and checks that the newest descends from its own.
+- **A roll call finds the dead.** A record asks a coordinator whether it lives, and it answers with another (`roll_call.py`). So the leader releases a dead guest's pins after 11 minutes, and `rm` gets past a dead job.
+- **Whoever writes a record deletes the saves that it declares dead,** also those of earlier jobs.
+
+`admin/router.py` decides whether a verb asks the job's leader or its own guest.
+
+Each launch of an agent has a `Follower`, which finds the leader through the records, and starts one in this agent if none answers (`hosting/follower.py`). The agent is handed `RunCoordinator` by `cli/agent.py`, so no role imports another.
+The records name the leader's *seat*: its address, its public key, and the *door* at which a host proves that it can write, and gets the run's token (`hosting/door.py`). [Stores](../docs/stores.md#the-coordinator) says what a user sees.

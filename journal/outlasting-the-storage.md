@@ -48,3 +48,9 @@ A held snapshot that lacked a part first got 30 s more. [A rule has replaced tha
 
 Three waits stay, since a promise rests on each. Two hails of 1.5 s must fail before a takeover. With several silent hosts, a newer snapshot that lacks a part may have been held, so they get their 10 s.
 And a snapshot that is only staged gets its 10 s, except from a restore of `"held"` while the held one has yet to commit.
+
+## How long each wait is
+
+In an outage every rank logs the cause after 30 to 60 s, and at once if a record is refused. `close` waits up to 3 s until nothing more is written.
+An old job that runs out of a restart's reach leaves it alone for a minute, and stops once the new one has saved. A reader that reaches no coordinator first waits 10 s if the job takes snapshots.
+The constructor waits 15 s for an archive, the hosts try a failed one again after 30 s, and a dead one costs `close` up to about 45 s.

@@ -54,3 +54,15 @@ to a step at which a parameter had no moments yet was an error.
 An optimizer's entries now follow the checkpoint, and the rest are refused, but for fewer keys. No rank can tell those from a
 pipeline stage without a collective, so they get a warning. Building the missing entries was not tried: a name does not say whether
 its key was `3` or `"3"`.
+
+## Corners of the adapter
+
+If DDP runs in several groups, as the stages of a pipeline do, a buffer of one name must be equal on their first ranks, or the save fails. Each of those saves a digest beside the buffer for that. Give such buffers different names. The check needs a Checkpointer whose ranks are those of its process group, and leaves out buffers that are DTensors, sparse or quantized.
+
+A restore changes `__iter__` of torchdata's `nodes.Loader` for the whole process, since that class would otherwise ignore a load after it was asked for its state.
+
+The DCP backend refuses a tensor that DCP would place otherwise, and an optimizer's `state_dict()` whose plain tensors differ between the ranks. It compares a sample of those, and only in a save with collectives.
+A process's writers share a launch, which a newer job fences. Its options are those of the first save. A new launch, as when the job turns from `async_save` in a process
+`storage_meta` has `<run>/<step>` as the `checkpoint_id`. Its `save_id` adds the number of the launch, so a writer has it only after the commit, and a reader then gets the same.
+
+A NumPy array that `StorageWriter` saved, or that was imported, is a plain value. The PyTorch Checkpointer checks, casts and resizes it like any array, except that an object gets it at any shape. The NumPy Checkpointer's `restore` does so too, and each rank that has a Shard of it reads it whole. `Pinned.fill` must ask for it with `None`.

@@ -48,3 +48,28 @@ Each figure is one run on four cores of a busy machine, so they only show what e
 
 **What failed.** Pausing an upload in the middle of a payload keeps a node's permit, and makes the node look slow, so the rescue gives way between sections.
 Waiting for a sign of life from every host before the rescue begins saves those 4 s, but a host that is only late then costs a second commit.
+
+## The mechanism in the code
+
+With a *memory folder*, the agent hands its workers empty files for their arenas (`blanks.py`). A sealed part is then a folder with links to its arenas, and a description that has all that the leader must be told (`files.py`).
+A new agent takes over the parts that no other has locked, once the leader has confirmed their launch (`keeping.py`). The same kind of lock tells it which workers have died (`folder.py`).
+When memory is short, it *spills* a dead job's parts to the host's disk, which needs neither the leader nor a node (`room.py`).
+
+Memory can be lost, so such a pin is *tentative*. A worker that has its bytes says so, and waits. One write to the run's record then decides for all ranks (`coordinator/launch/restores.py`).
+
+| The pin is | By default | With `"held"` |
+|---|---|---|
+| settled, and all ranks return | when the rescue is over, and the latest commit is this snapshot | when all ranks have their bytes, or the snapshot is committed |
+| given a new *round*, and all ranks read again | when the rescue is over, and the latest commit is another | when a part is lost, or the job has taken the snapshot back |
+| refused, and all ranks raise | | when a rank has ended without its bytes, or there is nothing to fall back to |
+
+The pins also tell the old launch which snapshot to keep for its readers, so a new leader keeps the same one.
+
+The ranks' first snapshot or save names what they have restored. The write that fences the old launch therefore also notes the snapshot as *adopted*, which lets that one commit behind the fence (`_adopt` in `coordinator/records/rules/saves.py`).
+Any newer commit or rewind removes the note. On each host, the rescue's upload gives way while the agent serves a restore (`agent/link.py`).
+
+After a commit, its bytes are still in the arenas. The agent keeps those when the workers die, and we call them its *warm cache* (`agent/save/warm_cache.py`). It finds them by their seal, as it does a snapshot's parts.
+The manifest says which agent uploaded each segment, and at the start of a restore the leader asks those agents whether they still have it (`coordinator/launch/warm.py`).
+So after a crash, most bytes come from the hosts' memory and not from a disk.
+
+An arena may be overwritten by a later save. A worker therefore raises a counter in the arena before each copy, and the agent serves nothing if that counter has moved.

@@ -72,3 +72,29 @@ With 11 hosts the links are 97% full, and the rest is start and tail. With 29 th
 An owner that serves its readers one at a time would be the next thing to try.
 
 Columns still miss their 12 s, and vary with the moment of the failure. We suspect the upload that is under way, which gives way only between sections, but did not profile it.
+
+## Where a restored byte comes from
+
+The agent tries these sources in order, and goes on to the next if one is silent, slow or sends wrong bytes (`BlockFetcher.fetch` in `agent/restore/sources.py`).
+
+```
+ 1. a holder          an agent that has the block's sealed part in memory, this host's own first
+        |
+ 2. the owner         the host that reads this partition for everybody, if other hosts want the block too
+        |
+ 3. a fallback        another host that takes the owner's place; all readers turn to the same one
+        |
+ 4. the nodes         k fragments, and a parity fragment whenever one fails or lags
+```
+
+A block that more than three hosts want is not asked of a holder directly, since a few agents would then have to serve the whole job.
+It goes through its owner, which itself tries the holders and then the nodes. But if all readers together want a snapshot's partition only about once, a holder takes the owner's place (`plan/restore/holders.py`).
+The hosts go round the owners in laps, so that few ask the same one at once (`plan/restore/fetches.py`, `agent/restore/intake.py`).
+
+Wherever a block comes from, the agent checks it against the checksum that its writer made. So the first three sources can only save time.
+There is one variation. A host that wants less than a third of some blocks, as when rows become columns, asks only for those *strips* of bytes.
+The serving host then checks the blocks, cuts out the strips, and sends them with a checksum of its own (`agent/restore/peer_server.py`).
+
+An owner holds at most 4 GiB of partitions (`agent/restore/cache.py`). All hosts fetch them in the same order, so it can drop each one when its readers have had it.
+Some readers never come, because they have died. So the leader also tells the owners the *watermark*, which is how far the slowest live host has got, and they drop
+the partitions before it (`coordinator/launch/owners.py`). [The limits](../docs/limits.md#restores) has the timeouts.

@@ -147,3 +147,21 @@ The simulator's excuse for memory that is kept for a lost host follows the same 
 
 The benchmark of lost time showed it. The leader began to upload the newest snapshot, since the lost host had not been silent for long yet, and gave that up only after
 10 s. With the commit's 37 s, that used up nearly all of a restart's minute. It now turns to the held snapshot after 2 s, and back again if the host returns.
+
+## A rescue, step by step
+
+Host B is lost, and takes the job down with it. Host C has its mirror, and host A lives too.
+
+1. The agents on A and C see their workers' sockets close, and tell the leader.
+2. The leader picks the newest snapshot of which it can still reach every part. If B was lost before it had mirrored the very newest, that is the held one before it.
+3. Each agent uploads its own part. Once B has been silent for 2 s, the leader has C upload B's part too. It does the same if B answers but [falls behind](../docs/limits.md#snapshots), and the first upload to end counts. C checks it against the checksums that B made.
+   Since C then has twice as much to send as the others, the nodes let it skip their queues.
+4. The leader commits it like any save. It marks the checkpoint as rescued, unless that replaces an ordinary one of the same step, and retires no ordinary checkpoint for it, since the last step may be what caused the failure.
+5. Meanwhile the job restarts. Its `restore` reads the snapshot from the hosts, and by default returns once it is committed (`coordinator/launch/rescue.py`). If both copies of some part are
+   lost, or the commit gets no further for five minutes, the restore goes on from the last commit instead, and warns.
+
+Time counts against a snapshot only while the store is serving (`coordinator/launch/patience.py`). Restores, `flush` and the agents all go by that rule, so an outage never costs the snapshot.
+
+The leader keeps nothing about a snapshot that the agents cannot tell again. The run's record has their addresses, so the leader asks those that do not call (`coordinator/launch/search.py`). A restore goes ahead without them once they have neither called nor answered for 10 s.
+After a minute of silence the leader drops a launch from its memory, but notes in the catalog if that has left a snapshot, and takes it up again for the next restore or `flush`.
+A launch whose hosts all fell silent at once may have a save that nobody has reported, so the leader keeps that one for up to ten minutes.
