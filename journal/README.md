@@ -140,6 +140,7 @@ Each page records one design decision: the problem, the options that were tried 
 
 - [The simulator](simulator.md)
 - [Sharpening the simulator](sharper-simulator.md)
+- [What the simulator judges, and what it excuses](what-the-simulator-judges.md)
 - [The history checker](history-checker.md)
 - [Checking snapshots on real processes](checking-snapshots.md)
 - [Why the history checker missed the silent losses](why-the-checker-missed.md)

@@ -43,3 +43,9 @@ A rescued commit goes once `keep_last` ordinary commits have followed it, which 
 
 A first rewind to a step that had been trained anew was refused, because the guard knew only the step's number. Knowing the checkpoint alone would be too lax: a script that rewinds to 900 and saves
 900 again at every start would pass each time. So the record forgets a rewind when its step is committed coming from a lower one.
+
+## Retention and clocks that jump
+
+- A checkpoint never goes for its age alone. So a pause retires nothing, and a clock that keeps jumping does not wear the hourly and daily checkpoints away.
+  If the leader's clock jumps, the hours and days are counted both with the jump and without, so for a while the run keeps up to twice as many.
+  A new leader cannot tell a jump from an outage, so it takes the time between the run's last commit and its own start for one.

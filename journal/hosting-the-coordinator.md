@@ -50,3 +50,15 @@ For the worker's socket, a proof through the storage was dropped: it costs a wri
 - **With 3 s for each request, no launch ever joined.** Hosts gave up before each answer, and a change gave up its turn after 2 s. The coordinator now sends keepalives, and a change waits for four turns.
 - **A reader missed a rescue** when the coordinator's host was lost, since it started its own coordinator before the job's agents had replaced theirs. It now gives them 10 s.
 - **A copied run named the coordinator of its original,** which answered, and let nobody in. A refused knock now counts as silence.
+
+## The door, and who may use an agent
+
+To join, an agent or a verb draws half of a key exchange, creates an object in `RUN/proofs/` that is named after that half and the coordinator's key, and knocks at the coordinator's *door*.
+If the coordinator finds the object, it sends the token, encrypted for that half. So a request that is relayed or repeated gains nothing. All other ports then use the usual handshake, and an agent serves a peer only for the run whose token it has proved.
+
+The door is open to whoever has read the run's records. It takes requests of 4 KiB, and makes at most 64 requests to the storage at once for them. A flood of knocks can delay a host that is joining.
+It also names a stuck coordinator's successor, which only a holder of the run's token can tell it.
+A new coordinator keeps its predecessor's token, so taking somebody's write access away shuts them out only once the run's agents have ended.
+
+An agent uses the storage on its workers' behalf. Their token is derived from `/dev/shm/shardline-key-UID`, which only their user can read, and from what decides their access: which folder the path leads to and whether it is writable, or the provider's variables.
+A worker that differs in any of those cannot call the agent, and starts its own. `SHARDLINE_AGENT_TOKEN` takes the place of all that, and so lends the agent's access to whoever has it.

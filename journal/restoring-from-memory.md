@@ -73,3 +73,11 @@ The manifest says which agent uploaded each segment, and at the start of a resto
 So after a crash, most bytes come from the hosts' memory and not from a disk.
 
 An arena may be overwritten by a later save. A worker therefore raises a counter in the arena before each copy, and the agent serves nothing if that counter has moved.
+
+## Rare cases of a restore from memory
+
+- `"held"` does wait for a failed job's `save` that is newer than all its snapshots, since that has no mirror. It waits for silent hosts as a rescue does, and for up to 10 s more under a new leader.
+- A snapshot whose mirror is not done is chosen only if the restart has all the hosts that it still needs. The held one before it stays until one of them is committed.
+- Readers share a snapshot that is new enough for them. Otherwise they wait for the readers of the older one, and after 60 s have it taken from those. A `describe` counts as reading until its restore ends.
+- A job that crashes again and again keeps the snapshots of up to three dead launches: the oldest, whose commit has got furthest, the newest that is held, and the newest. A host that lacks the memory moves them to disk, and serves them from there.
+- While a host serves a restore, its part of a rescue sends only one section in 10 s for each segment. Mirrors, a live job's commits and a rescue for which some agent must stop do not give way.
