@@ -1,6 +1,6 @@
 # The journal
 
-Each page records one design decision: the problem, the options that were tried with their numbers, and what failed. A page describes its own day, and a later one may have replaced its design. A benchmark that it names may have moved since, or be only in the history. [The manual](../README.md#where-to-read-on) describes today's product.
+Each page records one design decision: the problem, the options that were tried with their numbers, and what failed. A page describes its own day, and a later one may have replaced its design. [The manual](../README.md#where-to-read-on) describes today's product.
 
 [bugs/](bugs/) has a page for each bug, [checks/](checks/) has the checks of the promises, and [replaced-tests/](replaced-tests/) says why tests changed with the rules.
 
@@ -19,6 +19,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Dead nodes and full disks must not stop a new leader](witnesses.md)
 - [`status` when the store does not serve](status.md)
 - [The leader at 16,384 writers, and at 5 TB](leader-at-size.md)
+- [A catalog that takes longer than one request to read](a-catalog-in-pages.md)
 
 ## Folders and buckets
 
@@ -27,7 +28,6 @@ Each page records one design decision: the problem, the options that were tried 
 - [A run's catalog as numbered records](numbered-records.md)
 - [Hosting the coordinator in the job's agents](hosting-the-coordinator.md)
 - [A run's leader outlasts its storage](outlasting-the-storage.md)
-- [The leader asks the hosts that do not call](asking-late-hosts.md)
 - [Copies and archives](copies-and-archives.md)
 
 ## Bytes on the nodes
@@ -74,6 +74,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Partners follow from the racks](racks.md)
 - [Snapshots are held at the slowest host's pace](slow-hosts.md)
 - [A term outlasts an outage of the catalog](training-through-outages.md)
+- [The leader asks the hosts that do not call](asking-late-hosts.md)
 
 ## Restores
 
@@ -85,6 +86,9 @@ Each page records one design decision: the problem, the options that were tried 
 - [Rows become columns at 5 TB](lots.md)
 - [Restoring into a state that has changed](changed-states.md)
 - [Restoring from memory](restoring-from-memory.md)
+- [Fetching each replicated byte once](broadcast.md)
+- [Scheduling the links of a restore](scheduling-the-links.md)
+- [Planning a restore on 6,144 hosts](one-answer-for-all-readers.md)
 
 ## Runs and operators
 
@@ -93,14 +97,15 @@ Each page records one design decision: the problem, the options that were tried 
 - [A checkpoint keeps the retention that it was committed under](earlier-retention.md)
 - [Verbs that delete: drain, rm and kept steps](operators-verbs.md)
 - [Removing a run, and giving up a lost step](removing-runs.md)
-- [Following a run](following-a-run.md)
-- [Keeping the step that a branch starts from](branches.md)
-- [A token for some runs](run-tokens.md)
 - [Timelines of saves and restores](timelines.md)
 - [Following the deployment page](deployment.md)
 - [Tokens, hostile input and TLS](security.md)
 - [TLS on threads](tls-on-threads.md)
 - [What a review of TLS on threads found](tls-review.md)
+- [Following a run](following-a-run.md)
+- [Keeping the step that a branch starts from](branches.md)
+- [A token for some runs](run-tokens.md)
+- [Small switches that are off by default](small-switches.md)
 
 ## The state and the adapters
 
@@ -114,9 +119,10 @@ Each page records one design decision: the problem, the options that were tried 
 - [The adapter for Megatron Core](megatron.md)
 - [JAX: a save that survives donation](jax.md)
 - [Numbering Lightning's saves](numbering-lightning-s-saves.md)
-- [Adapters for Lightning, DeepSpeed and Transformers](three-more-trainers.md)
 - [What an import keeps](what-an-import-keeps.md)
 - [Large segments for an import, and the scrub of a large disk](import-segments.md)
+- [Exports to Hugging Face](exports-to-hugging-face.md)
+- [Adapters for Lightning, DeepSpeed and Transformers](three-more-trainers.md)
 
 ## Speed
 
@@ -127,7 +133,6 @@ Each page records one design decision: the problem, the options that were tried 
 - [The cost of a byte](cost-of-a-byte.md)
 - [What limited saves and restores, in the order found](requests-and-links.md)
 - [How fast a snapshot is held](mirror-speed.md)
-- [The pump, loans and huge pages](the-pump.md)
 - [Slow and lossy links: why work was repeated](slow-links.md)
 - [Short queues: one cause for nodes marked down and for slow dense restores](short-queues.md)
 - [Snapshots on separate machines](snapshots-on-machines.md)
@@ -135,12 +140,17 @@ Each page records one design decision: the problem, the options that were tried 
 - [The baseline](baseline.md)
 - [Measurements until 2346c71](earlier-measurements.md)
 - [Timing a restart after each kind of failure](failures.md)
+- [Garbage collections during a call](collections-during-a-call.md)
+- [Are 512 nodes taken for down only because they share a machine?](512-nodes-on-one-machine.md)
+- [Planning a save of 660,000 names](660000-names.md)
+- [One agent of each group calls the leader](combiners.md)
+- [Real agents and real bytes at the full count](real-bytes-at-the-full-count.md)
+- [The pump, loans and huge pages](the-pump.md)
 
 ## Testing and the tree
 
 - [The simulator](simulator.md)
 - [Sharpening the simulator](sharper-simulator.md)
-- [What the simulator judges, and what it excuses](what-the-simulator-judges.md)
 - [The history checker](history-checker.md)
 - [Checking snapshots on real processes](checking-snapshots.md)
 - [Why the history checker missed the silent losses](why-the-checker-missed.md)
@@ -155,3 +165,4 @@ Each page records one design decision: the problem, the options that were tried 
 - [Three sizes of test run](quick-tests.md)
 - [Tests that changed with the rules](replaced-tests.md)
 - [Folders that show the design, and the field's own words](regrouping.md)
+- [What the simulator judges, and what it excuses](what-the-simulator-judges.md)
