@@ -111,6 +111,7 @@ async def training_through_an_outage(story):
     cluster.bucket.write_error = None
     last = max(each.step for each in story.history.versions.values() if each.launch is job.launch)
     (step,) = story.restored(await story.commit(seconds=120, overwrite=True))
+    assert step is not None, f"an outage costs all steps up to {last}"
     assert step >= last - 1, f"an outage costs steps {step + 1} to {last}"
 
 
