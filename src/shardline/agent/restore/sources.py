@@ -214,6 +214,11 @@ class BlockFetcher:
                     if await self._read_here(self._request_for(fetch), planned, out):
                         return size
                     break  # this host's server has tried storage, perhaps with placements that are out of date
+                if self._save.is_held and host not in self._owners.addresses:
+                    # A holder outside this restore would need the leader to load a partition, and may not reach it.
+                    direct = replace(request, partition=Partition(fetch.runs, 1), if_in_memory=True)
+                    if await self._peers.fetch(host, direct, planned, out):
+                        return size
                 if await self._peers.fetch(host, request, planned, out):
                     return size
         # 3. Storage.
