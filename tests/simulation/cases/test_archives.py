@@ -101,6 +101,15 @@ def test_all_hosts_write_it_at_most_so_often_and_it_gets_the_last_commit(monkeyp
     on_a_bucket.tell(script, hosts=3, seed=seed)
 
 
+def test_a_job_whose_hosts_have_combiners_writes_it_too(monkeypatch):
+    async def script(story):
+        archive = Archive(story, monkeypatch).make(every=100)
+        await story.finish(story.job(*saves(3, 20), ranks=8), 100)
+        assert await archive.until_has(3, 100) == [1, 3] and not troubles(story)
+
+    on_a_bucket.tell(script, hosts=4, group_ranks=4)
+
+
 @pytest.mark.parametrize("ailment", ["dead", "hung", "slow"])
 def test_a_sick_one_is_said_holds_nothing_up_and_catches_up(monkeypatch, ailment):
     async def script(story):

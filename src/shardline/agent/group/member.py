@@ -87,7 +87,8 @@ class GroupMember(LeaderClient):
         await self._own.close()
 
     async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
-        if self.has_group() and isinstance(request, Carried):
+        is_own = getattr(request, "launch", self._launch) == self._launch  # An archiver pins as a launch of its own.
+        if self.has_group() and isinstance(request, Carried) and is_own:
             asked = PassOn(self._launch, self._agent, self._address(), request, held_seconds)
             self._answer_due = min(self._answer_due, clock.now() + held_seconds)
             for _ in range(_TRIES):
