@@ -27,6 +27,8 @@ These add to [the twenty before](promises-of-held-restores-racks-and-stores.md),
 4. **`wait` can last long after a rank has left a snapshot out.** The job raised `generation`, had all its next snapshots skipped, and called `wait`. The partial snapshot had no outcome 80 s later, when the run ended.
    The third promise allows that until `save_deadline`. I saw it once, beside the planted bugs, and did not trace it.
 5. **The simulator's seed 295 broke the rule "timer" on 466913e3,** and not on a06cb1a5. An agent had died 0.2 s before the snapshot began, and the rule counts only later deaths. So the rule may be wrong, but I did not show that.
+6. **A job with combiners never wrote its archive,** and so none of over 256 ranks would have. The archiver pins as a launch of its own, and a combiner refuses another launch's requests. Those now go straight to the coordinator (85a1e5e2, `test_a_job_whose_hosts_have_combiners_writes_it_too`).
+   The judge missed this, since the job warned. I found it from 130 tracebacks in the agents' logs.
 
 ## The runs
 
@@ -46,17 +48,21 @@ Each run but the first also had six lines added to the source, which counted the
 | cf203e26 | 6009 | etcd, TLS and ext4, as if large: combiners, planning processes, full disks | 8 | 309 | 312 | 104 | 366 | 278 | None |
 | 8751052f | 6010 | Servers on ext4: power cuts, drains, rot, full disks, racing jobs | 300 | 316 | 64 | 508 | 0 | 251 | Two outages, see below |
 | 8751052f | 6011 | Bucket: crash loops, slow links | 80 | 315 | 66 | 17 | 75 | 101 | None |
+| c6d3de06 | 6012 | Folder with an archive, as if large: combiners, racks, agents | 4 | 383 | 434 | 613 | 460 | 604 | **Finding 6,** and a false alarm, see below |
+| e7e20008 | 6013 | Servers with TLS, as if large, with a run token: combiners, full disks | 1 | 199 | 85 | 161 | 101 | 249 | None |
+| e7e20008 | 6014 | Bucket: crash loops, hosts and racks | 80 | 174 | 57 | 14 | 41 | 55 | None |
 
-In all, combiners sent 8,886 batches for several hosts, and 16 faults struck a host that had combined in the last 2 s. The leader added up tallies 1,316 times, and none of 156 calls with differing copies succeeded.
-It started 486 planning processes, and 223 kills were sent to such processes. Pumps moved a payload of over 2 MiB 35,575 times, and workers made 1,688 direct reads.
-There were 133 restores with a broadcast, 205 by followers and 114 by branches, and 115 agents stopped on SIGTERM.
-Snapshots were lost with an excuse 127 times: 54 with the hosts of all copies gone, 59 fenced and 14 rewound.
+In all, combiners sent 15,340 batches for several hosts, and 29 faults struck a host that had combined in the last 2 s. The leader added up tallies 2,635 times, and none of 233 calls with differing copies succeeded.
+It started 836 planning processes, and 313 kills were sent to such processes. Pumps moved a payload of over 2 MiB 39,258 times, and workers made 1,926 direct reads.
+There were 133 restores with a broadcast, 371 by followers and 221 by branches, and 153 agents stopped on SIGTERM.
+Snapshots were lost with an excuse 179 times: 71 with the hosts of all copies gone, 84 fenced and 24 rewound.
 
 **Three waits passed the limit of 30 s beyond their faults.** In seed 6004 a job held no snapshot for 40 s, in which it lost hosts three times, and two restarts waited 11 and 13 s for them.
 In seed 6010 there was no restore for 45 s and no commit for 40 s around a power cut to all machines. They took 14 s to come back, and the restores then waited 15 s for the hosts of a staged save.
 
 **The judge was changed after seed 6002.** It now accepts a follower's warning that comes some steps before the gap (one alarm), and a commit that fails because its planning process was killed (four). The last alarm was a bug of the lab, which also stopped its listing of all runs in seed 6003.
 It became stricter twice. A host that lacks only the bucket no longer counts as silent, and a reader that misses a rescue must have waited its 10 s.
+In seed 6012 it objected that `rm --lost` succeeded on a sound step. Retention had retired that step during the call, so I count it as a false alarm.
 
 On b04986ff, seed 6005 let 2346c71 write a store with its README's programs and states of 42 MB, and killed that store. Today's code then opened, followed, branched and continued it, and lost one of its disks.
 The same run tried what run tokens must refuse, and read a folder through a read-only mount beside a job. All 39 checks passed.
