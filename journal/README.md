@@ -141,6 +141,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Measurements until 2346c71](earlier-measurements.md)
 - [Timing a restart after each kind of failure](failures.md)
 - [Garbage collections during a call](collections-during-a-call.md)
+- [Disks and buckets at their speed](disks-at-their-speed.md)
 - [Are 512 nodes taken for down only because they share a machine?](512-nodes-on-one-machine.md)
 - [Planning a save of 660,000 names](660000-names.md)
 - [One agent of each group calls the leader](combiners.md)
