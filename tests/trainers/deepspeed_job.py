@@ -47,10 +47,12 @@ class Model(torch.nn.Module):
         return torch.nn.functional.cross_entropy(logits.float(), tokens // 2)
 
 
-def build(seed, zero, more, is_swapped=False):
+def build(seed, zero, more, is_swapped=False, is_thawed=False):
     torch.manual_seed(seed)
     model = Model()
     others = [model.scale, model.head.bias, *model.norm.parameters()]
+    if is_thawed:
+        others += model.frozen.requires_grad_().parameters()
     groups = [{"params": [model.embed.weight]}, {"params": others, "weight_decay": 0}]
     config = {
         "train_batch_size": BATCH,
@@ -122,7 +124,20 @@ def begin():
             assert ckpt.restore(state) == STOP
             for case, engine in state.items():
                 assert (train(engine, END), whole(engine)) == (expected[case]["losses"], expected[case]["end"]), case
+        check_thawing(ckpt)
         check_refusals(ckpt, engines)
+
+
+def check_thawing(ckpt):
+    """A layer that was frozen has no master weights in the checkpoint, and a step must not undo its restore."""
+    torch.manual_seed(0)
+    saved = Model().frozen.bfloat16().float()
+    for stage in (1, 2, 3):
+        engine = build(1, {"stage": stage}, CASES["bf16"][2], is_thawed=True)
+        ckpt.restore({"bf16": engine}, missing="skip")
+        for own, each in zip(engine.module.frozen.parameters(), saved.parameters(), strict=True):
+            assert torch.equal(deepspeed.utils.safe_get_full_fp32_param(own), each), stage
+        train(engine, STOP + 1)
 
 
 def check_refusals(ckpt, engines):

@@ -14,7 +14,7 @@ import torch
 
 from shardline import InvalidInputError
 from shardline.adapter import Contents
-from shardline.deepspeed.partitions import Partition, own_piece, partitions_of
+from shardline.deepspeed.partitions import Partition, Piece, own_piece, partitions_of
 from shardline.torch.tensors import dtype_named
 
 _COUNTS = "global_steps", "global_samples", "skipped_steps"
@@ -32,6 +32,7 @@ class EngineState:
         if any(piece.parameter not in self._names for each in self._partitions for piece in each.pieces):
             raise InvalidInputError(f"The optimizer of {name!r} has a parameter that is not in its module.")
         self._filled: list[_Moments] = []
+        self._without_masters: list[tuple[Piece, torch.Tensor]] = []
 
     def to_save(self, overlap: bool) -> dict[str, Any]:
         engine = self._engine
@@ -48,6 +49,12 @@ class EngineState:
     def to_fill(self, contents: Contents) -> dict[str, Any]:
         """A fresh optimizer has no moments. It gets those that are made here only in `load`."""
         self._filled = [self._room_for_moments(each, contents) for each in self._partitions]
+        self._without_masters = [
+            (piece, partition.master)
+            for partition in self._partitions
+            for piece in partition.pieces
+            if self._name_of("module", piece) in contents and self._name_of("master", piece) not in contents
+        ]
         return self._entries(self._filled)
 
     def load(self, entries: dict[str, Any]) -> None:
@@ -55,6 +62,8 @@ class EngineState:
         engine, zero = self._engine, self._zero
         for name, module in self._with_extra_state():
             module.set_extra_state(entries["module"][name])
+        for piece, master in self._without_masters:  # Each step overwrites a weight with its master.
+            piece.copy_weight_to(master)
         if self._partitions:
             self._load_optimizer(entries["groups"])
             (counts,) = entries["counts"]
@@ -139,11 +148,14 @@ class EngineState:
     def _room_for_moments(self, partition: Partition, contents: Contents) -> _Moments:
         held, room = self._moments_of(partition), _Moments()
         for piece in partition.pieces:
-            for saved in contents.under(prefix := f"{self._name}.moments.{self._names[piece.parameter]}."):
+            for saved in contents.under(prefix := self._name_of("moments", piece) + "."):
                 if saved.is_array and (key := saved.name.removeprefix(prefix)) not in room:
                     dtype = dtype_named(saved.dtype, saved.name)
                     room[key] = held[key] if key in held else torch.zeros_like(partition.master, dtype=dtype)
         return room
+
+    def _name_of(self, kind: str, piece: Piece) -> str:
+        return f"{self._name}.{kind}.{self._names[piece.parameter]}"
 
     def _dynamic_scaler(self) -> Any:
         scaler = getattr(self._zero, "loss_scaler", None)

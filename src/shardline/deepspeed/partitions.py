@@ -25,6 +25,11 @@ class Piece(NamedTuple):
         shape = tuple(getattr(self.parameter, "ds_shape", self.parameter.shape))
         return Shard.flat(flat.detach().narrow(0, self.position, self.length), shape, self.start)
 
+    def copy_weight_to(self, flat: torch.Tensor) -> None:
+        weight = self.parameter
+        own = weight.ds_tensor if hasattr(weight, "ds_tensor") else weight.flatten()[self.start :]
+        flat.detach().narrow(0, self.position, self.length).copy_(own.detach()[: self.length])
+
 
 class Partition(NamedTuple):
     """What the inner optimizer takes for one parameter. Its moments are laid out as its master weights are."""
