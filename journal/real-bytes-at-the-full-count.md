@@ -2,7 +2,7 @@
 
 ## The questions
 
-`python -m benchmarks.scale` moves no byte, and hundreds of its hosts share a process. So the combiners and the large plans had never run as thousands of real agents. One machine has memory for about 1,024 of them, and no real round trips. That leaves two questions for many machines:
+`python -m benchmarks.scale` moves no byte, and hundreds of its hosts share a process. So the combiners and the large plans had never run as thousands of real agents. By estimate, one machine has memory for at most 1,024 of them, and no real round trips. That leaves two questions for many machines:
 
 1. Do 16,384 ranks on 4,096 agents hold snapshots, lose a rack and the leader under load, and resume with every byte right? How long does the slowest wait?
 2. Does the dense restore fill 90% of the hosts' capped links when round trips are real?
@@ -33,8 +33,11 @@ The machines were virtual, with round trips of at least 2 to 4 ms. Their traffic
 
 **With 4,096 ranks,** readers went around a peer 418 times, half of them because an owner had had "no word from storage" for 12 s. The rescue took 36 s, where a plain commit took 15. We did not profile this.
 
-**With 16,384 ranks the leader fell behind, and did not catch up.** The hosts began to fetch about 25 s after the failure. From then on the leader was busy in nearly every sample, and its machine was short of time too: other tenants stole 20 to 50% of it.
-Owners got no answer from it within 3 s, and readers went around a peer 51,000 times. It took live hosts for silent, and so aborted the rescue's upload three times. No log says that the held snapshot was given up. But the rule that does so goes by the same silence, so we cannot rule that out for a longer run.
+**With 16,384 ranks the leader fell behind, and did not catch up.** The hosts began to fetch about 25 s after the failure. From then on the leader was busy in nearly every sample, and its machine was short of time too: the hypervisor took 20 to 50% of it.
+Owners got no answer from it within 3 s, and readers went around a peer 51,000 times. It took live hosts for silent, and so aborted the rescue's upload three times.
+
+**The held snapshot was not given up.** The leader logged no such warning. In the profile's last seconds it was still telling readers where a sound snapshot was, and still waiting for its rescue. An aborted upload leaves the snapshot in memory.
+To give it up, the leader must hear every host of the restart for 10 s on end, and must have asked the silent hosts in vain. We also delayed all of the leader's messages by up to 4 s for 90 s in the simulator, after the loss of a host and the leader. All 48 such runs of 12 hosts restored the held step.
 
 | In the leader's profile | Its part | State |
 |---|---|---|
@@ -59,4 +62,4 @@ But on the two hosts that we looked at, the intake swung between 130 and 400 Mbi
 
 Two earlier tries gave fewer figures than planned. In the first, both shapes met at one port at once, and neither began. In the second, our limit of 220 s for both cut the 11 hosts' restores short.
 
-All runs together took 213 core-hours, of which the full count took 175.
+We did not run 4,096 ranks on one machine. All runs on many together took 213 core-hours, of which the full count took 175.
