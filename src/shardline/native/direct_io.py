@@ -14,7 +14,7 @@ from shardline.limits import KIB
 from shardline.native.library import pointer_to
 
 ALIGNMENT = 4096
-_GAP_BYTES_MAX = 64 * KIB
+_GAP_BYTES_MAX = int(__import__("os").environ.get("T_DGAP", 64)) * KIB
 """Reading through a smaller gap costs the disk less than another request does."""
 
 

@@ -42,12 +42,12 @@ _PART_RETRIES: Any = {"max_retries": 12, "backoff": {"max_backoff": timedelta(se
 _PARTS_AT_ONCE = 2
 """Of each object. A host writes ten objects side by side."""
 _ABORTS_AT_ONCE = 8
-_RANGES_AT_ONCE = 8
-_RANGE_BYTES = PIECE_BYTES_MAX // 4
+_RANGES_AT_ONCE = int(__import__("os").environ.get("T_RA", 8))
+_RANGE_BYTES = PIECE_BYTES_MAX // int(__import__("os").environ.get("T_SPLIT", 4))
 """One stream is slow, so a read is cut into several. That ends once the provider has asked for fewer requests."""
-_CHUNK_BYTES = 256 * KIB
+_CHUNK_BYTES = int(__import__("os").environ.get("T_CH", 256)) * KIB
 """An answer is taken in pieces that the allocator reuses. Fresh memory for all of it would triple a read's CPU."""
-_GAP_BYTES_MAX = 256 * KIB
+_GAP_BYTES_MAX = int(__import__("os").environ.get("T_GAP", 256)) * KIB
 """Reading through a smaller gap costs less than another request does."""
 _NO_BUCKET = re.compile("<Code>(NoSuchBucket|ContainerNotFound|InvalidBucketName)")
 _NO_ROOM = re.compile(r"<Code>\w*(Quota|StorageFull)|507 Insufficient Storage")

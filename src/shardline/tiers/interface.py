@@ -20,7 +20,7 @@ from shardline.protocol.coordinator_api import NodeSet
 from shardline.protocol.restore_api import Placement
 from shardline.tiers.stats import NodeStats
 
-EXTENTS_AT_ONCE = 8
+EXTENTS_AT_ONCE = int(__import__("os").environ.get("T_EX", 8))
 """How many reads a `Reader` has buffers for."""
 
 Source = Callable[[int, int], Awaitable[Scattered]]

@@ -24,7 +24,7 @@ BlockRun = tuple[int, int]
 NO_PARTITION = -1
 FEW_READERS = 3
 """Up to this many hosts may each read the same blocks from a warm cache. If there are more, they ask the owner."""
-_FETCHES_MIN, _FETCHES_MIN_IN_A_CROWD = 100, 32
+_FETCHES_MIN, _FETCHES_MIN_IN_A_CROWD = int(__import__("os").environ.get("T_FM", 100)), 32
 """Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
 _CROWD_RANKS = 256
 """From this many ranks on, hosts outnumber nodes, so the nodes' work for each request limits the restore."""
