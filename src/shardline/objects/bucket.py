@@ -133,7 +133,7 @@ class Bucket:
         def fetch(start: int, stop: int) -> bool:
             with self._asking("read"), _unless_absent():
                 answer = obstore.get(self._store, self._prefix + name, options={"range": (start, stop)})
-                for chunk in answer.stream(_CHUNK_BYTES):
+                for chunk in (answer.stream(_CHUNK_BYTES) if _CHUNK_BYTES else [answer.bytes()]):
                     with copying:
                         if is_over:  # the buffer is the caller's again
                             break
