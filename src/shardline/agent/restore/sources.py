@@ -27,11 +27,13 @@ from shardline.plan.restore.fetches import (
     BlockRun,
     Fetch,
     RunSet,
+    Seat,
     by_section,
     plan_fetches,
     sections_of,
     size_of,
 )
+from shardline.plan.restore.holders import balanced, handed_to, thinly_read
 from shardline.plan.restore.overlaps import Overlaps, PlannedFetch
 from shardline.plan.restore.owners import DUE_MAX, Partitions, candidates_of, no_partitions, partitions_for
 from shardline.protocol import coordinator_api as api
@@ -92,6 +94,7 @@ class BlockFetcher:
         # An owner must give up on a slow reader well before the other readers give up on the owner.
         self._patience = min(KEEP_SECONDS, timeout / 8)
         self.nonce, self._began = clock.new_id(), clock.now()
+        self._seat = Seat()
         self._owners = restore_api.Owners(is_ready=False)
         self._partitions: dict[int, Partition] = {}
         self._owners_of: dict[int, list[str]] = {}
@@ -125,8 +128,9 @@ class BlockFetcher:
                 owners = replace(whole, is_resumed=owners.is_resumed)
             self._owners = owners
             on_waiting()
-        partitions = self._learn(restore)
-        fetches = plan_fetches(self._demands, partitions, np.random.default_rng(clock.new_id()), restore.world_size)
+        partitions = await self._learn(restore)
+        rng = np.random.default_rng(clock.new_id())
+        fetches = plan_fetches(self._demands, partitions, rng, restore.world_size, self._seat)
         self._wanted_of.clear()
         for fetch in fetches:
             self._wanted_of[fetch.partition] += size_of(fetch.runs)
@@ -201,6 +205,7 @@ class BlockFetcher:
             if await self._peers.fetch_from_any(self._holders_of(fetch), request, planned, out):
                 return size
         # 2. The partition's owner, which loads it once for all its readers, and after that the fallbacks.
+        # A snapshot's holders may have taken the owner's place.
         if hosts := self._owners_of.get(fetch.partition):
             request = self._request_for(fetch)
             for host in hosts:
@@ -273,22 +278,36 @@ class BlockFetcher:
                     restore, await self._context.leader.call(progress, restore_api.Watermark)
                 )
 
-    def _learn(self, restore: api.RestoreId) -> Partitions:
+    async def _learn(self, restore: api.RestoreId) -> Partitions:
         """Return the partitions that this host reads from or owns."""
         if not self._owners.partitions:
             return no_partitions()
         addresses, own = self._owners.addresses, self._context.peer_address
         partitions = unpack_table(Partitions, self._owners.partitions)
-        partitions = partitions_for(partitions, self._demands, addresses.index(own) if own in addresses else -1)
+        self._seat = Seat(addresses.index(own) if own in addresses else -1, len(addresses))
+        partitions = partitions_for(partitions, self._demands, self._seat.host)
         runs = list(zip(partitions.start.tolist(), partitions.stop.tolist(), strict=True))
         candidates = candidates_of(partitions, len(addresses)).tolist()
+        if holders := await self._holders_to_ask(partitions):
+            partitions = handed_to(holders, partitions, addresses)
         readers, due, until = partitions.readers.tolist(), partitions.due_from.tolist(), partitions.due_until.tolist()
         for first, stop in pairwise([*np.flatnonzero(run_starts(partitions.number)).tolist(), len(partitions)]):
             self._partitions[first] = Partition(
                 tuple(runs[first:stop]), readers[first], due[first], 0, until[first], restore
             )
-            self._owners_of[first] = [addresses[host] for host in candidates[first]]
+            hosts = holders.get(int(partitions.number[first]), []) + [addresses[host] for host in candidates[first]]
+            self._owners_of[first] = list(dict.fromkeys(hosts))
         return partitions
+
+    async def _holders_to_ask(self, partitions: Partitions) -> dict[int, list[str]]:
+        """By a partition's number, the hosts that go before its owner."""
+        if not self._save.is_held or not (middles := thinly_read(partitions, self._demands)):
+            return {}
+        sections = sections_of((address, address + 1) for address in middles.values())
+        located = await self._context.leader.call(restore_api.Locate(self._save, sections), restore_api.Placements)
+        segments = Segments(located.placements, located.first_sections)
+        holders = {number: segments.placement_at(address).in_memory_at for number, address in middles.items()}
+        return balanced({number: hosts for number, hosts in holders.items() if hosts}, partitions)
 
     def _own_partitions(self) -> list[Partition]:
         return [
