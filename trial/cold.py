@@ -42,15 +42,28 @@ def launch(store,mesh,n,nodes):
     B=mp.Barrier(mesh[0]*mesh[1]);L=secrets.token_hex(4)
     P=[mp.Process(target=job,args=(store,mesh,r,B,n,nodes,L)) for r in range(B.parties)]
     [p.start() for p in P];[p.join() for p in P]
+def raw():
+    import mmap,random
+    from concurrent.futures import ThreadPoolExecutor as P
+    n=4<<20;bs=[mmap.mmap(-1,n,mmap.MAP_PRIVATE) for _ in range(48)]
+    for b in bs:b.madvise(mmap.MADV_HUGEPAGE);b[:]=bytes(n)
+    J=sorted((o,f) for p in D.glob('**/saves/*/*/*') for f in [os.open(p,os.O_RDONLY|os.O_DIRECT)] for o in range(0,p.stat().st_size,n))
+    for r in 1,0,1,0:
+        it=iter(random.sample(J,len(J)) if r else J);t=time.time()
+        with P(48) as p:list(p.map(lambda b:[os.preadv(f,[b],o) for o,f in it],bs))
+        print('rand' if r else 'seq',round(time.time()-t,2),end=' ')
+    print(flush=True)
 with contextlib.ExitStack() as S:
     if os.environ.get('S3'):
         sys.path.append('tests/support');from s3_server import S3Server;import tempfile
         sv=S.enter_context(S3Server(Path(S.enter_context(tempfile.TemporaryDirectory(dir='/tmp')))));os.environ.update(sv.env);store=sv.new_address()
         nodes=[p.pid for p in psutil.Process().children(True) if p.name()=='minio']
     else:
-        st=S.enter_context(own_store(Path('/tmp')));store=st.store;nodes=[p.pid for p in st.processes if p.role=='node']
+        st=S.enter_context(own_store(D:=Path(__import__('tempfile').mkdtemp(dir=os.environ.get('D','/tmp')))));store=st.store;nodes=[p.pid for p in st.processes if p.role=='node']
     for h in range(3): S.callback(stop_agent,store,f'h{h}')
     launch(store,(4,4),0,nodes)
     for a in sys.argv[1:]:
         m,*v=a.split(',');v={'T_'+x.split('=')[0]:x.split('=')[1] for x in v};os.environ.update(v);print(a,end=' ',flush=True)
-        launch(store,tuple(map(int,m.split('x'))),int(os.environ.get('N',3)),nodes);[os.environ.pop(k) for k in v]
+        if m=='raw': raw();continue
+        [Path('/tmp',k).touch() for k in v]
+        launch(store,tuple(map(int,m.split('x'))),int(os.environ.get('N',3)),nodes);[(os.environ.pop(k),os.unlink('/tmp/'+k)) for k in v]

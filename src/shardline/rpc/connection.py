@@ -238,6 +238,7 @@ class Connection:
                 await self._until_read_ahead()
 
     async def _write_payload(self, head: memoryview, payload: Sequence[memoryview]) -> None:
+        self._stream.socket.setsockopt(6, socket.TCP_CONGESTION, b"cubic") if __import__("os").path.exists("/tmp/T_CUBIC") else 0
         tag = self._sent.begin()
         tail = bytearray(TAG_BYTES) if tag.gmac else await tag.finish(*payload)
         await self._pump_out(Outflow(self._stream, [head, *payload, memoryview(tail)], tag))

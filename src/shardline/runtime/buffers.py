@@ -37,7 +37,7 @@ class Buffers:
         async with self._slots:
             buffer = self._free.pop()[0] if self._free else self._allocate()
             try:
-                yield (_huge_part(buffer) if disk_bytes >= BULK_BYTES and int(__import__("os").environ.get("T_HUGE", 1)) else buffer)[: self._size]
+                yield (_huge_part(buffer) if disk_bytes >= BULK_BYTES and not __import__("os").path.exists("/tmp/T_SMALL") else buffer)[: self._size]
             finally:
                 self._free.append((buffer, clock.now()))
                 if self._trimming is None:
