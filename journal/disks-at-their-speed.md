@@ -71,6 +71,34 @@ Planning takes 0.07 s. The median extent takes 93 ms, as it waits for the slowes
 
 **Larger extents gain a fifth, and are the next thing to take** (`_FETCHES_MIN` of 32). They were left out because their cost on slow links is not known. At 800 Mbit/s, one busy run took 6.2 s against 4.9 and 4.7, with a slower commit too, and a second passed its limit of 50 s.
 
-**A commit** had 59 to 68% of plain writes on the quiet machine before these changes. It has not been measured since, on nodes or in a folder.
+**A commit** had 59 to 68% of plain writes on the quiet machine before these changes. On nodes it now has [67 to 69%](#against-the-release). It has not been measured again in a folder.
 
 **The CPU** was 2.8 s a GB for a save and 1.8 for a restore (busy), and 3.7 and 2.4 (quiet). The targets come to 1.7 and 0.9.
+
+## Against the release
+
+2346c71 and d0e33309 took turns on the quiet machine, with no warm-up. Three runs of each were planned, but a run took 100 s where we had guessed 75. Our time limit cut the release's third short, and **d0e33309 got only two.**
+
+A short script called `time_saves` and `time_restores` of each commit's `peers.py`, without SeaweedFS and `async_save`. Sixteen ranks saved 4.26 GB once with `dcp.save` and once to six nodes. For each layout, the same processes then restored once with DCP and once with Shardline, from a dropped page cache, and checked every byte.
+Our store was running throughout, and our times leave out 0.6 to 0.8 s of joining. The plain reads were direct reads of DCP's files, 8 MiB at a time by 48 threads.
+
+| Seconds, in the order of the runs | 12 ranks: DCP / ours | Ratio | 24 ranks: DCP / ours | Ratio | Plain reads |
+|---|--:|--:|--:|--:|--:|
+| 2346c71 | 2.28 / 2.28 | 1.00 | 2.67 / 2.13 | 1.25 | 0.96 |
+| d0e33309 | 2.69 / 2.76 | 0.98 | 2.56 / 2.29 | 1.12 | 0.96 |
+| 2346c71 | 2.43 / 2.38 | 1.02 | 2.47 / 2.18 | 1.13 | 0.93 |
+| d0e33309 | 2.25 / 2.43 | 0.93 | 2.33 / 2.31 | 1.01 | 0.94 |
+| 2346c71, cut short | 2.30 / 2.32 | 0.99 | | | |
+
+**The cold restore has gained nothing.** On each layout, both restores of d0e33309 were slower than all of the release's, by a mean of 11% on 12 ranks and 7% on 24. Two runs do not settle that, since DCP's own times vary by a fifth, and we have not looked for a cause.
+
+Each run ended with the `commit` of `hardware.py`, with two saves of 4 GiB in place of four. It times plain writes with fsync just before each save, and counts our parity as bytes written.
+
+| First save, second save | Commit (s) | Plain writes (GB/s) | Of plain writes |
+|---|--:|--:|--:|
+| 2346c71 | 2.33, 2.81 | 4.49, 1.15 | 62%, (199%) |
+| d0e33309 | 3.09, 2.09 | 1.41, 4.52 | (148%), 68% |
+| 2346c71 | 2.24, 2.23 | 4.22, 4.45 | 68%, 65% |
+| d0e33309 | 2.32, 2.10 | 4.14, 4.46 | 67%, 69% |
+
+The two ratios in brackets do not count, because the plain writes had a third of their usual rate or less. Those saves were also the slowest, and the one of 3.09 s had about 48% of the usual rate. **The commit misses its 90%,** and the two versions' ranges overlap.
