@@ -17,6 +17,7 @@ others the last (term, index) in its write-ahead log. The rules are in `local/et
 | run as a majority | Commits a write through them, removes its old ID, and catches up as a learner in a scratch directory. Then it stops the learner, is promoted, moves the files into place and starts. |
 | no majority, and one is silent | Waits, and says for whom. |
 | no majority, and all are heard | The freshest waiting log starts, then the next, until a bare majority runs. The rest take the first row, and so does a member on whose directory etcd cannot start. |
+| one runs, and the rest have resigned | If it is empty, it [copies that member's files](bugs/restart-and-one-lost-disk-wedge-etcd.md), and takes the row above. |
 | all empty | Founds the cluster. |
 
 The command ends in `exec`, so its pid is etcd's. The learner is a child that dies with it.
@@ -106,7 +107,7 @@ finds a dead or paused member before a write is sent to it. These times are from
 
 ## Limits
 
-- **One doubtful disk at a time.** A member that is rejoining counts as one. If a second loses its disk then, the
+- **One doubtful disk at a time.** If two members lose theirs, the
   members wait for ever or come up with an older catalog. Empty all their directories, and recover the catalog from
   the storage nodes.
 - **With two of three down, one that returns waits for the other.**

@@ -1,4 +1,4 @@
-"""Loads the compiled kernels, and ISA-L for the processes that need erasure coding or CRC-64."""
+"""Loads the compiled kernels, and ISA-L for the processes that need erasure coding or CRCs."""
 
 import ctypes
 import ctypes.util
@@ -52,6 +52,11 @@ def isal() -> ctypes.CDLL:
 def crc64(memory: Memory, seed: int = 0) -> int:
     isal()
     return int(kernels.checksum_bytes(seed, pointer_to(memory), len(memory)))
+
+
+def crc32c(data: bytes, seed: int = 0) -> int:
+    """The checksum of etcd's log."""
+    return ~int(isal().crc32_iscsi(data, len(data), ctypes.c_uint32(~seed))) & 0xFFFFFFFF
 
 
 def pointer_to(memory: Memory) -> int:

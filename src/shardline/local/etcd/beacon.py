@@ -40,8 +40,8 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_response(200)
         self.end_headers()
         state = self.server.state
-        troubles = {"is_damaged": state.is_damaged, "is_full": state.is_full}
-        self.wfile.write(json.dumps(state.position._asdict() | troubles).encode())
+        flags = {"is_damaged": state.is_damaged, "is_full": state.is_full, "has_resigned": state.has_resigned}
+        self.wfile.write(json.dumps(state.position._asdict() | flags).encode())
 
     def log_message(self, *_: Any) -> None:
         """Say nothing of each request."""

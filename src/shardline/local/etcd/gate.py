@@ -3,7 +3,8 @@
 etcd's own users and roles would not do: they leave anyone free to raise an alarm that stops all writes. So etcd
 serves its clients on a private Unix socket, and no byte from a stranger ever reaches it.
 
-The gate is the only code of ours that runs beside etcd, so it also passes on what the member is waiting for.
+The gate is the only code of ours that runs beside etcd, so it also passes on what the member is waiting for, and
+gives its files to a member that must copy them.
 """
 
 import asyncio
@@ -28,6 +29,7 @@ from urllib.parse import quote
 
 from shardline.catalog.gateway import CHALLENGE_HEADER, NEEDS_LEADER_HEADER, PROOF_HEADER, Proofs, digest_of, split_url
 from shardline.errors import UnavailableError
+from shardline.local.etcd import survivor
 from shardline.local.etcd.directory import require_usable
 from shardline.rpc.auth.tls import etcd_context, etcd_tls_folder
 from shardline.rpc.config import family_of, parse_address
@@ -57,7 +59,7 @@ class _Request(NamedTuple):
     needs_leader: bool
 
 
-def start_gate(name: str, client_url: str, token: str) -> Path:
+def start_gate(name: str, client_url: str, token: str, data_dir: Path) -> Path:
     """Fork a gate, and return the folder in which etcd must run. When either process ends, so does the other."""
     host, port = parse_address(split_url(client_url)[1])
     tls = etcd_context(certificates, ssl.PROTOCOL_TLS_SERVER) if (certificates := etcd_tls_folder()) else None
@@ -77,7 +79,7 @@ def start_gate(name: str, client_url: str, token: str) -> Path:
             signal.signal(signal.SIGTERM, signal.SIG_IGN)
             _signal_when_closed(theirs.fileno(), signal.SIGCONT)  # a paused gate would hold the port for ever
             os.chdir(folder)
-            asyncio.run(_Gate(name, token, tls).serve(listener, lifeline=theirs))
+            asyncio.run(_Gate(name, token, tls, data_dir).serve(listener, lifeline=theirs))
         except Exception:
             traceback.print_exc()
         finally:
@@ -117,7 +119,8 @@ def _signal_when_closed(lifeline: int, number: signal.Signals) -> None:
 
 
 class _Gate:
-    def __init__(self, name: str, token: str, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, name: str, token: str, tls: ssl.SSLContext | None, data_dir: Path) -> None:
+        self._data_dir = data_dir
         self._name = quote(name)
         self._token = token
         self._tls = tls
@@ -185,7 +188,7 @@ class _Gate:
     ) -> None:
         """Pass requests on for as long as each has its proof. A stranger may have carried the first one here."""
         while request:
-            answering = asyncio.create_task(self._etcd.ask(*request))
+            answering = asyncio.create_task(self._answer(request))
             next_head = asyncio.create_task(reader.readuntil(b"\r\n\r\n"))
             try:
                 await asyncio.wait([answering, next_head], return_when=asyncio.FIRST_COMPLETED)
@@ -198,6 +201,14 @@ class _Gate:
                     request = await _read_proved(proofs, *_parse(await next_head), reader)
             finally:
                 await cancel_all([answering, next_head])
+
+    async def _answer(self, request: _Request) -> tuple[bytes, bytes]:
+        if request.verb_and_path != f"POST /v3/{survivor.METHOD}".encode():
+            return await self._etcd.ask(*request)
+        try:
+            return b"200 OK", json.dumps(survivor.answer(self._data_dir, json.loads(request.body))).encode()
+        except (OSError, KeyError) as error:
+            return _error(b"503 Service Unavailable", f"Cannot read the member's files: {error!r}")
 
 
 async def _read_proved(

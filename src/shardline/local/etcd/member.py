@@ -28,6 +28,7 @@ from shardline.local.etcd.directory import (
 )
 from shardline.local.etcd.gate import ETCD_SOCKET, WAITING_FILE, start_gate
 from shardline.local.etcd.rules import RunningMember, Sighting, StartDecision, WaitingMember, decide
+from shardline.local.etcd.survivor import copy_survivor
 from shardline.local.etcd.wal import EMPTY, Position, read_position
 from shardline.local.ports import await_free
 from shardline.rpc.auth.tls import ETCD_TLS_VARIABLE, TLS_VARIABLE, etcd_tls_folder
@@ -133,7 +134,7 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Etc
     with suppress(OSError):  # it is met again below, where the others can be told of it
         require_ours(data_dir, peer_urls)
     await_free([parse_address(split_url(url)[1]) for url in (me.client_url, me.peer_url)], HANDOVER_SECONDS)
-    workdir = start_gate(me.name, me.client_url, token)
+    workdir = start_gate(me.name, me.client_url, token, data_dir)
     keys = _Keys(token, PeerTls(token, peer_urls))
 
     def prepare_directory() -> None:
@@ -200,8 +201,7 @@ def _await_turn(
     said = ""
     needs_trial, tried_at = bool(others), 0.0
     ran_at = {other.peer_url: time.monotonic() for other in others}
-    state = WaitingMember(position := read_position(data_dir), is_full=position != EMPTY and is_full(data_dir))
-    with run_beacon(me.name, me.peer_url, state, keys.peers.server) as beacon:
+    with run_beacon(me.name, me.peer_url, _read_state(data_dir), keys.peers.server) as beacon:
         while True:
             sightings = {other.name: _sight(other, keys) for other in others}
             ran_at |= {
@@ -222,6 +222,11 @@ def _await_turn(
                 _say(said := news, workdir, f" ({beacon.state})")
             if verdict in (StartDecision.FOUND, StartDecision.RESUME):
                 return verdict, everyone
+            if verdict is StartDecision.COPY:
+                (source,) = (each for each in others if isinstance(sightings[each.name], RunningMember))
+                with suppress(UnavailableError):
+                    _copy(source, data_dir, me, keys)
+                beacon.state = _read_state(data_dir)
             if verdict is StartDecision.REJOIN:
                 for other in others:
                     with (
@@ -230,12 +235,38 @@ def _await_turn(
                     ):
                         if not _has_room_for_a_learner(gateway, ran_at):
                             break  # and our directory stays as it is meanwhile
-                        _resign(gateway, me)
-                        _discard(data_dir)
-                        beacon.state = WaitingMember(read_position(data_dir))
+                        _resign(gateway, data_dir, me)
+                        beacon.state = _read_state(data_dir)
                         peer_urls = _add_as_learner(gateway, me, others, keys.token)
                         return verdict, [member for member in everyone if member.peer_url in peer_urls]
             time.sleep(POLL_SECONDS)
+
+
+def _read_state(data_dir: Path) -> WaitingMember:
+    if (position := read_position(data_dir)) == EMPTY:
+        return WaitingMember(EMPTY, has_resigned=(data_dir / "learner").exists())
+    return WaitingMember(position, is_full=is_full(data_dir))
+
+
+def _copy(source: EtcdMember, data_dir: Path, me: EtcdMember, keys: _Keys) -> None:
+    """Take the survivor's log as ours, under the ID by which it knows us as a voter."""
+
+    def our_ids() -> list[int]:
+        with Gateway(source.peer_url, keys.token, tls=keys.peers.client) as peer:
+            listed = peer.get("/members")
+        voters = [entry for entry in listed if not entry.get("isLearner")] if isinstance(listed, list) else []
+        return [entry["id"] for entry in voters if me.peer_url in entry["peerURLs"]]
+
+    if not (ids := our_ids()):
+        return
+    draft = data_dir / "shardline-copy"
+    with Gateway(source.client_url, keys.token, member=source.name) as gateway:
+        copy_survivor(gateway, draft, ids[0])
+    if our_ids() == ids:  # an etcd that has just started lists earlier members while it replays its log
+        for leftover in "learner", "member":
+            shutil.rmtree(data_dir / leftover, ignore_errors=True)
+        draft.rename(data_dir / "member")
+        sync_directory(data_dir)
 
 
 def _describe(me: EtcdMember, verdict: StartDecision, sightings: Mapping[str, Sighting]) -> str:
@@ -252,9 +283,8 @@ def _sight(member: EtcdMember, keys: _Keys) -> Sighting:
     except UnavailableError:
         return None
     if isinstance(reply, dict):
-        return WaitingMember(
-            Position(reply["term"], reply["entry"]), reply.get("is_damaged", False), reply.get("is_full", False)
-        )
+        flags = {flag: reply.get(flag, False) for flag in ("is_damaged", "is_full", "has_resigned")}
+        return WaitingMember(Position(reply["term"], reply["entry"]), **flags)
     if any(url.startswith("http:") for entry in reply or () for url in entry["peerURLs"]):
         raise InvalidInputError(
             "This etcd was founded without TLS between its members, who can no longer reach each other. "
@@ -286,26 +316,33 @@ def _has_room_for_a_learner(gateway: Gateway, ran_at: Mapping[str, float]) -> bo
     return True
 
 
-def _resign(gateway: Gateway, me: EtcdMember) -> None:
-    """Give up the member ID under which we may have acknowledged more than we now hold."""
+def _resign(gateway: Gateway, data_dir: Path, me: EtcdMember) -> None:
+    """Give up our log, which may hold less than we have acknowledged. The learner's folder stays, and shows that."""
     # A write that commits without us proves that a majority has all we ever had, and leaves their logs
     # fresher than ours: if we are interrupted below, our directory will not be the one to start.
     gateway.call("kv/put", {"key": _PROBE_KEY, "value": encode(me.name.encode())})
-    for entry in gateway.call("cluster/member/list", {})["members"]:
-        if me.peer_url in entry["peerURLs"]:
-            gateway.call("cluster/member/remove", {"ID": entry["ID"]})
-
-
-def _discard(data_dir: Path) -> None:
     scratch = data_dir / "learner"
-    shutil.rmtree(scratch, ignore_errors=True)
+    _clear(scratch)
     with suppress(FileNotFoundError):
         (data_dir / "member").rename(scratch)  # in one step: half of the files must never pass for a member
-        shutil.rmtree(scratch)
+    scratch.mkdir(mode=0o700, exist_ok=True)
+    sync_directory(data_dir)
+    _clear(scratch)
+
+
+def _clear(folder: Path) -> None:
+    for path in folder.glob("*"):
+        if path.is_dir():
+            shutil.rmtree(path)
+        else:
+            path.unlink()
 
 
 def _add_as_learner(gateway: Gateway, me: EtcdMember, others: Sequence[EtcdMember], token: str) -> set[str]:
-    """Return the peer URLs of the cluster that now expects us."""
+    """Exchange our member ID for a new one, and return the peer URLs of the cluster that now expects us."""
+    for entry in gateway.call("cluster/member/list", {})["members"]:
+        if me.peer_url in entry["peerURLs"]:
+            gateway.call("cluster/member/remove", {"ID": entry["ID"]})
     reply = gateway.call("cluster/member/add", {"peerURLs": [me.peer_url], "isLearner": True})
     # etcd will ask any one of them for its new ID. A linearizable read makes each apply the change first.
     for other in others:

@@ -9,6 +9,8 @@ that was rolled back can look like any other, so a member relies on its own only
   elected without the vote of the freshest of all. The rest find a majority, and join as new members.
 - A member whose etcd cannot start on its directory has the one bad disk. It says so, and leaves the line
   until a later try succeeds. So does one whose disk is full, if a majority can start without it.
+- A member that has resigned holds no write that counts, so of three members the other two each have every
+  committed write. If one of those loses its disk, it copies the other's files, and only then enters the line.
 
 A silent member is waited for, however long that takes. It may be the only one that has a committed write, since a
 snapshot of another's whole disk cannot be told from the disk itself.
@@ -41,6 +43,8 @@ class WaitingMember:
     """Whether etcd has been tried on its directory, and could not start."""
     is_full: bool = False
     """Whether its disk has no room. etcd may then start, and end at its first write."""
+    has_resigned: bool = False
+    """Whether it has no log since it gave that up in order to rejoin, and not since its disk was lost."""
 
 
 Sighting = RunningMember | WaitingMember | None
@@ -51,6 +55,7 @@ class StartDecision(Enum):
     FOUND = "no member has any data: founding the cluster"
     RESUME = "our log is the first in line of those waiting: starting on it"
     REJOIN = "the others are a majority: joining them as a new member"
+    COPY = "the one member that runs has every write, and needs our vote: copying its files first"
     AWAIT_SILENT = "waiting: a silent member may hold writes that we lack. Start it, on an empty directory if need be"
     AWAIT_FRESHER = "waiting: a member with a fresher log goes first"
     AWAIT_MAJORITY = "waiting: etcd cannot start on our directory. Make room if its disk is full. We keep trying"
@@ -84,6 +89,11 @@ def decide(name: str, me: WaitingMember, others: Mapping[str, Sighting]) -> Star
         return StartDecision.AWAIT_MAJORITY
     line = [(seen.position, member) for member, seen in sound.items()]
     if max(line)[0] == EMPTY:
+        have_resigned = all(seen.has_resigned for member, seen in waiting.items() if member != name)
+        if len(running) == 1 and running[0].has_served and have_resigned:
+            return StartDecision.AWAIT_ABDICATION if running[0].leads else StartDecision.COPY
+        if len(running) == 1 and sum(not seen.has_resigned for seen in waiting.values()) == 1 and sound == waiting:
+            return StartDecision.AWAIT_FRESHER  # it is the other that copies
         has_had_data = len(line) < len(waiting) or any(seen.has_served for seen in running)
         return StartDecision.AWAIT_DATA if has_had_data else StartDecision.FOUND
     if (me.position, name) != max(line):
