@@ -24,8 +24,11 @@ def kill_as_it_rejoins(members: EtcdCluster, name: str) -> None:
         members.kill(name)
 
 
-@pytest.mark.parametrize("fillers", [0, 110], ids=["a short log", "a snapshot and two log files"])
-def test_etcd_outlasts_the_loss_of_one_disk_while_another_member_rejoins(tmp_path: Path, fillers: int) -> None:
+@pytest.mark.parametrize(("fillers", "restarts"), [(0, True), (110, False)], ids=["all restart", "a long log"])
+def test_etcd_outlasts_the_loss_of_one_disk_while_another_member_rejoins(
+    tmp_path: Path, fillers: int, restarts: bool
+) -> None:
+    """The long log has a snapshot and two files."""
     with etcd_cluster(tmp_path, 3) as members:
         for _ in range(fillers):
             patiently(lambda: members.catalog().transact({}, {"filler": b"x" * 600_000}))
@@ -34,6 +37,9 @@ def test_etcd_outlasts_the_loss_of_one_disk_while_another_member_rejoins(tmp_pat
         members.kill(C)
         shutil.rmtree(members.members[C].dir)
         before = {name: len(members.log(name)) for name in (B, C)}
+        if restarts:
+            members.kill(A)
+            members.start(A)
         members.start(B, C)
 
         def is_stuck() -> bool:

@@ -176,6 +176,9 @@ class _Gate:
                 if request := await _read_proved(proofs, request_line, headers, reader):
                     return proofs, request
             await reader.readexactly(min(int(headers.get(b"content-length", 0)), CHUNK_BYTES))
+            if request_line == f"GET {survivor.GREETING} HTTP/1.1".encode():
+                await _reply(writer, b"200 OK", f"{CHALLENGE_HEADER}: {challenge}", b"{}")
+                continue
             probe = _PROBE.match(request_line)
             status, body = await self._etcd.ask(probe[1]) if probe else _error(*_REFUSED)
             await _reply(writer, status, f"{CHALLENGE_HEADER}: {challenge}", body)

@@ -15,6 +15,9 @@ from shardline.runtime.files import sync_directory
 
 METHOD = "shardline/files"
 
+GREETING = "/gate"
+"""The gate answers this probe itself, with the challenge. An etcd with no quorum since its start answers none."""
+
 _PATTERNS = "snap/*.snap", "snap/*.snap.db", "snap/db", "wal/*.wal"
 _PIECE_BYTES = 1 << 20
 
@@ -33,6 +36,7 @@ def answer(data_dir: Path, request: dict[str, Any]) -> Any:
 def copy_survivor(gateway: Gateway, draft: Path, member_id: int) -> None:
     """Fill `draft` durably with the survivor's files as they were at one moment, and make them those of `member_id`."""
     shutil.rmtree(draft, ignore_errors=True)
+    gateway.get(GREETING)
     files = gateway.call(METHOD, {})
     for name, (size, _) in files.items():
         (draft / name).parent.mkdir(parents=True, exist_ok=True)
