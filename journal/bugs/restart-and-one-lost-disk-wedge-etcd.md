@@ -30,6 +30,9 @@ B now gives up its directory before its ID. In the other order, a crash between 
 | Keep B's old ID until the learner has caught up. | Two IDs cannot share a peer URL, and the two changes of membership would still leave a window. |
 | Start B on its directory as it is. | It may be an old one, which [must not vote](old-etcd-disk-votes.md). |
 
-**What is left.** Only an empty member copies. If C's directory is damaged in that window, or is put back to before C's own last rejoin, the members wait until an operator empties it. No `recover` is needed.
+**What failed.** The first version passed all of etcd's tests, and stuck in two of nine rounds of a random run. If A has restarted too, its etcd answers no client, not even the `/version` that fetches the gate's challenge. The gate now answers `/gate` itself.
+That run wrote all the time, restarted B, emptied C within 1.5 s of B's decision to rejoin, and often killed more members then or during the recovery. With the fix, all 17 rounds healed, 7 of them by a copy, and each member had every acknowledged write at its revision. A round with a copy took 5 to 14 s on two crowded cores.
+
+**What is left.** Only an empty member copies. If C's directory is damaged in that window, or is put back to before C's own last rejoin, etcd stays down until an operator empties it. That should need no `recover`, but neither case was run.
 
 **Tests.** `tests/integration/etcd/test_etcd_rejoining.py`.
