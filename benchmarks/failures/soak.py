@@ -32,6 +32,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
+import psutil
 
 from shardline import Checkpointer, Shard
 from shardline.admin.client import Admin
@@ -48,6 +49,8 @@ DEADLINE_SECONDS, PAUSE_SECONDS, PATIENCE = 10.0, 0.3, 120.0
 SAVES_PER_SAMPLE = 4
 SNAPSHOTS_IN_A_ROW, SAVES_PER_RESCUE, COMMIT_EVERY_SECONDS = 12, 30, 5.0
 LOG_FILE_BYTES = 64_000_000
+GO_HEAP_BASES = 0xC0, 0x40
+"""The upper half of each address in Go's heap, on x86 and on Arm."""
 GROWTH_ALLOWED = 0.05
 NOISE = {"memory, MB": 1.0, "descriptors": 4.0, "disk, MB": 0.5, "records, kB": 0.5}
 """Allowed on top of that. Over 500 saves it still shows a leak of one descriptor in a hundred saves."""
@@ -206,7 +209,7 @@ class EtcdLog:
 
     def __init__(self, local: LocalStore) -> None:
         member = local.process("etcd-0")
-        self._folder = member.dir / "member/wal"
+        self._pid, self._folder = member.pid, member.dir / "member/wal"
         self._url = f"http://127.0.0.1:{member.port}"
         self._connect = partial(Gateway, self._url, local.env["SHARDLINE_TOKEN"], PATIENCE)
 
@@ -224,13 +227,18 @@ class EtcdLog:
         return self.status("raftIndex"), size
 
     def slack_bytes(self) -> float:
-        """The pages that Go's heap holds beyond its target, which is a fixed multiple of what is live.
+        """The pages that Go's heap holds beyond its stacks and its target, which is a fixed multiple of what is live.
 
         They are holes between live objects, or wait to be given back. They drift by 20 MB while nothing live grows.
+        Only the kernel knows how many there are, since Go also counts the pages that it has never touched.
         """
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"{self._url}/metrics") as reply:
             found = dict(re.findall(r"^go_memstats_(\w+)_bytes (\S+)$", reply.read().decode(), re.MULTILINE))
-        return float(found["heap_sys"]) - float(found["heap_released"]) - float(found["next_gc"])
+        mappings = psutil.Process(self._pid).memory_maps(grouped=False)
+        resident: int = sum(each.rss for each in mappings if int(each.addr.split("-")[0], 16) >> 32 in GO_HEAP_BASES)
+        if not resident:
+            sys.exit("This etcd's heap is at an unknown address.")
+        return resident - float(found["stack_sys"]) - float(found["next_gc"])
 
     def fill(self, since: tuple[int, int]) -> None:
         """The entries are as large as the mean of those since that position."""

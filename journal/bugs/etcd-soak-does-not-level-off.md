@@ -52,3 +52,22 @@ With that fixed, and the check as it was, one run on 843bdf8 passed. Its record 
 And a coordinator has 41 descriptors while it leads and 33 while it stands by, so one unplanned change of leader can swap the quarters in which it mostly leads. Neither has failed a run, and neither limit was changed.
 
 **What it costs.** A member needs memory for about 5,000 times the size of a write. No soak has had a run with many kept steps.
+
+## Go counts pages that it has never touched
+
+The soak [failed on 022a1c9a](../checks/faults-on-022a1c9a.md) with 107.8, 112.7 and 116.3 MB, where 114.2 were allowed. Our guess was that the filler had been sized while the records still grew.
+One unchanged run on f82608e8 also recorded the member's metrics and the size of each entry in its log. It passed, with 109.5, 106.0 and 109.8 MB. These are the medians of 32 or 48 saves, from save 288 to about 950:
+
+| What | Least and most |
+|---|---|
+| Keys, leases and watches | 5, 0 and 0 |
+| Revisions that are not yet compacted | 36 to 62 |
+| Goroutines | 97 to 98 |
+| The last 5,000 entries of the log, MB | 38.6 to 38.8 |
+| The collector's target, which follows what is live, MB | 78.1 to 80.4 |
+| Anonymous memory outside the heap, as the soak reckoned it, MB | 4.3 to 9.0 |
+
+So the guess was wrong: the filler had 7,827 bytes, against 7,785 in the run that failed, and real entries replaced it with no growth. The records gain about 0.5 kB, as the store's lists up to 1,024 terms.
+
+Only the last row moves, by 4.7 of the 6.4 MB that are allowed. The soak took the heap's size from Go, which counts a page from when it is allocated, and the kernel only once it is touched. That row fell by 1.4 to 2.8 MB each time the heap took new addresses, and rose in between.
+The soak [now asks the kernel](../replaced-tests/etcd-heap-in-the-soak.md) how much of the heap is resident. The run that failed recorded none of these figures, so this is its likely cause, and not a proven one.

@@ -2,9 +2,9 @@
 
 `make faults FIRST=52000000` ran on 28 cores, and was stopped before its end. **It failed.**
 
-- The soaks on SQLite and with warm restores passed. The one on etcd failed, since a member's memory went from 107.8 to 116.3 MB. The records were still growing when the soak sized the entries that fill etcd's log. That may be the cause, but it was not shown.
+- The soaks on SQLite and with warm restores passed. The one on etcd failed, since a member's memory went from 107.8 to 116.3 MB. The [likely cause](../bugs/etcd-soak-does-not-level-off.md#go-counts-pages-that-it-has-never-touched) was in its measure.
 - The first history run had 1,071 faults, 3,462 commits and three violations.
-  - One store on etcd made no commit and restore within 120 s after its faults. One member had panicked on a full disk and was rejoining, and under a second later another's disk was emptied. That is the open bug of `test_etcd_outlasts_the_loss_of_one_disk_while_another_member_rejoins`.
+  - One store on etcd made no commit and restore within 120 s after its faults. One member had panicked on a full disk and was rejoining, and under a second later another's disk was emptied. That [has been fixed](../bugs/restart-and-one-lost-disk-wedge-etcd.md).
   - Twice, a launch's second restore gave an earlier launch's commit, though a snapshot of its own was held. In the one record that was read, a rank had died, and the other three restored with no warning. The rule may be wrong for a launch's own restore, which only reads.
 - Seven seeds of the simulator failed.
 
