@@ -27,4 +27,6 @@ That is why the record has no agents' names, which would take 49 KB more.
 **What it costs.** For 4,096 hosts the record grows by 8.6 KB with fixed ports and by 21 KB with random ones. Asking 4,096 closed ports took 0.9 s of one core of a busy machine, in one run. Nobody is asked unless a snapshot is about to be given up.
 Dead hosts are asked during the 10 s that they had anyway, so the loss of a host and its partner after a takeover costs 10 s again, and not 40.
 
-**What is left.** An agent that is started after the job's death, on a new port and on a host that the restart does not use, is on no record. It must call within 10 s.
+**An agent that is started after the job's death** is on no record. So each part's description names its agent's port, and an agent that finds parts listens there again. A file of its own for the port would have stayed in the folder after the last part.
+
+**What is left.** If that port is taken or outside `SHARDLINE_PEER_PORTS`, or the host has a new address, an agent on a host that the restart does not use must call within 10 s.

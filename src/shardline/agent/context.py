@@ -4,7 +4,7 @@ import contextlib
 import copy
 import os
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Self
 
 from shardline.agent.link import HostLink
@@ -104,14 +104,15 @@ class AgentContext:
         self._background.spawn(send())
 
 
-def listen_for_peers(store: str, ports: str) -> socket.socket:
-    """Listen at the first free one of `ports`, such as "7200-7299"."""
+def listen_for_peers(store: str, ports: str, preferred: Sequence[int] = ()) -> socket.socket:
+    """Listen at the first free one of `ports`, such as "7200-7299". Those that are `preferred` come first."""
     first, _, last = ports.partition("-")
     if not (first.isdecimal() and (last or first).isdecimal()):
         raise InvalidInputError(f"{ports!r} is not a range of ports. Write it as 7200-7299, as 0 for any, or as off.")
     is_routed = has_servers(store) and not os.environ.get(ADDRESS_VARIABLE)
     host = _own_address_towards(parse_store(store)) if is_routed else own_address()
-    for port in range(int(first), int(last or first)):
+    allowed = [port for port in preferred if not int(first) or int(first) <= port <= int(last or first)]
+    for port in *allowed, *range(int(first), int(last or first)):
         with contextlib.suppress(UnavailableError):
             return listen(f"{host}:{port}")
     return listen(f"{host}:{last or first}")

@@ -14,6 +14,7 @@ import typer
 from shardline.agent.context import listen_for_peers
 from shardline.agent.save import freeing
 from shardline.agent.save.folder import HostFolder
+from shardline.agent.save.keeping import former_ports
 from shardline.agent.save.room import Folders
 from shardline.agent.server import Agent, claim_host
 from shardline.cli.options import Store
@@ -84,9 +85,10 @@ def agent(
     rack = named_rack(rack)
     folders = _folders(folder_name(store, host, token), memory_dir, spill_dir)
     listener, peer_listener = claim_host(store, host, token, is_service=stay), None
+    former = former_ports(folders)  # the leader asks there before it gives a held snapshot up
     if peer_ports != "off":
         try:
-            peer_listener = listen_for_peers(store, peer_ports)
+            peer_listener = listen_for_peers(store, peer_ports, former)
         except UnavailableError as error:  # saves and restores work without peers
             logging.warning("This host cannot mirror snapshots or share blocks yet, and will keep trying. %s", error)
     freeing.start()
@@ -97,7 +99,7 @@ def agent(
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)
         signal.pthread_sigmask(signal.SIG_SETMASK, ())  # the worker that has started it may block signals
         if peer_ports != "off" and not peer_listener:
-            role.listen_later(lambda: listen_for_peers(store, peer_ports))
+            role.listen_later(lambda: listen_for_peers(store, peer_ports, former))
         await role.run(listener, idle_seconds, stay)
 
     run_server(run, metrics, role.metrics)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import socket
 import subprocess
 import sys
 import tempfile
@@ -9,14 +10,21 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 from commands import serving, shardline
 from harness import PATIENCE, Cluster, eventually, tensor_of
 
-from shardline import StagingError
+from shardline import StagingError, UnavailableError
+from shardline.agent.save.folder import HostFolder
+from shardline.agent.save.keeping import find_parts
 from shardline.limits import ARENAS, MIB
+from shardline.protocol.peer_api import HasWork, Work
+from shardline.rpc.auth.tokens import roster_token
+from shardline.rpc.client import Client
 from shardline.rpc.host_address import folder_name
 from shardline.rpc.host_channel import agent_pid
+from shardline.runtime.tasks import run_on_new_loop
 
 SHAPE, SIZE = (2048, 1024), 8 * MIB
 JOB = f"""
@@ -94,6 +102,31 @@ def test_a_held_snapshot_survives_the_kill_of_all_workers_agents_and_the_leader_
         agent.terminate()
         agent.wait(PATIENCE)
     assert list((memory / "0").iterdir()) == [strangers.parent] and strangers.exists()
+
+
+def test_an_agent_that_has_yet_to_find_the_leader_answers_for_a_dead_job_at_its_former_address(
+    cluster: Cluster, memory: Path, tmp_path: Path
+) -> None:
+    """Only that address is on record. The leader gives no snapshot up while it gets this answer there."""
+    with (
+        service(cluster, "gpu-0", memory / "0", tmp_path / "spill") as agent,
+        service(cluster, "gpu-1", memory / "1", tmp_path / "spill"),
+        job_that_holds_step_6(cluster),
+    ):
+        (former,) = (each.laddr for each in psutil.Process(agent.pid).net_connections() if each.status == "LISTEN")
+        cluster.local.kill("coordinator-0")
+    standing = find_parts(HostFolder(next((memory / "0").iterdir())))[0].description.standing
+
+    async def ask() -> Work:
+        with contextlib.closing(Client(roster_token(standing.roster))) as client, contextlib.suppress(UnavailableError):
+            return await client.call(f"{former.ip}:{former.port}", HasWork(standing.launch), Work)
+        return Work()
+
+    with socket.socket() as placeholder:  # so that the kernel gives the port to no other test meanwhile
+        placeholder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        placeholder.bind(former)
+        with service(cluster, "gpu-0", memory / "0", tmp_path / "spill"):
+            eventually(lambda: run_on_new_loop(ask()).has_work)
 
 
 @contextlib.contextmanager

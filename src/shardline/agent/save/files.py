@@ -38,6 +38,8 @@ class Standing(msgspec.Struct):
     """The launch's workers on this host."""
     status: SnapshotStatus
     is_mirror: bool
+    port: int = 0
+    """Where the leader asks for the part if this host does not call it."""
 
 
 class Description(msgspec.Struct):

@@ -38,14 +38,27 @@ def find_parts(folder: HostFolder) -> list[FoundPart]:
     return found
 
 
+def former_ports(folders: Iterable[HostFolder | None]) -> list[int]:
+    """The ports of the dead agents whose parts lie here. The parts stay unclaimed."""
+    ports = {each.description.standing.port for folder in folders if folder for each in find_parts(folder)}
+    return sorted(ports - {0})
+
+
 class Keeper:
-    def __init__(self, launch: LaunchId, folder: HostFolder | None, members: Callable[[], list[LaunchMember]]) -> None:
+    def __init__(
+        self,
+        launch: LaunchId,
+        folder: HostFolder | None,
+        members: Callable[[], list[LaunchMember]],
+        peer_address: Callable[[], str],
+    ) -> None:
         """`folder` is the one in memory. `members` lists the workers that have come to this agent and were admitted."""
         self.found: list[FoundPart] = []
         """They wait for the leader to say whether its launch of this name is theirs."""
         self._launch = launch
         self._folder = folder
         self._members = members
+        self._peer_address = peer_address
         self._roster: int | None = None
         self._inherited: dict[int, LaunchMember] = {}
         """By nonce, the workers that the earlier agent had."""
@@ -126,4 +139,5 @@ class Keeper:
 
     def _standing(self, part: HostSaveState) -> Standing:
         assert part.status
-        return Standing(self._launch, self._roster, self._members() + self._absent(), part.status, part.is_mirror)
+        port = int(self._peer_address().rpartition(":")[2] or 0)
+        return Standing(self._launch, self._roster, self._members() + self._absent(), part.status, part.is_mirror, port)

@@ -56,7 +56,7 @@ class HostSaves:
         """`members` lists the host's workers that have been admitted. `report_status` takes whether it is urgent."""
         self.own: dict[Attempt, HostSaveState] = {}
         self.mirrors = mirror.Mirrors(context.room)
-        self.keeper = Keeper(launch, context.room.folders.memory, members)
+        self.keeper = Keeper(launch, context.room.folders.memory, members, lambda: context.peer_address)
         self.refusals: list[SaveOutcome] = []
         """The outcomes of the attempts that this host or its workers have aborted for good."""
         self.is_draining = False
