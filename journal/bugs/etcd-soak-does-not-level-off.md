@@ -71,3 +71,5 @@ So the guess was wrong: the filler had 7,827 bytes, against 7,785 in the run tha
 
 Only the last row moves, by 4.7 of the 6.4 MB that are allowed. The soak took the heap's size from Go, which counts a page from when it is allocated, and the kernel only once it is touched. That row fell by 1.4 to 2.8 MB each time the heap took new addresses, and rose in between.
 The soak [now asks the kernel](../replaced-tests/etcd-heap-in-the-soak.md) how much of the heap is resident. The run that failed recorded none of these figures, so this is its likely cause, and not a proven one.
+
+One run of only 160 saves had both measures. After the log was filled, the memory outside the heap rose from -0.2 to 2.1 MB by the old one, and from 8.5 to 9.1 MB by the new. That run ended within the warm-up, and failed on the records and on two counts of descriptors.
