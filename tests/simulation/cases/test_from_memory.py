@@ -6,6 +6,8 @@ import math
 import pytest
 
 from shardline.agent.save.upload import Uploader
+from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch.lending import Lending
 from shardline.limits import MIB
 from shardline.protocol import operator_api
 from shardline.protocol.messages import Done
@@ -331,5 +333,29 @@ def test_no_host_s_rescue_gives_way_while_another_host_must_stop(upload_seconds)
         with cluster.living_agents()["host0"]._context.link.serving_a_restore(MIB):
             await asyncio.sleep(3)
             assert commits(history) == [1, 3]
+
+    play(script, SHAPE)
+
+
+def test_a_readers_request_does_not_go_through_all_parts_once_a_holder_has_failed(upload_seconds, monkeypatch):
+    """With thousands of hosts, that would keep the leader from hearing them."""
+    asked, visited, find, able_holders = [], [], Lending.find, SaveBarrier.able_holders
+    monkeypatch.setattr(SaveBarrier, "able_holders", lambda *given: visited.append(1) or able_holders(*given))
+
+    def find_after_a_failure(lending, sequence):
+        if not asked:
+            barrier = find(lending, sequence).barrier
+            barrier.note_release(next(iter(barrier.parts.values())).owners[0])
+        visited.clear()
+        found = find(lending, sequence)
+        asked.append(len(visited))
+        return found
+
+    monkeypatch.setattr(Lending, "find", find_after_a_failure)
+
+    async def script(cluster, history):
+        await crash_after_step_3(cluster, history)
+        assert await restored(start(cluster, history, OLD, [HELD, FOR_GOOD]), history, 5) == [3] * 4
+        assert len(asked) > len(OLD) == sum(asked)
 
     play(script, SHAPE)

@@ -98,6 +98,8 @@ class SaveBarrier:
         """The parts that have no holder on their own host, and those that have none on another."""
         self._unreported: tuple[UploadGrant, dict[bytes, Part]] | None = None
         """The last answer of `unreported`, until some report changes."""
+        self._is_known_sound = False
+        """Whether each part was found to have an able holder, and no part or failure is new since. All readers ask."""
 
     def add(self, save: HostSave, agent: int, now: float) -> None:
         self.deadline = now + save.seconds_left if save.renews else min(self.deadline, now + save.seconds_left)
@@ -114,8 +116,8 @@ class SaveBarrier:
         if save.latecomers < len(save.ranks):
             self._late_until = None
         holder = PartHolder(agent, save.is_mirror)
-        if save.failure:
-            self.failures[holder] = save.failure
+        if save.failure and save.failure != self.failures.get(holder):
+            self.failures[holder], self._is_known_sound = save.failure, False
         if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
             part.holders.add(holder)
             self._changed.add(save.layout_digest)
@@ -142,6 +144,7 @@ class SaveBarrier:
         outcome = SaveOutcome(self.attempt, "failed", "An earlier leader let its hosts drop it.")
         for holder in (each for part in self.parts.values() for each in sorted(part.holders) if each.agent == agent):
             self.failures.setdefault(holder, PartFailure(outcome, None))
+            self._is_known_sound = False
 
     @property
     def is_complete(self) -> bool:
@@ -261,9 +264,12 @@ class SaveBarrier:
 
     def why_part_failed(self, upload: UploadGrant | None) -> SaveOutcome | None:
         """Say why, if some part is still needed and all its holders have reported a failure."""
-        for part in self.unreported(upload).values() if self.failures else ():
+        if not self.failures or (upload is None and self._is_known_sound):
+            return None
+        for part in self.unreported(upload).values():
             if not self.able_holders(part, upload):
                 return self.failures[min(part.holders)].outcome
+        self._is_known_sound |= upload is None
         return None
 
     def why_never_whole(
@@ -344,7 +350,7 @@ class SaveBarrier:
                 for lacking in self._unowned, self._unmirrored:
                     lacking.difference_update(others)
                     lacking.add(digest)
-                self._layout_digests, self._unreported = [], None
+                self._layout_digests, self._unreported, self._is_known_sound = [], None, False
                 self.parts[digest], self._plan_digest = Part(ranks), None
                 self._part_of.update(dict.fromkeys(ranks, digest))
         return self.parts.get(digest)
