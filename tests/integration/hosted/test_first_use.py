@@ -1,5 +1,6 @@
 """What a new user meets: a script with nothing to start, the ways to write a folder, and the storage's errors."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -43,9 +44,13 @@ def test_one_folder_is_one_store_however_it_is_written(folder, tmp_path, monkeyp
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("HOME", str(tmp_path))
     (tmp_path / "link").symlink_to("store")
-    for step, spelling in enumerate(["store", Path("store"), "~/store", "link/", "./logs/../store//", Path("~/link")]):
-        with join(spelling) as ckpt:  # Only one store's launches let a process go on without a restore.
-            ckpt.commit(step, {"w": np.ones(3)})
+    spellings = ["store", Path("store"), "~/store", "link/", "./logs/../store//", Path("~/link")]
+    with contextlib.ExitStack() as stack:
+        for step, spelling in enumerate(spellings):
+            with join(spelling) as ckpt:  # Only one store's launches let a process go on without a restore.
+                ckpt.commit(step, {"w": np.ones(3)})
+                if step == 0:  # A coordinator that no launch follows may stop between two of them.
+                    stack.enter_context(join(spelling, read_only=True))
     assert folder.steps("run") == [3, 4, 5] and folder.entry("run").term == 1
 
 
