@@ -106,7 +106,7 @@ BUGS = {
         "rewind", "coordinator/records/rules/rewinds.py", {"if progress and not overwrite:": "if False:"}
     ),
     "silent-close": Bug(
-        "told", "worker/checkpointer.py", {"error := self._close(waits=True):": "self._close(True) and False:"}
+        "told", "worker/closing.py", {"error := self.close(waits=True):": "self.close(True) and False:"}
     ),
     "unread-failure": Bug("told", "worker/protocol.py", {"len(self._faults) == _FAULTS_MAX": "False"}),
     "snapshot-overwrites-the-last": Bug(

@@ -3,14 +3,12 @@
 import contextlib
 import logging
 import numbers
-import os
 import secrets
 import socket
-import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from typing import NamedTuple, Self, TypeVar, Unpack, cast
+from typing import Self, TypeVar, Unpack, cast
 
 from shardline.errors import (
     AuthenticationError,
@@ -23,7 +21,7 @@ from shardline.errors import (
     StorageError,
 )
 from shardline.format.records import check_run_name, describer_of
-from shardline.limits import LAUNCH_CHARACTERS_MAX, LEAVING_SECONDS, WORLD_SIZE_MAX
+from shardline.limits import LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.objects.address import has_servers
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
@@ -37,20 +35,20 @@ from shardline.rpc.host_token import host_token
 from shardline.rpc.racks import named_rack, slurm_switch
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.alone import LoneClient
-from shardline.worker.archiving import await_archive, check_archive, settings_of
+from shardline.worker.archiving import check_archive, settings_of
 from shardline.worker.arguments import INT64, check_if_named, check_integer, check_seconds
 from shardline.worker.branching import Start
 from shardline.worker.choosing import Asked, Chooser, until_it_stands
+from shardline.worker.closing import Closer
 from shardline.worker.collecting import without_collections
 from shardline.worker.continuity import InvalidSaveError
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress, note_failed_close
+from shardline.worker.exits import exception_on_its_way, note_exceptions_in_progress
 from shardline.worker.fitting import RestoreOptions, RestoreReport, check_restore_options
-from shardline.worker.flights import Flight
-from shardline.worker.outcome import Commit, Outcome, Save, require_process
+from shardline.worker.outcome import Commit, Outcome, Save
 from shardline.worker.patterns import Patterns
 from shardline.worker.pinned import Description, Pinned
-from shardline.worker.saving import OUTCOME_SECONDS, Saver, checking_time
+from shardline.worker.saving import Saver, checking_time
 from shardline.worker.staging import Stager
 from shardline.worker.state import State
 from shardline.worker.template import restore_state
@@ -64,13 +62,6 @@ _STEPS_SECONDS_MAX = 30.0
 """The kernel frees about 2.5 GB a second, and an agent may have 60 GB to spare."""
 _PERIODS = range(1001)
 """These are limited because the run's record lists each checkpoint, and etcd stores at most 1.5 MiB in one."""
-
-
-class _Ending(NamedTuple):
-    """What `close` has found. A signal handler's `close` and the one that it has interrupted both report it."""
-
-    error: NotSavedError | None
-    undecided: list[Flight]
 
 
 class Checkpointer:
@@ -191,11 +182,7 @@ class Checkpointer:
         )
         self._readers_opened = 0
         self._start = None if start_from is None else Start(start_from, run, launch, self._open_reader)
-        self._ending: _Ending | None = None
-        """Set once `close` has stopped waiting. Until then a signal handler may still save."""
-        self._has_closed = False
         self._hosts_its_store = not has_servers(store)
-        self._pid = os.getpid()
         place = store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager
         self._link = AgentClient(*place, self._archive)
         try:
@@ -387,7 +374,7 @@ class Checkpointer:
         If the program is leaving with an exception other than `sys.exit(0)`, this waits only for a local copy, so that
         the job can restart, and the agent finishes the upload. But a save made after the exception is waited for.
         """
-        self._finish(exception_on_its_way())
+        self._closer.finish(exception_on_its_way())
 
     def __enter__(self) -> Self:
         return self
@@ -396,9 +383,9 @@ class Checkpointer:
         if kind is None:
             self.close()
         elif error is None:
-            self._close(waits=False)
+            self._closer.close(waits=False)
         else:
-            self._finish(error)
+            self._closer.finish(error)
 
     # An adapter for another library's state overrides `adapt` and `restore`, and builds on the calls below.
 
@@ -500,6 +487,8 @@ class Checkpointer:
         self._protocol, timeout = self._link.protocol, self._timeout
         self._chooser = Chooser(self.run, self._link, timeout)
         self._saver = Saver(self._link, self._stager, self._copy_thread, self._stall_limit, self._require_open)
+        parts = self._link, self._saver, self._chooser, self._stager, self._copy_thread
+        self._closer = Closer(*parts, self._archive, self._save_deadline, self._hosts_its_store)
         if self._protocol.member.read_only and self.world_size > 1:
             settle_other_saves(self._link, timeout)  # No other rank can then restore first, since all must join.
         self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
@@ -555,64 +544,8 @@ class Checkpointer:
 
         return without_collections(save)
 
-    def _finish_saves(self) -> None:
-        self._saver.wait_within_deadline(snapshots=True)
-        if closing := self._link.locked(lambda: None if self._ending else self._protocol.begin_closing()):
-            closing._until_over(self._save_deadline + OUTCOME_SECONDS)
-        if self._archive and self.last_commit and not self._ending:
-            await_archive(self._link, self._archive, self._save_deadline)
-
-    def _finish(self, leaving: BaseException | None) -> None:
-        if is_crash(leaving, self._saver.called_at):
-            self._close(waits=False)
-        elif error := self._close(waits=True):
-            note_failed_close(error)
-            raise error
-
-    def _close(self, waits: bool) -> NotSavedError | None:
-        # A forked child has nothing to close. In a `__del__` at exit, the threads that this would wait for have gone.
-        if self._has_closed or os.getpid() != self._pid or sys.is_finalizing():
-            return None
-        try:
-            while not self._ending:
-                called_at = self._saver.called_at
-                self._finish_saves() if waits else self.wait_staged()
-                self._link.locked(partial(self._end_unless_saved_since, called_at))
-            if waits and self._hosts_its_store and self.epoch:
-                with contextlib.suppress(ShardlineError):
-                    self._link.ask_for(api.Leave, Done, LEAVING_SECONDS)
-        finally:
-            error, undecided = self._link.locked(self._end)
-            self._link.close()
-            self._chooser.forget_description()
-            self._stager.release()
-            self._copy_thread.close()
-            for flight in undecided:
-                log.warning("Closed before the outcome of step %d was known.", flight.save.step)
-            self._has_closed = True
-        if waits and not error and (step := self._protocol.unsaved_snapshot) is not None:
-            log.warning(
-                "The job ends without its last snapshot, of step %d. %s. Use `commit` for the last step.",
-                step,
-                f"Its last commit is step {self.last_commit.step}" if self.last_commit else "It has committed nothing",
-            )
-        return error
-
-    def _end_unless_saved_since(self, called_at: float) -> None:
-        """A save that a signal handler has made while `close` waited must be waited for too."""
-        if self._saver.called_at == called_at:
-            self._end()
-
-    def _end(self) -> _Ending:
-        if self._ending is None:
-            undecided = self._protocol.flights.undecided()
-            self._ending = _Ending(self._protocol.close(), undecided)
-        return self._ending
-
     def _require_open(self) -> None:
-        require_process(self._pid)
-        if self._ending:
-            raise InvalidInputError("This Checkpointer is closed.")
+        self._closer.require_open()
 
     def _require_writer(self, verb: str) -> None:
         self._require_open()
