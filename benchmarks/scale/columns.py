@@ -39,7 +39,7 @@ from shardline.protocol.agent_api import RestorePlan
 from shardline.protocol.coordinator_api import LaunchId, RestoreId
 from shardline.protocol.restore_api import Demand, Owners
 from shardline.rpc.host_channel import SharedMemory
-from shardline.worker.restore import RestoreTarget
+from shardline.worker.restore.blocks import RestoreTarget
 
 WORKERS_PER_HOST = 8
 

@@ -33,8 +33,8 @@ from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.rpc.server import listen
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope
-from shardline.worker.outcome import Save
-from shardline.worker.protocol import WorkerProtocol
+from shardline.worker.link.protocol import WorkerProtocol
+from shardline.worker.save.outcome import Save
 
 PATIENCE = 3600.0
 _STATE_BYTES_MAX = 1 << 46

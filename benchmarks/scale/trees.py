@@ -18,7 +18,7 @@ from shardline.format.tables import unpack_layout
 from shardline.plan.boxes import VALUE, Tensor
 from shardline.protocol import agent_api
 from shardline.state.tree import PLACED, Branch, RankEntry, Tree
-from shardline.worker.pinned import Pinned
+from shardline.worker.restore.pinned import Pinned
 
 
 def trees_of(names: list[str]) -> dict[str, bytes]:

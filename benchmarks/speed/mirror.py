@@ -49,7 +49,7 @@ from shardline.rpc.connection import Connection
 from shardline.rpc.host_channel import agent_pid, stop_agent
 from shardline.rpc.server import listen, serve
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.staging import Stager
+from shardline.worker.save.staging import Stager
 
 HOSTS, WORKERS = 2, 8
 LIMIT_BYTES_PER_SECOND, SHARE_OF_RAW = 19.5e9 / 10, 0.7

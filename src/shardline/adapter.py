@@ -26,16 +26,18 @@ from shardline.state.names import (
 from shardline.state.rebuilding import Later, Mode, Rebuilder, warn_of_passed_over
 from shardline.state.recording import PLAIN_MAPPINGS, Recorder
 from shardline.state.tree import ARRAY, ITSELF, OBJECT, PLACED, Branch, Note, Tree, is_hidden
-from shardline.worker.aliases import Filled, Span, sharing_memory
 from shardline.worker.arguments import check_if_named
-from shardline.worker.continuity import ProcessMemory, memory_of
 from shardline.worker.devices import Index, PageLocker, Read
-from shardline.worker.filling import keep_from_saves
-from shardline.worker.fitting import numpy_dtype
-from shardline.worker.pinned import Contents
-from shardline.worker.scalars import SCALAR_TYPES, PackedScalars, Scalars, tree_entries
-from shardline.worker.sources import LocatedState, Sources
-from shardline.worker.staging import pack_plain
+from shardline.worker.restore.aliases import Filled, Span, sharing_memory
+from shardline.worker.restore.filling import keep_from_saves
+from shardline.worker.restore.fitting import numpy_dtype
+from shardline.worker.restore.pinned import Contents
+from shardline.worker.restore.template import Template, blank_array, holds_dicts
+from shardline.worker.save.continuity import ProcessMemory, memory_of
+from shardline.worker.save.scalars import SCALAR_TYPES, PackedScalars, Scalars, tree_entries
+from shardline.worker.save.sources import LocatedState, Sources
+from shardline.worker.save.staging import pack_plain
+from shardline.worker.save.written import WATCHED_BYTES_MIN
 from shardline.worker.state import (
     AnyCopy,
     Box,
@@ -46,8 +48,6 @@ from shardline.worker.state import (
     require_saved_keys,
     shards_in,
 )
-from shardline.worker.template import Template, blank_array, holds_dicts
-from shardline.worker.written import WATCHED_BYTES_MIN
 
 __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     # Listing a checkpoint, and checking a state against it

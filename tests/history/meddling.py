@@ -11,7 +11,7 @@ from unittest import mock
 
 from history.record import STALL_LIMIT, Copying
 from shardline.native.copy import Copies
-from shardline.worker.staging import Copy
+from shardline.worker.save.staging import Copy
 
 _SPARED_BYTES = 8
 """An arena ends with its count of copies."""

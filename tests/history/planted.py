@@ -26,7 +26,7 @@ _FRESH_CHECKSUMS = {
     return part.checksums[""",
 }
 _UNWATCHED = {
-    "worker/staging.py": {"self.watch.first_changed()) is not None:": "self.watch.first_changed()) and False:"}
+    "worker/save/staging.py": {"self.watch.first_changed()) is not None:": "self.watch.first_changed()) and False:"}
 }
 """Otherwise a write during the copy fails the save, and no wrong bytes show."""
 
@@ -52,16 +52,16 @@ BUGS = {
             "LaunchId(run, launch)": "LaunchId(run, f'{launch}/{rank}' if read_only else launch)",
         },
     ),
-    "staged-early": Bug("bytes", "worker/outcome.py", {"self._copy_is_over.wait()": "pass"}, _UNWATCHED),
+    "staged-early": Bug("bytes", "worker/save/outcome.py", {"self._copy_is_over.wait()": "pass"}, _UNWATCHED),
     "skip-staged-early": Bug(
         "bytes",
-        "worker/saving.py",
+        "worker/save/saving.py",
         {"if running := [each": "if running := [] and [each"},
         _UNWATCHED,
     ),
-    "no-overlap": Bug("stall", "worker/saving.py", {"if not overlap:": "if True:"}),
+    "no-overlap": Bug("stall", "worker/save/saving.py", {"if not overlap:": "if True:"}),
     "no-stall-limit": Bug(
-        "stall", "worker/saving.py", {"copy.make(copying.started + self._stall_limit)": "copy.make(1e18)"}
+        "stall", "worker/save/saving.py", {"copy.make(copying.started + self._stall_limit)": "copy.make(1e18)"}
     ),
     "overwritten-memory": Bug(
         "bytes",
@@ -76,7 +76,9 @@ BUGS = {
     "rotten-memory": Bug(
         "bytes", "agent/save/warm_cache.py", {old: new.replace("WHEN", "True") for old, new in _FRESH_CHECKSUMS.items()}
     ),
-    "blend-after-rollback": Bug("final", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}),
+    "blend-after-rollback": Bug(
+        "final", "worker/link/protocol.py", {"self._attempts.after_restore()": "self._attempts"}
+    ),
     "restore-leaves-partial-save": Bug(
         "rollback", "agent/calls.py", {"not launch.has_unaccepted_save(worker, request.number)": "True"}
     ),
@@ -108,10 +110,10 @@ BUGS = {
     "silent-close": Bug(
         "told", "worker/closing.py", {"error := self.close(waits=True):": "self.close(True) and False:"}
     ),
-    "unread-failure": Bug("told", "worker/protocol.py", {"len(self._faults) == _FAULTS_MAX": "False"}),
+    "unread-failure": Bug("told", "worker/link/protocol.py", {"len(self._faults) == _FAULTS_MAX": "False"}),
     "snapshot-overwrites-the-last": Bug(
         "rescue",
-        "worker/flights.py",
+        "worker/save/flights.py",
         {"        self._committed.pop(flight.slot": "        flight.slot = 0\n        self._committed.pop(flight.slot"},
     ),
     # All parts but the first are located in another of the job's snapshots, whose checksums are right for its bytes.
@@ -138,15 +140,17 @@ BUGS = {
         "rescue", "coordinator/records/rules/pins.py", {"pin.is_rewind and not pin.is_f": "not pin.is_f"}
     ),
     "save-skipped-for-a-snapshot": Bug(
-        "skip", "worker/flights.py", {"self._flights if not each.attempt.is_snapshot)": "self.undecided())"}
+        "skip", "worker/save/flights.py", {"self._flights if not each.attempt.is_snapshot)": "self.undecided())"}
     ),
     "held-is-saved": Bug(
         "latest",
-        "worker/protocol.py",
+        "worker/link/protocol.py",
         {"self._last_whole = flight if": "self.last_commit, self._last_whole = Commit(flight.save.step, 0), flight if"},
     ),
     "restore-ignores-describe": Bug(
-        "describe", "worker/choosing.py", {"if described and self.is_described(step) and": "if (described := None) and"}
+        "describe",
+        "worker/restore/choosing.py",
+        {"if described and self.is_described(step) and": "if (described := None) and"},
     ),
     "describe-discards-snapshots": Bug(
         "rescue",
@@ -161,7 +165,7 @@ BUGS = {
         "bytes", "plan/bundles.py", {"Contents(tensors, ": "Contents(tensors[:: -1 if tensors[0].is_array else 1], "}
     ),
     "cast-not-copied": Bug(
-        "bytes", "worker/fitting.py", {"self.target[corner] = items.view(self.target.dtype)": "pass"}
+        "bytes", "worker/restore/fitting.py", {"self.target[corner] = items.view(self.target.dtype)": "pass"}
     ),
     # Only a store with several nodes in a domain shows this one.
     "no-domains": Bug("survives", "node/server.py", {"self._domain = domain or name": "self._domain = name"}),

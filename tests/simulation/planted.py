@@ -60,7 +60,7 @@ BUGS = {
     "stranger-elected": Bug("stranger", "coordinator/election/leadership.py", {"if not may_challenge():": "if False:"}),
     "unread-failure": planted.BUGS["unread-failure"]._replace(breaks="silent failure"),
     "blend-after-rollback": Bug(
-        "one step|final outcome", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}
+        "one step|final outcome", "worker/link/protocol.py", {"self._attempts.after_restore()": "self._attempts"}
     ),
 }
 _SNAPSHOT_BUGS = {
@@ -71,7 +71,7 @@ _SNAPSHOT_BUGS = {
     ),
     "snapshot-takes-a-kept-arena": Bug(
         "fifth promise",
-        "worker/flights.py",
+        "worker/save/flights.py",
         {"all(each.slot != slot for each in self._flights)": "all(each.slot != slot for each in self.undecided())"},
     ),
     "held-without-a-mirror": Bug(
@@ -120,7 +120,7 @@ _SNAPSHOT_BUGS = {
         "fifth promise", "coordinator/records/rules/pins.py", {"if pin.is_rewind and not pin.is_fruitless:": "if True:"}
     ),
     "save-skipped-for-snapshots": Bug(
-        "save skipped", "worker/flights.py", {"else free or for_a_save": "else free[1:]"}
+        "save skipped", "worker/save/flights.py", {"else free or for_a_save": "else free[1:]"}
     ),
 }
 """These are hunted only among seeds that have snapshots and end with drills."""

@@ -12,8 +12,8 @@ from shardline import Shard, errors
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier
-from shardline.worker.continuity import ProcessMemory
-from shardline.worker.outcome import Save
+from shardline.worker.save.continuity import ProcessMemory
+from shardline.worker.save.outcome import Save
 from simulation.cluster import Cluster
 from simulation.history import History, Launch, Restore, SaveCall, Version, box_of
 from simulation.loop import Process

@@ -21,11 +21,11 @@ from shardline.protocol.messages import Done, Failure, Message
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier
-from shardline.worker.continuity import ProcessMemory
-from shardline.worker.outcome import Save
-from shardline.worker.protocol import WorkerProtocol
-from shardline.worker.restore import RestoreTarget
-from shardline.worker.staging import Stager
+from shardline.worker.link.protocol import WorkerProtocol
+from shardline.worker.restore.blocks import RestoreTarget
+from shardline.worker.save.continuity import ProcessMemory
+from shardline.worker.save.outcome import Save
+from shardline.worker.save.staging import Stager
 from shardline.worker.state import State
 from simulation.cluster import Cluster
 from simulation.loop import Process

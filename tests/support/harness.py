@@ -24,7 +24,7 @@ from shardline.local.processes import Process
 from shardline.protocol.operator_api import Status
 from shardline.protocol.query_api import CheckpointInfo
 from shardline.rpc.host_channel import agent_pid, stop_agent
-from shardline.worker import continuity
+from shardline.worker.save import continuity
 
 
 class Closable(Protocol):

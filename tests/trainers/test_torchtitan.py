@@ -23,7 +23,7 @@ from torch.distributed.tensor import DTensor
 from torch.utils.data import get_worker_info
 
 from shardline.torch import overlap
-from shardline.worker.staging import Copy
+from shardline.worker.save.staging import Copy
 from trainers.torchtitan_jobs import Job
 
 Start = Callable[..., Job]

@@ -14,7 +14,7 @@ import pytest
 from shardline.agent.save.warm_cache import WarmCache
 from shardline.agent.server import Agent
 from shardline.rpc.host_channel import agent_address, unix_socket
-from shardline.worker import spawn
+from shardline.worker.link import spawn
 
 STORE, TOKEN = "shardline://127.0.0.1:1", "job-token"
 

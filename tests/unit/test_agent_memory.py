@@ -23,7 +23,7 @@ from shardline.protocol.agent_api import Staged
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.staging import Stager
+from shardline.worker.save.staging import Stager
 from unit.test_mirror_arenas import mirror_of, new_mirrors
 
 LAUNCH, PATIENCE = LaunchId("run", "only"), 60

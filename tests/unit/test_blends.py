@@ -16,7 +16,7 @@ from shardline.format.tables import unpack_layout
 from shardline.plan import layout
 from shardline.plan.layout import owned_parts
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.staging import Stager
+from shardline.worker.save.staging import Stager
 
 SHAPE = (12, 8)
 
@@ -25,7 +25,7 @@ SHAPE = (12, 8)
 def tiny_parts_that_no_sample_sees() -> Iterator[None]:
     with (
         mock.patch.object(layout, "PIECE_BYTES_MIN", 64),
-        mock.patch("shardline.worker.staging.hashed_by_worker", lambda boxes: np.zeros(len(boxes), np.int64)),
+        mock.patch("shardline.worker.save.staging.hashed_by_worker", lambda boxes: np.zeros(len(boxes), np.int64)),
     ):
         yield
 

@@ -7,9 +7,9 @@ import pytest
 from shardline.format.records import Attempt, SaveOutcome
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotOutcome, SnapshotStatus
-from shardline.worker.flights import Flight
-from shardline.worker.outcome import Save
-from shardline.worker.protocol import WorkerProtocol
+from shardline.worker.link.protocol import WorkerProtocol
+from shardline.worker.save.flights import Flight
+from shardline.worker.save.outcome import Save
 
 
 class Rank:

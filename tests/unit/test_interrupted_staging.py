@@ -10,10 +10,10 @@ import pytest
 from interruptions import at_every_line
 
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.outcome import Save
-from shardline.worker.staging import Copy, Stager
+from shardline.worker.save.outcome import Save
+from shardline.worker.save.staging import Copy, Stager
 
-FILES = "worker/staging.py", "worker/arenas.py"
+FILES = "worker/save/staging.py", "worker/save/arenas.py"
 
 
 @pytest.fixture

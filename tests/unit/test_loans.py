@@ -14,7 +14,7 @@ from shardline.native.pages import HUGE_PAGE_BYTES
 from shardline.plan.restore.pieces import PieceFinder, Pieces
 from shardline.protocol.agent_api import Loan
 from shardline.rpc.host_channel import Arena
-from shardline.worker.loans import copy_lent
+from shardline.worker.restore.loans import copy_lent
 
 SEGMENT, ADDRESS = Segment(1, 5 * BLOCK_BYTES + 7, 1, 0, seal=7, address=BLOCK_BYTES), 1 << 30
 

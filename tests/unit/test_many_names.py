@@ -24,7 +24,7 @@ from shardline.plan.save import plan_save
 from shardline.plan.series import Series
 from shardline.runtime.apart import call_apart
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.staging import Copy, Stager
+from shardline.worker.save.staging import Copy, Stager
 from shardline.worker.state import Box, layout_of
 
 COPY_THREAD = CopyThread()

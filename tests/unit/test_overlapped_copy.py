@@ -11,10 +11,10 @@ import pytest
 from overlapping import needs_watched_pages
 
 from shardline import InvalidInputError, Shard
-from shardline.worker import written
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.staging import Stager
-from shardline.worker.written import PageWatch
+from shardline.worker.save import written
+from shardline.worker.save.staging import Stager
+from shardline.worker.save.written import PageWatch
 
 pytestmark = needs_watched_pages
 

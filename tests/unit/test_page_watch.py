@@ -8,8 +8,8 @@ import pytest
 from overlapping import needs_watched_pages
 
 from shardline.native.pages import collapse_each
-from shardline.worker import written
-from shardline.worker.written import HUGE_PAGE_BYTES, PageWatch
+from shardline.worker.save import written
+from shardline.worker.save.written import HUGE_PAGE_BYTES, PageWatch
 
 pytestmark = needs_watched_pages
 

@@ -35,8 +35,8 @@ from shardline.plan.tiling import find_flaw
 from shardline.protocol.agent_api import BlocksReady, Placed, PlanId, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.restore import RestoreTarget
-from shardline.worker.staging import Stager
+from shardline.worker.restore.blocks import RestoreTarget
+from shardline.worker.save.staging import Stager
 from shardline.worker.state import Box, layout_of
 
 COPY_THREAD = CopyThread()

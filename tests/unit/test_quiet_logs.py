@@ -2,7 +2,7 @@
 
 from shardline.format.records import Attempt, SaveOutcome
 from shardline.runtime import clock
-from shardline.worker.outcome import TroubleLog
+from shardline.worker.save.outcome import TroubleLog
 
 
 def test_each_cause_of_a_failed_snapshot_is_logged_once_in_five_minutes_and_every_failed_commit(caplog, monkeypatch):

@@ -10,7 +10,7 @@ from shardline.format.tables import dump_columns
 from shardline.plan.restore.pieces import Pieces
 from shardline.protocol.agent_api import BlocksCopied, BlocksReady, Placed, PlanId, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
-from shardline.worker.restore import RestoreTarget
+from shardline.worker.restore.blocks import RestoreTarget
 
 SAVED = np.arange(1, 97, dtype=np.uint8)
 THIRDS = [(0, 32), (32, 64), (64, 96)]

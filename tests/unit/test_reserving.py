@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.staging import Stager
+from shardline.worker.save.staging import Stager
 
 
 @pytest.mark.parametrize(
@@ -18,7 +18,7 @@ from shardline.worker.staging import Stager
 def test_a_slot_that_cannot_be_reserved_still_takes_a_copy(target: str, error: Exception) -> None:
     stager, state = Stager(0, 1, thread := CopyThread()), {"w": np.ones(9)}
     stager.prepare(state)
-    with mock.patch(f"shardline.worker.arenas.{target}", side_effect=error):
+    with mock.patch(f"shardline.worker.save.arenas.{target}", side_effect=error):
         stager.reserve(1)
     assert stager.plan(state, 1, slot=1).make(math.inf) is not None
     stager.release()

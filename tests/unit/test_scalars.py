@@ -13,7 +13,7 @@ from shardline.format.values import pack_value
 from shardline.plan.layout import arena_offsets, owned_parts, sizes_of
 from shardline.state.tree import is_tree
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.staging import Copy, Stager
+from shardline.worker.save.staging import Copy, Stager
 
 FILLER: dict[Any, Any] = {f"filler{n}": 0.5 for n in range(100)}
 """With these, a dict is large enough that its names are kept."""

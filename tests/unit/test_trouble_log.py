@@ -4,7 +4,7 @@ import pytest
 
 from shardline.format.records import Attempt, SaveOutcome
 from shardline.runtime import clock
-from shardline.worker.outcome import TroubleLog
+from shardline.worker.save.outcome import TroubleLog
 
 
 def skip(step: int, cause: str = "", is_snapshot: bool = True) -> SaveOutcome:

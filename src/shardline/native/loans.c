@@ -1,4 +1,4 @@
-/* Copies a worker's pieces out of an arena, by way of a block that stays in the cache. See worker/loans.py. */
+/* Copies a worker's pieces out of an arena, by way of a block that stays in the cache. See worker/restore/loans.py. */
 
 #include <stdint.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-/* Makes thousands of system calls on pages in one call, without the GIL. worker/written.py says what they ask. */
+/* Makes thousands of system calls on pages in one call, without the GIL. worker/save/written.py says what they ask. */
 
 #include <errno.h>
 #include <stdint.h>

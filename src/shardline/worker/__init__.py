@@ -3,9 +3,9 @@
 from shardline.format.values import register_type
 from shardline.worker.checkpointer import Checkpointer
 from shardline.worker.devices import DeviceArray, Typed
-from shardline.worker.fitting import RestoreOptions, RestoreReport, check_restore_options
-from shardline.worker.outcome import Commit, Outcome, Save
-from shardline.worker.pinned import Description, Pinned, SavedTensor
+from shardline.worker.restore.fitting import RestoreOptions, RestoreReport, check_restore_options
+from shardline.worker.restore.pinned import Description, Pinned, SavedTensor
+from shardline.worker.save.outcome import Commit, Outcome, Save
 from shardline.worker.state import Keyed, PerRank, Shard, State
 
 __all__ = [

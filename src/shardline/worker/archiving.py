@@ -9,7 +9,7 @@ from shardline.protocol.messages import Done
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import TARGET_TOKEN_VARIABLE, StoreAddress, check_store, token_from_environment
 from shardline.rpc.host_token import access_variables
-from shardline.worker.agent_client import AgentClient
+from shardline.worker.link.agent_client import AgentClient
 from shardline.worker.logs import log
 
 _CHECK_SECONDS = 15.0

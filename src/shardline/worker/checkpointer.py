@@ -33,26 +33,26 @@ from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.config import StoreAddress, check_store
 from shardline.rpc.host_token import host_token
 from shardline.rpc.racks import named_rack, slurm_switch
-from shardline.worker.agent_client import AgentClient
-from shardline.worker.alone import LoneClient
 from shardline.worker.archiving import check_archive, settings_of
 from shardline.worker.arguments import INT64, check_if_named, check_integer, check_seconds
-from shardline.worker.branching import Start
-from shardline.worker.choosing import Asked, Chooser, until_it_stands
 from shardline.worker.closing import Closer
 from shardline.worker.collecting import without_collections
-from shardline.worker.continuity import InvalidSaveError
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.exits import exception_on_its_way, note_exceptions_in_progress
-from shardline.worker.fitting import RestoreOptions, RestoreReport, check_restore_options
-from shardline.worker.outcome import Commit, Outcome, Save
+from shardline.worker.link.agent_client import AgentClient
+from shardline.worker.link.alone import LoneClient
 from shardline.worker.patterns import Patterns
-from shardline.worker.pinned import Description, Pinned
-from shardline.worker.saving import Saver, checking_time
-from shardline.worker.staging import Stager
+from shardline.worker.restore.branching import Start
+from shardline.worker.restore.choosing import Asked, Chooser, until_it_stands
+from shardline.worker.restore.fitting import RestoreOptions, RestoreReport, check_restore_options
+from shardline.worker.restore.pinned import Description, Pinned
+from shardline.worker.restore.template import restore_state
+from shardline.worker.restore.tries import settle_other_saves
+from shardline.worker.save.continuity import InvalidSaveError
+from shardline.worker.save.outcome import Commit, Outcome, Save
+from shardline.worker.save.saving import Saver, checking_time
+from shardline.worker.save.staging import Stager
 from shardline.worker.state import State
-from shardline.worker.template import restore_state
-from shardline.worker.tries import settle_other_saves
 
 T = TypeVar("T")
 

@@ -11,15 +11,15 @@ from shardline.errors import InvalidInputError, NotSavedError, ShardlineError
 from shardline.limits import LEAVING_SECONDS
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
-from shardline.worker.agent_client import AgentClient
 from shardline.worker.archiving import await_archive
-from shardline.worker.choosing import Chooser
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.exits import is_crash, note_failed_close
-from shardline.worker.flights import Flight
-from shardline.worker.outcome import require_process
-from shardline.worker.saving import OUTCOME_SECONDS, Saver
-from shardline.worker.staging import Stager
+from shardline.worker.link.agent_client import AgentClient
+from shardline.worker.restore.choosing import Chooser
+from shardline.worker.save.flights import Flight
+from shardline.worker.save.outcome import require_process
+from shardline.worker.save.saving import OUTCOME_SECONDS, Saver
+from shardline.worker.save.staging import Stager
 
 log = logging.getLogger("shardline")
 

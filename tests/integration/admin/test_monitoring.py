@@ -19,7 +19,7 @@ from proxy import PUT, before_nodes, holding
 
 from integration.save.test_snapshots import begin, crashing, snapshot
 from shardline.local.ports import Ports
-from shardline.worker.staging import Copy
+from shardline.worker.save.staging import Copy
 
 ROOT = Path(__file__).parents[3]
 

@@ -17,7 +17,7 @@ from trainer import Trainer
 from shardline import Outcome
 from shardline.protocol.agent_api import BlocksReady
 from shardline.rpc.host_channel import stop_agent
-from shardline.worker.restore import RestoreTarget
+from shardline.worker.restore.blocks import RestoreTarget
 
 LARGE = (4096, 5000)
 """Three segments, and more than a restore's window."""

@@ -8,7 +8,7 @@ from shardline.limits import EXTENT_BYTES
 from shardline.plan.restore.pieces import Pieces
 from shardline.protocol.agent_api import BlocksReady, Placed, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
-from shardline.worker.restore import RestoreTarget
+from shardline.worker.restore.blocks import RestoreTarget
 
 
 def test_a_plain_value_that_is_too_large_for_one_item_of_numpy_is_restored() -> None:

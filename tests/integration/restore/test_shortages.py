@@ -18,7 +18,7 @@ from shardline import Shard, ShardlineError, UnavailableError
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.protocol import agent_api as api
 from shardline.rpc.host_channel import Channel, SharedMemory
-from shardline.worker.agent_client import AgentClient
+from shardline.worker.link.agent_client import AgentClient
 
 WHOLE = tensor_of(1, (2048, 2048))
 Take = Callable[[AgentClient, Any, SharedMemory | None], None]

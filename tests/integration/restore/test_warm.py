@@ -25,8 +25,8 @@ from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.host_channel import Arena, agent_traffic, stop_agent
-from shardline.worker import arenas
-from shardline.worker.restore import RestoreTarget
+from shardline.worker.restore.blocks import RestoreTarget
+from shardline.worker.save import arenas
 
 WHOLE = tensor_of(1, (3000, 4000))
 LAUNCH, SAVE = LaunchId("run", "launch"), SaveId("run", 1)

@@ -12,8 +12,8 @@ from harness import PATIENCE, Cluster
 
 from shardline import Checkpointer, InvalidInputError, NotSavedError
 from shardline.protocol import agent_api as api
-from shardline.worker.agent_client import AgentClient
-from shardline.worker.restore import RestoreTarget
+from shardline.worker.link.agent_client import AgentClient
+from shardline.worker.restore.blocks import RestoreTarget
 
 
 def open_one(cluster: Cluster, run: str, **options: Any) -> Checkpointer:

@@ -20,7 +20,7 @@ from shardline.limits import MIB
 from shardline.plan.fingerprints import BUDGET_BYTES, SMALL_BYTES, differ
 from shardline.torch.tensors import OnDevice
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.staging import Stager
+from shardline.worker.save.staging import Stager
 
 LARGE = (BUDGET_BYTES // 4096 + 1024, 1024)
 """Of int32. No worker hashes this whole."""

@@ -20,8 +20,8 @@ from interruptions import at_every_line, at_line, interrupted
 
 import shardline.torch
 from shardline import Checkpointer, NotSavedError
-from shardline.worker import arenas
-from shardline.worker.restore import RestoreTarget
+from shardline.worker.restore.blocks import RestoreTarget
+from shardline.worker.save import arenas
 
 
 def alone(cluster: Cluster, **options: Any) -> Checkpointer:
@@ -43,7 +43,7 @@ def test_prepare_never_writes_into_what_a_handler_has_staged(healthy: Cluster) -
     for number in itertools.count():
         with alone(healthy) as ckpt, mock.patch.object(arenas, "_require_room", slow_room):
             ckpt._begin_preparing(RestoreTarget(state, 0, 1, 1).layout)
-            is_due = at_line(number, ("worker/arenas.py", "worker/copy_thread.py"))
+            is_due = at_line(number, ("worker/save/arenas.py", "worker/copy_thread.py"))
             _, handled = interrupted(partial(ckpt.prepare, state), partial(ckpt.snapshot, 1, state), is_due)
         if not handled:
             break

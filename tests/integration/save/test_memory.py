@@ -19,8 +19,8 @@ from harness import COMMITTED, PATIENCE, Cluster, eventually
 from shardline import Checkpointer, StagingError
 from shardline.limits import MIB
 from shardline.runtime.memory import available_bytes
-from shardline.worker import arenas, staging
 from shardline.worker.copy_thread import CopyThread
+from shardline.worker.save import arenas, staging
 
 LIMIT = 400 * MIB
 

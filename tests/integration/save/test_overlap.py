@@ -15,7 +15,7 @@ import pytest
 from harness import PATIENCE, Cluster, in_background, outcome_of, split, tensor_of
 
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.staging import Copy
+from shardline.worker.save.staging import Copy
 
 ENDINGS = {
     "at-exit": "atexit.register(finish)",
@@ -178,7 +178,7 @@ def test_a_program_may_end_at_any_moment(healthy: Cluster, when: str) -> None:
     program = f"""if True:
         import atexit, signal, sys, threading, numpy as np
         from shardline import Checkpointer, NotSavedError
-        from shardline.worker.staging import Copy
+        from shardline.worker.save.staging import Copy
         ckpt = Checkpointer("{healthy.store}", "{when}", rank=0, world_size=1, launch="1", host="{host}")
         state = {{"w": np.ones(9)}}
         def finish():
@@ -198,7 +198,7 @@ def test_a_program_may_end_at_any_moment(healthy: Cluster, when: str) -> None:
 
 _COMMIT_IN_A_HANDLER = """
 import faulthandler, os, signal, sys, time, shardline
-from shardline.worker.flights import Flights
+from shardline.worker.save.flights import Flights
 ckpt = shardline.Checkpointer(*sys.argv[1:3], rank=0, world_size=1, launch="a", host=sys.argv[3])
 signal.signal(signal.SIGTERM, lambda *_: (ckpt.commit(2, {"step": 2}), sys.exit(0)))
 add = Flights.add

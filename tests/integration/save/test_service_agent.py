@@ -126,7 +126,7 @@ def test_a_worker_says_why_it_does_not_use_the_service(
 
 def test_a_worker_that_requires_the_service_waits_for_it(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv(REQUIRE, "1")
-    monkeypatch.setattr("shardline.worker.spawn._SERVICE_SECONDS", PATIENCE, raising=False)
+    monkeypatch.setattr("shardline.worker.link.spawn._SERVICE_SECONDS", PATIENCE, raising=False)
     with service(cluster):
         job = cluster.closing(cluster.launch("run", 2, hosts=1, site="gpu"))
         job.commit(1)
@@ -136,7 +136,7 @@ def test_a_worker_that_requires_the_service_waits_for_it(cluster: Cluster, monke
     assert agent_pid(cluster.store, "gpu-0") is None
     with service(cluster):
         assert outcome_of(saves) == COMMITTED
-    monkeypatch.setattr("shardline.worker.spawn._SERVICE_SECONDS", 0)
+    monkeypatch.setattr("shardline.worker.link.spawn._SERVICE_SECONDS", 0)
     with pytest.raises(UnavailableError, match=f"{REQUIRE} is set"):
         job.ranks[0].steps()
     with pytest.raises(UnavailableError, match=f"{REQUIRE} is set"):

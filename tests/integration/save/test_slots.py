@@ -16,9 +16,9 @@ from shardline import PerRank, StagingError
 from shardline.format.values import unpack_value
 from shardline.limits import MIB
 from shardline.rpc.host_channel import Arena
-from shardline.worker import arenas
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.staging import Stager
+from shardline.worker.save import arenas
+from shardline.worker.save.staging import Stager
 
 
 @pytest.fixture

@@ -13,8 +13,8 @@ from harness import PATIENCE, Cluster, Job, eventually, in_background, on_every_
 
 from shardline import Checkpointer, InvalidInputError, UnavailableError
 from shardline.protocol.agent_api import Decided
-from shardline.worker import tries
-from shardline.worker.continuity import ProcessMemory
+from shardline.worker.restore import tries
+from shardline.worker.save.continuity import ProcessMemory
 
 VERBS = pytest.mark.parametrize("verb", ["save", "snapshot"])
 
@@ -29,7 +29,7 @@ class TwoProcesses:
 
     def __init__(self, cluster: Cluster, run: str) -> None:
         self._cluster, self._run, self._memories = cluster, run, [ProcessMemory(), ProcessMemory()]
-        with mock.patch("shardline.worker.agent_client.memory_of", side_effect=self._memories):
+        with mock.patch("shardline.worker.link.agent_client.memory_of", side_effect=self._memories):
             self.job = cluster.launch(run, 2)
         self._memories = [each._protocol.continuity._memory for each in self.job.ranks]
 
@@ -40,11 +40,11 @@ class TwoProcesses:
             return Checkpointer(self._cluster.store, self._run, read_only=True, **options)
 
         own, launch = threading.local(), secrets.token_hex(8)
-        with mock.patch("shardline.worker.agent_client.memory_of", lambda *_: own.memory):
+        with mock.patch("shardline.worker.link.agent_client.memory_of", lambda *_: own.memory):
             return Job(on_every_rank(range(2), open_one))
 
     def reader(self, rank: int) -> Job:
-        with mock.patch("shardline.worker.agent_client.memory_of", return_value=self._memories[rank]):
+        with mock.patch("shardline.worker.link.agent_client.memory_of", return_value=self._memories[rank]):
             return self._cluster.launch(self._run, 1, read_only=True)
 
     def read_alone(self, rank: int) -> None:

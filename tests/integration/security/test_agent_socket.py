@@ -13,7 +13,7 @@ from shardline.rpc import host_proof
 from shardline.rpc.config import token_from_environment
 from shardline.rpc.host_address import service_address
 from shardline.rpc.host_channel import agent_pid, unix_socket
-from shardline.worker import spawn
+from shardline.worker.link import spawn
 
 
 @pytest.mark.parametrize("is_in_our_pod", [True, False])

@@ -27,8 +27,8 @@ from shardline import DataLossError, InvalidInputError, NotFoundError, PerRank, 
 from shardline.torch import Checkpointer
 from shardline.torch.broadcast import ring, shares
 from shardline.torch.broadcast.votes import Votes
-from shardline.worker.pinned import Pinned
-from shardline.worker.restore import RestoreTarget
+from shardline.worker.restore.blocks import RestoreTarget
+from shardline.worker.restore.pinned import Pinned
 
 
 def on_hosts(cluster, numbers, work):

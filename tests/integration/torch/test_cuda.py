@@ -15,7 +15,7 @@ from shardline import Outcome, Shard
 from shardline.torch import Checkpointer
 from shardline.torch.tensors import OnDevice
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.staging import Stager
+from shardline.worker.save.staging import Stager
 
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="It needs a CUDA device.")
 

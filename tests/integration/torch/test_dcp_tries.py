@@ -15,7 +15,7 @@ from shardline.torch import Checkpointer, StorageReader, StorageWriter
 
 def roll_back(store: str, run: str) -> None:
     state, rank = {"w": torch.ones(4)}, dist.get_rank()
-    with Checkpointer(store, run) as ckpt, mock.patch("shardline.worker.tries._SLOW_RANK_SECONDS", 0.3):
+    with Checkpointer(store, run) as ckpt, mock.patch("shardline.worker.restore.tries._SLOW_RANK_SECONDS", 0.3):
         ckpt.commit(1, state)
         first_try = ckpt.save(2, {"w": torch.zeros(4)}) if rank == 0 else None
         dcp.load(state, storage_reader=StorageReader(store, run))

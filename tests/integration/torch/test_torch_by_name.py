@@ -18,7 +18,7 @@ from torch_ranks import on_ranks, random_tensor
 
 from shardline import InvalidInputError, PerRank
 from shardline.torch import Checkpointer, by_name
-from shardline.worker.pinned import Pinned
+from shardline.worker.restore.pinned import Pinned
 
 
 class Run:

@@ -26,7 +26,7 @@ from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 import shardline
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
 from shardline.torch.dcp.launches import RankInfo, WriterJob, job_of
-from shardline.worker.continuity import ProcessMemory
+from shardline.worker.save.continuity import ProcessMemory
 
 
 def state_at(step: int) -> Any:
@@ -95,7 +95,7 @@ def test_a_job_that_changes_its_way_of_saving_does_not_fence_itself(healthy: Clu
 
 def newer_job(store: str, run: str) -> shardline.Checkpointer:
     """It stands for a job in other processes, so it shares no memory with this one."""
-    with mock.patch("shardline.worker.agent_client.memory_of", lambda *_: ProcessMemory()):
+    with mock.patch("shardline.worker.link.agent_client.memory_of", lambda *_: ProcessMemory()):
         newer = shardline.Checkpointer(store, run, rank=dist.get_rank(), world_size=2, launch="of a newer job")
     newer.restore({})
     return newer
@@ -156,7 +156,7 @@ def test_a_job_that_turns_to_another_way_while_its_successor_starts_cannot_fence
         with holding(nodes, PUT) as upload:
             old.save(1, state)
             upload.wait()
-            with mock.patch("shardline.worker.agent_client.memory_of", lambda *_: ProcessMemory()):
+            with mock.patch("shardline.worker.link.agent_client.memory_of", lambda *_: ProcessMemory()):
                 successor = cluster.closing(cluster.join("run", 0, 1, "new", "host-1"))
             restored = in_background(lambda: successor.restore({}))
             turned = cluster.closing(job.join(RankInfo(0, 1, "another-way"), {"host": "host-0"}).checkpointer)

@@ -21,7 +21,7 @@ from shardline.limits import KIB
 from shardline.torch import Checkpointer, tensors
 from shardline.torch.tensors import OnDevice
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.staging import Stager
+from shardline.worker.save.staging import Stager
 
 ITEMS = 64 * KIB
 Open = Callable[..., Checkpointer]
@@ -170,7 +170,7 @@ def test_a_refused_lock_only_warns(cuda: Cuda, opened: Open, caplog: pytest.LogC
 
 def test_replicas_are_checked_in_page_locked_memory_that_is_used_again(cuda, monkeypatch):
     """Rank 0 stages a part of each tensor. It checks the other part, and hashes or samples the whole."""
-    monkeypatch.setattr("shardline.worker.fetching._SCRATCH_BYTES", 5 << 20)
+    monkeypatch.setattr("shardline.worker.save.fetching._SCRATCH_BYTES", 5 << 20)
     monkeypatch.setattr("shardline.plan.layout.PIECE_BYTES_MIN", 1000)
     wholes, copy_thread = [torch.randn(1 << 20) for _ in range(6)], CopyThread()
     on_gpu, on_host = (
@@ -188,8 +188,8 @@ def test_replicas_are_checked_in_page_locked_memory_that_is_used_again(cuda, mon
 
 @pytest.mark.parametrize("columns", [slice(0, 500), slice(100, 350)], ids=["whole rows", "some columns"])
 def test_a_restore_queues_batches_from_page_locked_memory(cuda, opened, monkeypatch, columns):
-    monkeypatch.setattr("shardline.worker.device_target.STRETCH_BYTES", stretch := 64 * KIB)
-    monkeypatch.setattr("shardline.worker.device_target.Counter", AlreadyUsed)
+    monkeypatch.setattr("shardline.worker.restore.device_target.STRETCH_BYTES", stretch := 64 * KIB)
+    monkeypatch.setattr("shardline.worker.restore.device_target.Counter", AlreadyUsed)
     saved = {f"w{n}": torch.randn(300, 500) for n in range(8)}
     on_gpu = {name: OnGpu(torch.zeros_like(each[:, columns].contiguous())) for name, each in saved.items()}
     with opened() as ckpt:

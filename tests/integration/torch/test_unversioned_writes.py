@@ -22,7 +22,7 @@ from torch_ranks import Remote, on_ranks
 
 from shardline import InvalidInputError, Outcome
 from shardline.torch import Checkpointer
-from shardline.worker import written
+from shardline.worker.save import written
 
 pytestmark = needs_watched_pages
 

@@ -19,7 +19,7 @@ from shardline.format.segments import Segment
 from shardline.objects.patient import Patient
 from shardline.protocol.agent_api import ArchiveSettings
 from shardline.runtime import clock
-from shardline.worker.protocol import WorkerProtocol
+from shardline.worker.link.protocol import WorkerProtocol
 from simulation import stories
 from simulation.cluster import Shape
 from simulation.objects import STORM, FakeBucket, FakeObjects, Weather

@@ -15,7 +15,7 @@ from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import Keep
 from shardline.rpc.client import Client, LeaderClient
-from shardline.worker.protocol import WorkerProtocol
+from shardline.worker.link.protocol import WorkerProtocol
 from simulation.auditor import Auditor
 from simulation.cases.test_kept import call
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start

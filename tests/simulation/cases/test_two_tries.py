@@ -7,7 +7,7 @@ import pytest
 from shardline.errors import InvalidInputError
 from shardline.limits import SILENT_MIRROR_SECONDS
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
-from shardline.worker.outcome import Save
+from shardline.worker.save.outcome import Save
 from simulation.cases.test_cases import MODEL
 from simulation.cases.test_outages import SHAPE
 from simulation.cluster import Cluster

@@ -19,7 +19,7 @@ from shardline.state.names import is_outline
 from shardline.state.tree import Tree, is_hidden
 from shardline.worker import Checkpointer, PerRank, Shard
 from shardline.worker.devices import Typed
-from shardline.worker.pinned import Pinned
+from shardline.worker.restore.pinned import Pinned
 
 BATCH_BYTES = 128 * MIB
 

@@ -26,7 +26,7 @@ from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
 from shardline.runtime.tasks import in_thread, run_all
 from shardline.tiers.interface import Writer, Written
-from shardline.worker.staging import pack_plain
+from shardline.worker.save.staging import pack_plain
 from shardline.worker.state import Box, layout_of
 
 READ_BYTES = 4 * MIB

@@ -19,7 +19,7 @@ from shardline.native import direct_io
 from shardline.native.rounding import round_to_bfloat16
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Tensor
-from shardline.worker.fitting import numpy_dtype
+from shardline.worker.restore.fitting import numpy_dtype
 
 BATCH_BYTES = 256 * MIB
 _BATCHES_AT_ONCE = 3

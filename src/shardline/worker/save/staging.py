@@ -22,16 +22,16 @@ from shardline.plan.fingerprints import CheckedParts, hashed_by_worker
 from shardline.plan.layout import Holdings, Layout, arena_offsets, owned_parts, sizes_of
 from shardline.rpc.host_channel import Arena
 from shardline.state.recording import Recorder
-from shardline.worker.arenas import ArenaFiles, ArenaSlot
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.devices import PageLocker
-from shardline.worker.fetching import Fetcher
-from shardline.worker.filling import refuse_half_filled
-from shardline.worker.padding import PaddedReplica, fingerprint
-from shardline.worker.scalars import FlatToSave, PackedScalars, Scalars
-from shardline.worker.sources import LocatedState, Sources
+from shardline.worker.restore.filling import refuse_half_filled
+from shardline.worker.save.arenas import ArenaFiles, ArenaSlot
+from shardline.worker.save.fetching import Fetcher
+from shardline.worker.save.padding import PaddedReplica, fingerprint
+from shardline.worker.save.scalars import FlatToSave, PackedScalars, Scalars
+from shardline.worker.save.sources import LocatedState, Sources
+from shardline.worker.save.written import PageWatch, watchable_bytes
 from shardline.worker.state import Box, FlatState, State, layout_of
-from shardline.worker.written import PageWatch, watchable_bytes
 
 _CONVERT = "Convert it to a built-in type and back after the restore, or give its class to `shardline.register_type`."
 

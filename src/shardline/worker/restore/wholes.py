@@ -6,8 +6,8 @@ from typing import Any
 import numpy as np
 
 from shardline.errors import InvalidInputError
-from shardline.worker.aliases import Filled
-from shardline.worker.fitting import Fitting
+from shardline.worker.restore.aliases import Filled
+from shardline.worker.restore.fitting import Fitting
 from shardline.worker.state import Array, Box, FlatState, layout_of
 
 

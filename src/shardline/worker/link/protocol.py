@@ -16,10 +16,10 @@ from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotS
 from shardline.protocol.messages import Message
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.runtime import clock
-from shardline.worker.attempts import Attempts
-from shardline.worker.continuity import Continuity, ProcessMemory
-from shardline.worker.flights import Arenas, Flight, Flights, StateOnWorker
-from shardline.worker.outcome import Commit, Save
+from shardline.worker.save.attempts import Attempts
+from shardline.worker.save.continuity import Continuity, ProcessMemory
+from shardline.worker.save.flights import Arenas, Flight, Flights, StateOnWorker
+from shardline.worker.save.outcome import Commit, Save
 
 Send = Callable[[Message, SharedMemory | None], bool]
 """It may lose the message, provided that `repeat` is called once there is an agent again.

@@ -23,13 +23,13 @@ from shardline.state.names import Listing, is_outline
 from shardline.state.older import trees_of_outlines
 from shardline.state.saved import Saved
 from shardline.state.tree import HIDDEN_PREFIX, TREES, RankEntry, Tree, is_hidden, is_tree
-from shardline.worker.agent_client import AgentClient
 from shardline.worker.collecting import without_collections
-from shardline.worker.filling import Arrays, being_filled
-from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
-from shardline.worker.restore import RestoreTarget
+from shardline.worker.link.agent_client import AgentClient
+from shardline.worker.restore.blocks import RestoreTarget
+from shardline.worker.restore.filling import Arrays, being_filled
+from shardline.worker.restore.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
+from shardline.worker.restore.wholes import WholeArrays
 from shardline.worker.state import FlatState, PerRank, State, layout_of, require_saved_keys
-from shardline.worker.wholes import WholeArrays
 
 log = logging.getLogger("shardline")
 

@@ -19,13 +19,13 @@ from shardline.format.values import check_time
 from shardline.limits import ARENAS
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
-from shardline.worker.agent_client import AgentClient
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.flights import Flight
-from shardline.worker.outcome import Outcome, Save
-from shardline.worker.staging import Copy, Stager
+from shardline.worker.link.agent_client import AgentClient
+from shardline.worker.save.flights import Flight
+from shardline.worker.save.outcome import Outcome, Save
+from shardline.worker.save.staging import Copy, Stager
+from shardline.worker.save.written import PageWatch
 from shardline.worker.state import State
-from shardline.worker.written import PageWatch
 
 T = TypeVar("T")
 

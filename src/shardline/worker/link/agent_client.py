@@ -26,13 +26,13 @@ from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Done, Failure, Message
 from shardline.rpc.host_channel import Channel, SharedMemory
 from shardline.runtime.threads import start_daemon
-from shardline.worker.continuity import memory_of
 from shardline.worker.copy_thread import CopyThread, Latch
+from shardline.worker.link.protocol import WorkerProtocol
+from shardline.worker.link.spawn import AgentFinder
 from shardline.worker.logs import log
-from shardline.worker.outcome import TroubleLog
-from shardline.worker.protocol import WorkerProtocol
-from shardline.worker.spawn import AgentFinder
-from shardline.worker.staging import Stager
+from shardline.worker.save.continuity import memory_of
+from shardline.worker.save.outcome import TroubleLog
+from shardline.worker.save.staging import Stager
 
 C = TypeVar("C")
 

@@ -9,8 +9,8 @@ import time
 from functools import partial
 
 from shardline.errors import UnavailableError
-from shardline.worker.agent_client import AgentClient
-from shardline.worker.flights import Flight
+from shardline.worker.link.agent_client import AgentClient
+from shardline.worker.save.flights import Flight
 
 _SLOW_RANK_SECONDS = 30.0
 _LOOK_SECONDS = 0.005

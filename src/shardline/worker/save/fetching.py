@@ -16,8 +16,8 @@ from shardline.plan.boxes import Ints, padded
 from shardline.plan.fingerprints import CheckedParts
 from shardline.plan.layout import Holdings, sizes_of
 from shardline.rpc.host_channel import Arena
-from shardline.worker.arenas import lock_pages_once
 from shardline.worker.devices import DeviceArray, Index, Read, Transfer
+from shardline.worker.save.arenas import lock_pages_once
 from shardline.worker.state import Array, locate
 
 _SCRATCH_BYTES = 64 * MIB

@@ -12,9 +12,9 @@ from types import CodeType, FrameType
 from typing import NamedTuple
 
 from shardline.errors import InvalidInputError
-from shardline.worker.aliases import Filled, Span, spans_of
 from shardline.worker.devices import DeviceArray, Typed
-from shardline.worker.sources import Sources
+from shardline.worker.restore.aliases import Filled, Span, spans_of
+from shardline.worker.save.sources import Sources
 from shardline.worker.state import Array
 
 Arrays = Iterable[Array | Typed | DeviceArray]

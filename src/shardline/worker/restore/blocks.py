@@ -13,12 +13,12 @@ from shardline.plan.boxes import PER_RANK, Ints, Tensor, dot
 from shardline.plan.restore.pieces import PieceFinder, Pieces
 from shardline.protocol.agent_api import BlocksCopied, BlocksReady, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
-from shardline.worker.aliases import Aliases, Filled, one_object_error
-from shardline.worker.device_target import DeviceTarget, WindowLocks
 from shardline.worker.devices import DeviceArray
-from shardline.worker.fitting import Conversion, as_saved
-from shardline.worker.loans import copy_lent
-from shardline.worker.receipts import Receipts
+from shardline.worker.restore.aliases import Aliases, Filled, one_object_error
+from shardline.worker.restore.device_target import DeviceTarget, WindowLocks
+from shardline.worker.restore.fitting import Conversion, as_saved
+from shardline.worker.restore.loans import copy_lent
+from shardline.worker.restore.receipts import Receipts
 from shardline.worker.state import Box, FlatState, State, ValueRef, layout_of, locate
 
 

@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 
 from shardline.worker.devices import DeviceArray
-from shardline.worker.padding import padded_dtypes
-from shardline.worker.scalars import PackedScalars
+from shardline.worker.save.padding import padded_dtypes
+from shardline.worker.save.scalars import PackedScalars
 from shardline.worker.state import Array, Box
 
 _DATA_FIELD = object.__basicsize__

@@ -10,8 +10,8 @@ from shardline.errors import InvalidInputError, LaunchError, ShardlineError, Una
 from shardline.format.records import Parent, branch_reader_of, check_run_name
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
-from shardline.worker.agent_client import AgentClient
 from shardline.worker.arguments import INT64, check_integer
+from shardline.worker.link.agent_client import AgentClient
 
 
 class _Closable(Protocol):

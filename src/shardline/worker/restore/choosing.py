@@ -16,9 +16,9 @@ from shardline.format.following import Cursor
 from shardline.format.records import Pin, Want
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
-from shardline.worker.agent_client import AgentClient
-from shardline.worker.pinned import Description, FallBackError, Pinned
-from shardline.worker.tries import settle_other_saves
+from shardline.worker.link.agent_client import AgentClient
+from shardline.worker.restore.pinned import Description, FallBackError, Pinned
+from shardline.worker.restore.tries import settle_other_saves
 
 T = TypeVar("T")
 

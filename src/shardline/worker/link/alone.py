@@ -16,8 +16,8 @@ from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Message
 from shardline.rpc.host_channel import SharedMemory
-from shardline.worker.agent_client import AgentClient
-from shardline.worker.staging import Stager
+from shardline.worker.link.agent_client import AgentClient
+from shardline.worker.save.staging import Stager
 
 C = TypeVar("C")
 

@@ -10,7 +10,7 @@ from shardline.protocol.agent_api import Staged
 from shardline.protocol.coordinator_api import SnapshotStatus, Successor, Withdrawal
 from shardline.rpc.host_channel import Arena
 from shardline.states import transition
-from shardline.worker.outcome import Save
+from shardline.worker.save.outcome import Save
 
 
 class StateOnWorker(Enum):

@@ -14,9 +14,9 @@ from shardline.plan.boxes import PER_RANK, VALUE, Tensor
 from shardline.state.names import beginnings, is_outline
 from shardline.state.rebuilding import Later, Mode, Rebuilder, warn_of_passed_over
 from shardline.state.tree import ARRAY, PLACED, Branch, Note
-from shardline.worker.aliases import Filled, Span, one_object_error
-from shardline.worker.fitting import RestoreOptions, RestoreReport, numpy_dtype
-from shardline.worker.pinned import Pinned
+from shardline.worker.restore.aliases import Filled, Span, one_object_error
+from shardline.worker.restore.fitting import RestoreOptions, RestoreReport, numpy_dtype
+from shardline.worker.restore.pinned import Pinned
 from shardline.worker.state import (
     AnyCopy,
     Array,

@@ -1,0 +1,1 @@
+"""A rank's connection to the agent of its host."""
