@@ -426,7 +426,10 @@ def test_words_give_away_their_save_and_their_place() -> None:
 def run_checker(folder: Path, *options: str) -> subprocess.CompletedProcess[str]:
     argv = [sys.executable, "-m", "history", "run", "--out", str(folder / "run"), *options]
     environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(Path(__file__).parents[1]), *sys.path])}
-    return subprocess.run(argv, env=environment, stdout=subprocess.PIPE, text=True)
+    result = subprocess.run(argv, env=environment, stdout=subprocess.PIPE, text=True)
+    # A report of a failure may be cut short, and the figures take hundreds of lines.
+    result.stdout = "\n".join(sorted(result.stdout.splitlines(), key=lambda line: not line.startswith("VIOLATED")))
+    return result
 
 
 @pytest.mark.parametrize("catalog", ["sqlite", "etcd"])
@@ -459,7 +462,7 @@ def test_the_promises_hold_when_whole_domains_fail(tmp_path: Path) -> None:
 def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
     kinds = "flipped bits" if bug == "no-checksum" else "kill,pause"
     result = run_checker(tmp_path, "--catalogs", "sqlite", "--faults", "150", "--kinds", kinds, "--plant", bug)
-    assert result.returncode == 1
+    assert result.returncode == 1, result.stdout
     assert f"VIOLATED {BUGS[bug].breaks}:" in result.stdout, result.stdout
 
 
