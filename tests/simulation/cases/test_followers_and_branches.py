@@ -177,3 +177,26 @@ def test_a_dead_branch_keeps_its_step_until_it_commits_or_is_removed(tell, endin
         assert steps(story) == [4] and not story.auditor.runs[MAIN.run].branches
 
     tell(script, seed=seed)
+
+
+def test_a_follower_reads_the_steps_that_take_the_place_of_those_which_a_forced_recovery_has_lost():
+    async def script(story):
+        await story.begin()
+        assert await anext(loop := (ranks := await Ranks().join(story, MAIN.run, True)).follow()) == 1
+        await asyncio.sleep(5)
+        story.kill("node3", "node4")
+        await asyncio.sleep(10)
+        await story.finish(train(story, 2))
+        assert [await anext(loop), await anext(loop)] == [2, 3]
+        story.kill(*story.servers)
+        story.put_back({})
+        story.start("coordinator0", "node3", "node4")
+        await asyncio.sleep(5)
+        assert (await story.recover(force=True)).is_done
+        assert [await story.commits(step) for step in (2, 3, 4)] == [True] * 3
+        async with asyncio.timeout(TIMEOUT):
+            assert [await anext(loop) for _ in range(3)] == [2, 3, 4]
+        (warning,) = ranks.warnings
+        assert "forced recovery" in warning
+
+    stories.tell(script, Shape(5, hosts=2))

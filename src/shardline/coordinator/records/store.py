@@ -57,7 +57,7 @@ class Records:
         self._term, self._store_id = Term(), ""
 
     def run(self, name: str) -> Run:
-        return self.runs.get(name) or Run(name, next_serial=self.store.first_serial)
+        return self.runs.get(name) or self._past_lost_numbers(Run(name))
 
     async def of(self, name: str) -> "Records":
         return self
@@ -146,7 +146,13 @@ class Records:
                 continue
             self.store = migration.store_in(record_copy)
             for run in self.runs.values():
-                run.next_serial = max(run.next_serial, self.store.first_serial)
+                self._past_lost_numbers(run)
+
+    def _past_lost_numbers(self, run: Run) -> Run:
+        """Nodes may have the serials that a forced recovery has missed, and followers the numbers of those commits."""
+        first = self.store.first_serial
+        run.next_serial, run.commits = max(run.next_serial, first), max(run.commits, first - 1)
+        return run
 
     def _next_copy(self, key: str, record: Store | Run) -> RecordCopy:
         old, term, body = self.copies.get(key), self._term, msgspec.msgpack.encode(record)

@@ -56,12 +56,15 @@ def _describe_missed(run: Run, cursor: Cursor, follower: Follower | None) -> str
     if len(uncounted) < run.commits - follower.counted and not _are_all_multiples_there(run, cursor, unread):
         return (
             f"This follower may have to skip steps {where}, since later commits have gone. Retention spares none for "
-            "a follower that has long been silent, or that may not write to its folder or bucket."
+            "a follower that has long been silent, or that may not write to its folder or bucket. After a forced "
+            "recovery of the store, steps that it has read may be gone too, and come again."
         )
     return ""
 
 
 def _are_all_multiples_there(run: Run, cursor: Cursor, unread: list[Checkpoint]) -> bool:
     if not run.checkpoints or (latest := run.checkpoints[-1].step) <= (last := cursor.step or 0):
+        return False
+    if run.commits - (cursor.commit or 0) > latest - last + (cursor.step is None):  # some steps have come twice
         return False
     return sum(each.step > last for each in unread) == latest // cursor.every - last // cursor.every
