@@ -109,6 +109,20 @@ def test_what_would_open_as_another_model_is_refused_and_leaves_nothing(healthy,
     assert json.loads((out / "config.json").read_text())["dtype"] == "float32"
 
 
+@pytest.mark.parametrize("outer", ["", "model."])
+def test_a_head_beside_the_names_of_a_folder_that_lacks_the_prefix_is_not_left_out(healthy, tmp_path, outer):
+    trunk = {"wte.weight": MODEL[EMBEDDING], "h.0.ln_1.weight": torch.ones(5), "ln_f.weight": torch.zeros(5)}
+    model = {f"{branch}.{name}": each for branch in ("transformer", "moments") for name, each in trunk.items()}
+    model |= {HEAD: trunk["wte.weight"].clone(), "score.weight": torch.ones(2, 5), "rng": torch.ones(3)}
+    run = committed(healthy.store, {outer + name: each for name, each in model.items()})
+    options = {"format": Format.HF, "like": template(tmp_path / "like", trunk), "strip_prefix": f"{outer}transformer"}
+    for narrowed in ({}, {"strip_prefix": None, "match": ["*transformer.*", "*score.*"]}):
+        with pytest.raises(InvalidInputError, match=f"no place for '{outer}score.weight'"):
+            export(run, out := tmp_path / "out", healthy.store, **options | narrowed)
+    export(run, out, healthy.store, **options, match=["*transformer.*", "*moments.*", f"*{HEAD}", "*rng"])
+    torch.testing.assert_close(load_file(out / ONLY_FILE), trunk, rtol=0, atol=0)
+
+
 def test_the_benchmark_runs_and_finds_its_export_right(tmp_path):
     options = "--megabytes", "1", "--formats", "bfloat16", "--folder", tmp_path
     command = sys.executable, "-m", "benchmarks.speed.transfer", *options

@@ -2,8 +2,8 @@
 
 import logging
 import re
-from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Container, Mapping, Sequence
 from typing import NamedTuple
 
 from shardline.admin.transfer.hugging_face import llama
@@ -35,6 +35,7 @@ def find_weights(
     if len(saved := {_WRAPPERS.sub("", each.name): each for each in arrays}) < len(arrays):
         raise InvalidInputError("Without the names of PyTorch's wrappers, two tensors have one name. Narrow --match.")
     prefix = _find_prefix(saved, template) if prefix is None else _WRAPPERS.sub("", prefix and f"{prefix.rstrip('.')}.")
+    heads = _heads_beside(prefix, saved, template)
     if not (saved := {name.removeprefix(prefix): each for name, each in saved.items() if name.startswith(prefix)}):
         raise InvalidInputError(f"No tensor's name begins with {prefix!r}. `shardline show` lists the names.")
     if llama.is_of_torchtitan(saved) and not llama.is_of_torchtitan(template.shapes):
@@ -62,9 +63,10 @@ def find_weights(
             raise misfit(f"{found[name].name!r} has the shape {found[name].shape}, and not {shape}")
         if name not in found and not (_COMPUTED.fullmatch(name) or (name == _HEAD and is_head_tied)):
             raise misfit(f"it lacks {prefix + saved_name!r}")
-    for name in _others_of_the_model(saved, [each.saved_name for each in wanted.values()], is_alone=bool(prefix)):
-        if not (_COMPUTED.fullmatch(name) or twin_of(saved[name])):
-            raise misfit(f"that has no place for {saved[name].name!r}, which --match can leave out")
+    others = _others_of_the_model(saved, [each.saved_name for each in wanted.values()], is_alone=bool(prefix))
+    for name, tensor in [*((name, saved[name]) for name in others), *heads]:
+        if not (_COMPUTED.fullmatch(name) or twin_of(tensor)):
+            raise misfit(f"that has no place for {tensor.name!r}, which --match can leave out")
     if is_head_tied and _HEAD in found:
         if not twin_of(found[_HEAD]):
             raise misfit(f"its config ties {_HEAD!r} to the embedding, and the two were saved with different values")
@@ -76,10 +78,7 @@ def find_weights(
 
 def _find_prefix(saved: Collection[str], template: Template) -> str:
     """Return the one prefix under which the state has the most of the model's names."""
-    known, counts = {*template.shapes, _HEAD, llama.EMBEDDING}, Counter[str]()
-    for name in saved:
-        starts = [0, *(dot.end() for dot in re.finditer(r"\.", name))]
-        counts.update(name[:start] for start in starts if name[start:] in known)
+    counts = _count_prefixes(saved, {*template.shapes, _HEAD, llama.EMBEDDING})
     # A second copy, such as an average of the weights, may lack a few of them. It still leaves the choice open.
     choices = sorted(prefix for prefix, count in counts.items() if 2 * count >= max(counts.values()))
     if len(choices) != 1:
@@ -88,6 +87,33 @@ def _find_prefix(saved: Collection[str], template: Template) -> str:
             f"Say where the model is in the state with --strip-prefix, such as 'model.', or '' for all of it. {doubt}."
         )
     return choices[0]
+
+
+def _heads_beside(prefix: str, saved: Mapping[str, Tensor], template: Template) -> list[tuple[str, Tensor]]:
+    """Return the weights that may be a head of the model under `prefix`, which is then only its trunk.
+
+    Some folders name a trunk's weights without their first word, as GPT-2's has `wte` for `transformer.wte`. Only
+    Transformers knows that word. So every module next to the trunk counts, but for copies of it, such as an average.
+    """
+    firsts = {name.removeprefix(prefix).split(".")[0] for name in saved if name.startswith(prefix)}
+    if not (prefix and template.shapes) or firsts & {"model", "lm_head", str(template.config.get("model_type"))}:
+        return []
+    parent, branches = re.sub(r"[^.]*\.\Z", "", prefix), defaultdict[str, list[str]](list)
+    for name in (name for name in saved if name.startswith(parent) and not name.startswith(prefix)):
+        branches[name.removeprefix(parent).split(".")[0]].append(name)
+    return [
+        (name, saved[name])
+        for names in branches.values()
+        if 2 * max(_count_prefixes(names, template.shapes).values(), default=0) < len(template.shapes)
+        for name in names
+        if name.endswith((".weight", ".bias"))
+    ]
+
+
+def _count_prefixes(names: Collection[str], known: Container[str]) -> Counter[str]:
+    """Count for each prefix how many of the known names follow it."""
+    starts = ((name, start) for name in names for start in (0, *(dot.end() for dot in re.finditer(r"\.", name))))
+    return Counter(name[:start] for name, start in starts if name[start:] in known)
 
 
 def _others_of_the_model(saved: Mapping[str, Tensor], wanted: Collection[str], is_alone: bool) -> list[str]:
