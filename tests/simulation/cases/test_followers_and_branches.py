@@ -182,7 +182,8 @@ def test_a_dead_branch_keeps_its_step_until_it_commits_or_is_removed(tell, endin
 def test_a_follower_reads_the_steps_that_take_the_place_of_those_which_a_forced_recovery_has_lost():
     async def script(story):
         await story.begin()
-        assert await anext(loop := (ranks := await Ranks().join(story, MAIN.run, True)).follow()) == 1
+        loop = (ranks := await Ranks().join(story, MAIN.run, True)).follow()
+        assert await anext(loop) == 1
         await asyncio.sleep(5)
         story.kill("node3", "node4")
         await asyncio.sleep(10)
