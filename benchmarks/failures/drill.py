@@ -51,6 +51,7 @@ def suffer(row: Row, moment: float, folder: Path) -> Loss:
     sleep_until(troubled + (row.trouble_steps + moment * row.spread_steps) * scale.step_seconds)
     old.check()
 
+    cluster.slow_down(victims[:1] if row.trouble == "one turns slow" else [], row.speed)
     failed = time.monotonic()
     if row.fate == "lost":
         cluster.lose(victims)
@@ -82,6 +83,7 @@ def _choose(row: Row, racks: dict[str, str], chance: random.Random) -> list[str]
         "first host": hosts[:1],
         "rack": [host for host in hosts if racks[host] == racks[chosen]],
         "quarter": chance.sample(hosts, len(hosts) // 4),
+        "half": chance.sample(hosts, len(hosts) // 2),
     }[row.victims]
 
 

@@ -35,7 +35,7 @@ class Scale:
 
 @dataclass(frozen=True)
 class Row:
-    victims: Literal["none", "host", "first host", "rack", "quarter"] = "none"
+    victims: Literal["none", "host", "first host", "rack", "quarter", "half"] = "none"
     """The hosts that the next launch goes without. The workers of all hosts die in any case."""
     fate: Literal["lost", "left out", "preempted"] = "lost"
     """Spares replace the victims, unless they are preempted. Then they get SIGTERM, and are lost after 1.5 commits."""
@@ -44,7 +44,7 @@ class Row:
     by_columns: bool = False
     """Whether the next launch splits by columns what was saved by rows."""
 
-    trouble: Literal["none", "slow victims", "slow nodes", "no etcd", "no nodes"] = "none"
+    trouble: Literal["none", "slow victims", "one turns slow", "slow nodes", "no etcd", "no nodes"] = "none"
     """What is wrong before the failure. An outage ends with the failure, and slow links stay slow."""
     speed: float = 1
     trouble_steps: int = 1
@@ -81,6 +81,8 @@ ROWS = {
     "no-etcd": Row(trouble="no etcd", trouble_steps=12, held=False, steps_max=2),
     "no-nodes": Row(trouble="no nodes", trouble_steps=12, held=False, steps_max=2),
     "sigterm": _PREEMPTED,
+    # A victim's link turns slow at the moment of the notice, and some of the victims are partners.
+    "sigterm-sick": replace(_PREEMPTED, victims="half", trouble="one turns slow", speed=0.05),
     "sigterm-256": replace(_PREEMPTED, scale=Scale(hosts=256, racks=16, host_mib=1, mbit=None)),
     "folder-workers": Row(seconds_max=3, scale=_FOLDER),
     # The first host runs the coordinator of a store that has no servers.
