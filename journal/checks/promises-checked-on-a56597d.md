@@ -8,7 +8,7 @@ This repeats the short form of [the check on cc5024c](promises-checked-on-cc5024
 | 29817 | A copy of the store ran beside it, disks were nearly full, copies differed, and signal handlers saved. Processes were short of descriptors, memory and threads. There were also a drain, a maintenance, rot and a lost catalog. | There was no violation. |
 | 29818 | There were an outage of 150 s, a lost catalog and a partition, with TLS. | There was no violation. |
 
-The three runs took 878 seconds. Of the 121 direct checks, 119 held, where 113 had on cc5024c. The other two are among [the known issues](../../README.md#known-issues).
+The three runs took 878 seconds. Of the 121 direct checks, 119 held, where 113 had on cc5024c. The other two are among [the known issues](../../docs/known-issues.md).
 
 - P26 is broken: one rank's read through a read-only Checkpointer of all ranks fails the job's saves.
 - P5 is broken: a store of two domains does not save again once its dead node is replaced and drained.

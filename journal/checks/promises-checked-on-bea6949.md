@@ -51,4 +51,4 @@ The scripts of the three earlier bugs all passed: the damaged greeting, the rest
 | Not checked | P43, P58, P64, P85 to P87, P92 to P101, P105 to P107 |
 
 [The list of promises](promise-list.md) has the numbers. The first find has since been [fixed](../bugs/restore-raises-a-bare-oserror.md), and the second is [open](../bugs/node-exits-when-short-of-memory.md).
-[The known issues](../../README.md#known-issues) break some of the promises that held here, in ways that these runs did not reach. Six more bugs were fixed after bea6949, and the check was not repeated on them.
+[The known issues](../../docs/known-issues.md) break some of the promises that held here, in ways that these runs did not reach. Six more bugs were fixed after bea6949, and the check was not repeated on them.
