@@ -1,4 +1,4 @@
-# Prometheus rules for one store. docs/monitoring.md says what to do about each.
+# Prometheus rules for one store. docs/operations.md says what to do when one fires.
 groups:
   - name: shardline
     rules:

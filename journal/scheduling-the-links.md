@@ -97,4 +97,4 @@ The serving host then checks the blocks, cuts out the strips, and sends them wit
 
 An owner holds at most 4 GiB of partitions (`agent/restore/cache.py`). All hosts fetch them in the same order, so it can drop each one when its readers have had it.
 Some readers never come, because they have died. So the leader also tells the owners the *watermark*, which is how far the slowest live host has got, and they drop
-the partitions before it (`coordinator/launch/owners.py`). [The limits](../docs/limits.md#restores) has the timeouts.
+the partitions before it (`coordinator/launch/owners.py`). An agent gives up on a peer that has kept its link below a quarter of its usual rate for 2 s, and asks it again once it answers a probe.

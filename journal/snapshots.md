@@ -83,7 +83,7 @@ to close a save that is open. What a host cannot decide alone now travels with i
 ## What the simulator found
 
 Somebody who had not written the snapshots listed their promises, read the code, and had the simulator check each promise
-([the list](../docs/simulator.md#what-is-checked)). Each bug below has a case in `tests/simulation/cases/test_snapshots_mended.py`, which fails without its fix.
+([the list](what-the-simulator-judges.md#what-is-checked)). Each bug below has a case in `tests/simulation/cases/test_snapshots_mended.py`, which fails without its fix.
 None gave wrong bytes or a mix of steps. Most made a restart lose a snapshot that it should have had.
 
 | Found by | What went wrong | Fix |
@@ -154,7 +154,7 @@ Host B is lost, and takes the job down with it. Host C has its mirror, and host 
 
 1. The agents on A and C see their workers' sockets close, and tell the leader.
 2. The leader picks the newest snapshot of which it can still reach every part. If B was lost before it had mirrored the very newest, that is the held one before it.
-3. Each agent uploads its own part. Once B has been silent for 2 s, the leader has C upload B's part too. It does the same if B answers but [falls behind](../docs/limits.md#snapshots), and the first upload to end counts. C checks it against the checksums that B made.
+3. Each agent uploads its own part. Once B has been silent for 2 s, the leader has C upload B's part too. It does the same if B answers but goes at less than half of the others' speed, and the first upload to end counts. C checks it against the checksums that B made.
    Since C then has twice as much to send as the others, the nodes let it skip their queues.
 4. The leader commits it like any save. It marks the checkpoint as rescued, unless that replaces an ordinary one of the same step, and retires no ordinary checkpoint for it, since the last step may be what caused the failure.
 5. Meanwhile the job restarts. Its `restore` reads the snapshot from the hosts, and by default returns once it is committed (`coordinator/launch/rescue.py`). If both copies of some part are

@@ -1,6 +1,6 @@
 """Works out from the disks which changes a majority has stored, and checks the rules for terms and voters.
 
-It uses none of the leader's own rules (coordinator/voters/), and takes its numbers from docs/promises.md.
+It uses none of the leader's own rules (coordinator/voters/), and takes its numbers from docs/limits.md.
 """
 
 import math
