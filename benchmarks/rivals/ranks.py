@@ -1,4 +1,4 @@
-"""The ranks of peers.py and pytorch.py: one state of DTensors, two libraries that save it, and one stopwatch."""
+"""The ranks of the comparisons with DCP: one state of DTensors, two libraries that save it, and one stopwatch."""
 
 import logging
 import math
