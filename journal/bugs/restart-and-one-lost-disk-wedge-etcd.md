@@ -36,3 +36,5 @@ That run wrote all the time, restarted B, emptied C within 1.5 s of B's decision
 **What is left.** Only an empty member copies. If C's directory is damaged in that window, or is put back to before C's own last rejoin, etcd stays down until an operator empties it. That should need no `recover`, but neither case was run.
 
 **Tests.** `tests/integration/etcd/test_etcd_rejoining.py`.
+
+**A second reading** found no way to lose a write with one bad disk. The copy gets new checksums without a check of the old ones. So if A's log has rotted too, which is a second bad disk, C takes that rot for sound.
