@@ -97,6 +97,10 @@ class Mirroring:
         # A deposed leader may have decided a later snapshot, and let the hosts drop those before it. We would wait in
         # vain for the mirrors of those.
         decided = max((each.sequence for each in snapshots if each.outcome and each.is_sound), default=0)
+        # The notice is being spent on the newest held one. A later one must not be called held, nor take the links.
+        last = (each for each in snapshots if each.upload and each.sequence == self.newest_held)
+        if any(self._has_mirrors(each) and each.needs_stopping_agents for each in last):
+            decided = snapshots[-1].sequence + 1
         for snapshot in pending:
             if snapshot.attempt == self.attempt:
                 self._follow(snapshot, now)

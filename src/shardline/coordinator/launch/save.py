@@ -178,6 +178,8 @@ class LeaderSave:
         if not (self.pace and self.plan and (share := self.plan.assignments.get(digest))):
             return False
         sent = max((self.bytes_uploaded.get(each, 0) for each in self.barrier.parts[digest].owners), default=0)
+        if self.stopping_agents and 2 * sent < share.size:  # a partner would be sooner, and there is no time to spare
+            sent = 0
         return now - self.upload_began > self.pace.seconds_allowed(share.size, sent)
 
     def parts_on_slow_hosts(self, membership: Membership) -> list[Part]:
@@ -207,7 +209,8 @@ class LeaderSave:
     def needs_stopping_agents(self) -> bool:
         """Whether it is held, and the agents that must stop would take every copy of some part with them."""
         holders = ({each.agent for each in self.barrier.able_holders(part)} for part in self.barrier.parts.values())
-        return self.outcome == "held" and any(each <= self.stopping_agents for each in holders)
+        stopping = self.stopping_agents
+        return bool(stopping) and self.outcome == "held" and any(each <= stopping for each in holders)
 
     def why_not_to_wait(self, membership: Membership, now: float) -> SaveOutcome | None:
         """Fail what holds up a stop. A whole snapshot stays, since it may yet commit without the agents that stop."""

@@ -76,6 +76,7 @@ class Schedule:
         """Return the snapshot whose upload should begin now. `opened` is the one that is open in the catalog.
 
         Nobody knows how much time the hosts have left, so an upload that goes well is never dropped for a newer one.
+        And a held snapshot that they would take with them goes first, since only that can do without any one link.
         """
         self._notice_trouble(uncommitted, now)
         held = [each for each in uncommitted if each.outcome == "held"]
@@ -84,15 +85,21 @@ class Schedule:
             uncommitted = [each for each in uncommitted if each.attempt.restores >= self.restores]
         if opened:
             is_awaited = self._requested and opened.state is StateOnLeader.UPLOADING
-            return self._surer_than(opened, uncommitted, now) if is_awaited else None
+            if not is_awaited:
+                return None
+            # Until it has an outcome, its upload is no older than its mirror, so little is lost by dropping that.
+            first = None if opened.outcome else _threatened_before(opened, held, now)
+            return first or self._surer_than(opened, uncommitted, now)
         is_due = self._requested or now >= self.last_commit + self._membership.commit_every
         if now < self._retry_at or not (is_due or is_exposed):
             return None
         # When they are the last, they take turns, so that one which cannot commit does not cost the one before it.
         at_hand = [each for each in reversed(uncommitted) if is_at_hand(each, now)]
         chosen = min(at_hand, key=lambda each: each.failed_uploads if self._requested else 0, default=None)
-        surer = self._surer_than(chosen, uncommitted, now) if chosen and self._requested else None
-        return surer if surer and chosen and surer.failed_uploads <= chosen.failed_uploads else chosen
+        if not (chosen and self._requested):
+            return chosen
+        surer = _threatened_before(chosen, held, now) or self._surer_than(chosen, uncommitted, now)
+        return surer if surer and surer.failed_uploads <= chosen.failed_uploads else chosen
 
     def _surer_than(self, snapshot: LeaderSave, uncommitted: Sequence[LeaderSave], now: float) -> LeaderSave | None:
         """Return a snapshot that can do without the host which holds this one up, if there is such a host."""
@@ -119,6 +126,12 @@ class Schedule:
         if (is_hung or is_ending) and self._requested < newest:
             self.request(newest, is_hung or has_died, now)
         self._is_only_hung = self.is_requested and not is_wanted
+
+
+def _threatened_before(snapshot: LeaderSave, held: Sequence[LeaderSave], now: float) -> LeaderSave | None:
+    """Return the newest held snapshot, if it is older than this one and both holders of some part must stop."""
+    older = (each for each in held[-1:] if each.sequence < snapshot.sequence and len(each.barrier.parts) > 1)
+    return next((each for each in older if each.needs_stopping_agents and is_at_hand(each, now)), None)
 
 
 def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, now: float) -> list[LeaderSave]:
