@@ -2,11 +2,10 @@
 
 import json
 import os
-import socket
 import subprocess
 import sys
 from collections import defaultdict
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -22,6 +21,7 @@ from shardline.bench.machines import Machines
 from shardline.bench.rank import BenchLaunch, Rank
 from shardline.bench.workload import Model, WeightPiece, Workload, WorkloadLayout
 from shardline.local import LocalStore
+from shardline.local.ports import Ports
 from shardline.rpc.auth.tokens import job_token
 
 GIB = 2**30
@@ -190,9 +190,8 @@ def test_a_device_that_does_not_exist_is_named() -> None:
 
 
 def test_two_machines_add_up_to_one_job(tmp_path: Path) -> None:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        rendezvous = f"127.0.0.1:{probe.getsockname()[1]}"
-    with LocalStore(tmp_path) as store:
+    with LocalStore(tmp_path) as store, closing(Ports()) as ports:
+        rendezvous = f"127.0.0.1:{ports.claim_any()}"
         command = [*BENCH, "--model", "fsdp", "--writers", "4", "--readers", "3", "--saves", "1", "--threads"]
         command += ["--store", store.store, "--machines", "2", "--rendezvous", rendezvous, "--json"]
         env = {**os.environ, **store.env, "SHARDLINE_LOG_DIR": str(tmp_path)}

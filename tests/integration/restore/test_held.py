@@ -1,11 +1,13 @@
 """Restores from the hosts' memory on real processes. The simulator has the cases with faults and slow commits."""
 
+import contextlib
 import os
 import signal
 
 import numpy as np
 import pytest
-from harness import Cluster, as_in_a_new_process, eventually, split, tensor_of
+from harness import Cluster, as_in_a_new_process, eventually, in_background, split, tensor_of
+from proxy import PUT, before_nodes, holding
 
 from integration.save.test_snapshots import crashing, snapshot
 from shardline import InvalidInputError, RefusedError, UnavailableError
@@ -59,13 +61,20 @@ def test_a_launch_adopts_the_snapshot_that_it_restored_and_no_other(healthy: Clu
 
 @pytest.mark.parametrize("asked", ["held", None])
 def test_a_spare_reads_from_the_partner_of_a_lost_host(cluster: Cluster, asked):
-    with crashing(cluster.launch("run", 6, hosts=3)) as job:
-        job.commit(1)
-        assert snapshot(job, 2, 3) == {"held"}
-        os.kill(cluster.agent("host-1"), signal.SIGSTOP)
-    before = cluster.bytes_out_of_nodes()
-    with cluster.launch("run", 4, site="spare") as restart:
-        assert_gets(restart, 3, asked)
+    """The rescue is held up until the ranks have their bytes, since what it has committed is read from the nodes."""
+    nodes, shards = before_nodes(cluster), [split(0 * tensor_of(3), rank, 4, axis=1) for rank in range(4)]
+    with contextlib.ExitStack() as stack:
+        with crashing(cluster.launch("run", 6, hosts=3)) as job:
+            job.commit(1)
+            assert snapshot(job, 2, 3) == {"held"}
+            rescue = stack.enter_context(holding(nodes, PUT))
+            os.kill(cluster.agent("host-1"), signal.SIGSTOP)
+        before = cluster.bytes_out_of_nodes()
+        restart = stack.enter_context(cluster.launch("run", 4, site="spare"))
+        steps = in_background(lambda: restart.each(lambda ckpt: ckpt.restore({"w": shards[ckpt.rank]}, asked)))
+        eventually(lambda: steps.done() or (not asked and all(each.data.all() for each in shards)))
+        rescue.release()
+        assert steps.result() == [3] * 4 and np.array_equal(np.hstack([each.data for each in shards]), tensor_of(3))
         assert asked or cluster.steps("run") == [1, 3]
     assert cluster.bytes_out_of_nodes() == before
     eventually(lambda: cluster.steps("run") == [1, 3])
