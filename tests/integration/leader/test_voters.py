@@ -197,10 +197,8 @@ def test_a_new_leader_says_which_nodes_it_waits_for_and_what_to_do(cluster: Clus
 
 def test_without_a_majority_all_waits_but_the_snapshots(cluster: Cluster) -> None:
     commit(cluster, 1, 2)
-    with (
-        cluster.launch("run", 2, commit_every=0.5) as job,
-        cluster.launch("run", 1, read_only=True, timeout=3) as reader,
-    ):
+    with cluster.launch("run", 2, commit_every=0.5) as job, cluster.launch("run", 1, read_only=True) as reader:
+        reader.ranks[0]._chooser._timeout = 3  # as an option it would also bound the join
 
         def snapshot(step: int) -> str:
             return outcome_of(job.each(lambda ckpt: ckpt.snapshot(step, {"w": tensor_of(step)}))).status

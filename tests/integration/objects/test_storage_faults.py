@@ -3,11 +3,13 @@
 import asyncio
 import subprocess
 import sys
-import time
+import threading
 
 import numpy as np
 import pytest
+from harness import PATIENCE
 from hosted import Hosted
+from s3_proxy import S3Proxy
 from s3_server import S3Server
 
 from shardline import Checkpointer, DataLossError
@@ -50,12 +52,24 @@ def test_a_full_disk_fails_the_save_and_the_next_one_commits_when_there_is_room(
 
 def test_a_server_that_is_killed_in_an_upload_only_delays_the_commit(tmp_path):
     size = 352 * MIB  # so that each object has several parts
-    with S3Server(tmp_path) as server, Hosted(server.new_address(), tmp_path / "logs", **server.env) as store:
+    is_uploading, is_killed = threading.Event(), threading.Event()
+
+    def hold_second_parts(_, path):
+        if "partNumber=2" in path:
+            is_uploading.set()
+            is_killed.wait(PATIENCE)
+
+    with (
+        S3Server(tmp_path) as server,
+        S3Proxy(server.port) as proxy,
+        Hosted(server.new_address(), tmp_path / "logs", **server.env | {"AWS_ENDPOINT_URL": proxy.endpoint}) as store,
+    ):
+        proxy.meddle = hold_second_parts
         with job(store) as ckpt:
             save = ckpt.save(1, state_of(1, size))
-            while not list((tmp_path / "data/.minio.sys/multipart").glob("*")):
-                time.sleep(0.005)
+            assert is_uploading.wait(PATIENCE)
             server.kill()
+            is_killed.set()
             with pytest.raises(TimeoutError):
                 save.wait(3)
             server.start()
