@@ -240,7 +240,11 @@ def test_a_whole_snapshot_is_not_called_failed_by_a_host_that_is_cut_off_past_it
         assert not job.outcomes
         others = set(cluster.machines()) - {"host0"}
         cluster.network.cuts += [({"host0"}, others), (others, {"host0"})]
-        assert await job.on_outcome.until(lambda: len(job.outcomes) == 2, 60)
+        await asyncio.sleep(60)
+        assert job.outcomes == ["staged"]
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        assert await job.on_outcome.until(lambda: len(job.outcomes) == 2, 10)
         assert job.outcomes == ["staged"] * 2
 
     play(script, Shape(domains=3, hosts=2))

@@ -5,8 +5,6 @@ import logging
 from collections import deque
 from collections.abc import Callable
 
-import msgspec
-
 from shardline.agent.context import AgentContext
 from shardline.agent.save import files, mirror
 from shardline.agent.save.folder import HostFolder
@@ -235,11 +233,9 @@ class HostSaves:
         for part in list(self.own.values()):
             if not (why := reason(part.attempt)):
                 continue
-            if part.status:
-                part.learn(msgspec.structs.replace(part.status, outcome="staged"))
-            elif part.attempt.is_snapshot and part.may_be_whole and not part.is_unusable:
+            if part.status or (part.attempt.is_snapshot and part.may_be_whole and not part.is_unusable):
                 continue  # the leader may have released the one before in its favour, so dropping it could lose both
-            elif part.attempt.is_snapshot or not part.may_have_reported:
+            if part.attempt.is_snapshot or not part.may_have_reported:
                 self._refuse_and_conclude(part, SaveOutcome(part.attempt, "failed", why))
 
     def _conclude_decided(self, view: LaunchView, snapshots: bool) -> None:

@@ -87,6 +87,8 @@ class Intake:
         """Judge a save that lacks ranks, allowing for what the hosts have yet to repeat or have forgotten."""
         others = [each.barrier for each in self._ledger.live.values()] if now > self._refusals_due else []
         outcome = save.barrier.why_never_whole(now, self._ledger.record.restores, others, self._ledger.outcomes())
+        if outcome and outcome.overdue and save.is_snapshot and self._missing.awaits_hosts(now):
+            return None  # an earlier leader may have told those hosts that it is whole
         if outcome and (save.attempt.restores, save.attempt.step) <= self._forgotten_until:
             # The ranks that are missing may have skipped it in an outage, which is no fault of the program's.
             return msgspec.structs.replace(outcome, is_invalid=False)
