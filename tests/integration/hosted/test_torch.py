@@ -7,6 +7,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
+from harness import eventually
 from hosted import Hosted
 from s3_proxy import S3Proxy
 from torch.distributed.tensor import Shard
@@ -59,6 +60,7 @@ def test_a_reader_for_dcp_refuses_to_begin_a_branch(tmp_path):
 def test_ranks_with_a_key_that_only_reads_agree_through_their_group(bucket, s3_server, tmp_path, monkeypatch):
     with Hosted(bucket, tmp_path) as store, S3Proxy(s3_server.port) as proxy:
         on_ranks(store, 2, save)
+        eventually(lambda: all(each.has_ended for each in store.entry("run").run.launches))  # DCP closes no writer
         before = store.entry("run").number
         proxy.meddle = lambda method, _: None if method == "GET" else (403, "AccessDenied")
         monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)

@@ -43,8 +43,11 @@ def crashing(job: Job) -> Iterator[Job]:
 
 
 def mirror_files(pid: int) -> list[Path]:
-    links = Path(f"/proc/{pid}/fd").iterdir()
-    return [link for link in links if link.exists() and "shardline-mirror" in os.readlink(link)]
+    found = []
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # the agent has closed it meanwhile
+            found += [link] * ("shardline-mirror" in os.readlink(link))
+    return found
 
 
 def test_a_held_snapshot_is_not_saved_and_costs_the_store_nothing(cluster: Cluster) -> None:
