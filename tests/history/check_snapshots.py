@@ -219,21 +219,35 @@ class _Snapshots:
         earlier = [each for each in own if each.order < snapshot.order and each.whole < inf]
         if earlier and snapshot.launch.mirror and "staged" in earlier[-1].statuses:
             return allow("skip beside a held snapshot and a staged one", True)
-        if any(self._may_be_adopted(each, snapshot) for each in earlier[:-2]):
+        if any(self._may_keep_an_arena(each, earlier, snapshot) for each in self.model.restores.values()):
             return allow("skip while another launch may adopt an older snapshot", True)
         stops = (each for each in self.events if isinstance(each, record.AgentStopped) and each.at < snapshot.answered)
         stops = (each for each in stops if snapshot.failed_for(f"'{each.host}{SNAP}' is about to stop"))
         return allow("skip by an agent that was told to stop", any(self._may_drain(each, snapshot) for each in stops))
 
-    def _may_be_adopted(self, lent: Save, skipped: Save) -> bool:
-        """Whether another writer has restored it from memory. It then keeps its arena until the job's next commit."""
-        own = self.of_launch[lent.launch.number]
-        if any(lent.order <= each.order and each.known < skipped.began for each in own):
+    def _may_keep_an_arena(self, restore: Restore, earlier: list[Save], skipped: Save) -> bool:
+        """Whether this is another writer's restore from the job's memory. The job never takes that snapshot back.
+
+        It keeps the arena while that writer reads, and then until its own next commit.
+        """
+        job, heir = skipped.launch, restore.launch
+        is_of_heir = heir.run == job.run and heir is not job and not heir.is_read_only
+        if not (is_of_heir and restore.is_held and restore.began < skipped.began and len(earlier) > 2):
             return False
-        restores = (each for each in self.model.restores.values() if each.is_held and each.began < skipped.began)
-        of_writers = (each for each in restores if each.launch is not lent.launch and not each.launch.is_read_only)
-        stamps = (stamp for each in of_writers for answer in each.answers for stamp in answer.stamps)
-        return any(self.model.saves.get(stamp) is lent for stamp in stamps)
+        ended = restore.answers[-1].at if len(restore.answers) == len(heir.hosts) else self._last_heard_of(heir)
+        # The last snapshot has the second arena. If the one before it is lent, only a commit can need the third.
+        may_commit = job.commit_every < record.SELDOM or any(each.known < inf for each in earlier[:-2])
+        lent = [each for each in earlier[: -1 if may_commit else -2] if each.began < ended]
+        if restore.answers:
+            gots = [self.model.saves.get(stamp) for each in restore.answers for stamp in each.stamps]
+            lent = [each for each in lent if each in gots]
+        elif self.model.is_older(heir, job):
+            return False
+        commits = [each for each in self.of_launch[job.number] if ended < each.began and each.known < earlier[-1].began]
+        return bool(lent) and not any(lent[-1].order <= each.order for each in commits)
+
+    def _last_heard_of(self, launch: Launch) -> float:
+        return max(each.at for each in self.events if each.launch == launch.number)
 
     def _may_drain(self, stop: record.AgentStopped, skipped: Save) -> bool:
         """One snapshot may overtake the signal. A second that is whole shows that a new agent has the host."""

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from history import record
+from history.model import Model
 from history.record import Entry, Launch
 from history.roles import Roles
 from history.workload import REWOUND, RUNS, draw_launch, draw_slip, draw_snapshots, take_aim
@@ -104,7 +105,11 @@ class Conductor:
             return False
         for lane in self._lanes:
             lane.start()
-        return self.expect("a commit in every run", lambda: all(self._commits[run] for run in RUNS))
+        if happens(lambda: all(self._commits[run] for run in RUNS)):
+            return True
+        if lacking := RUNS.keys() - Model(self.history[:]).runs_with_a_commit():  # no rank hears of a rescue
+            self.note(record.Stuck(f"waited {PATIENCE:.0f} s in vain for a commit in {sorted(lacking)}"))
+        return not lacking
 
     def expect_progress(self) -> bool:
         since = len(self.history)

@@ -225,6 +225,9 @@ class Model:
     def save_of(self, event: record.Saving | record.Refused | record.Returned | record.Staged | record.Decided) -> Save:
         return self.saves[self.launches[event.launch].stamp(event.step, event.rollbacks)]
 
+    def runs_with_a_commit(self) -> set[str]:
+        return {save.launch.run for save in self.saves.values() if save.known < inf}
+
     def changes_of(self, run: str) -> list[Change]:
         return [*self.saves_of[run], *self.rewinds_of[run]]
 

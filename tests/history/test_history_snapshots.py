@@ -6,6 +6,7 @@ import pytest
 
 from history import record
 from history.check import check, idleness
+from history.model import Model
 from history.record import SNAP, Launch
 from history.test_history import RANKS, Story
 
@@ -70,6 +71,19 @@ class Snapshots(Story):
         self.launch(writes=to_a_writer, run=RUN, held=[0]).add(record.Restoring(2, 0, 0)).get(2, launch=1)
         return self.snapshot(1, 3).snapshot(1, 4).snapshot(1, 5, "skipped")
 
+    def lend(self, commit_every: float = record.SELDOM) -> Self:
+        """Launch 2, which may save, asks for "held"."""
+        self.launches[1].commit_every = commit_every
+        return self.launch(run=RUN, held=[0]).add(record.Restoring(2, 0, 0))
+
+    def commit(self, step: int) -> Self:
+        return self.snapshot(1, step).add(record.Committed(1, 0, step))
+
+    def skip_after(self, *steps: int) -> Self:
+        for step in steps:
+            self.snapshot(1, step)
+        return self.snapshot(1, steps[-1] + 1, "skipped")
+
     def recall_in_vain(self, *callers: int) -> Self:
         """Rank 0 of a reader hears that rank 1 has ended without its bytes."""
         self.launch(writes=False, run=RUN, held=[0]).add(*(record.Restoring(2, rank, 0) for rank in callers))
@@ -120,6 +134,17 @@ STORIES = {
     "a refusal though every rank restores": ("errors", Snapshots().recall_in_vain(0, 1)),
     "a skip while a writer may adopt an older one": ("", Snapshots().lend_and_skip(to_a_writer=True)),
     "a skip for a reader's sake": ("skip", Snapshots().lend_and_skip(to_a_writer=False)),
+    "a skip while a writer still reads": ("", Snapshots().lend().commit(3).skip_after(4, 5).get(2, launch=1)),
+    "a skip after it has read, and a commit": ("skip", Snapshots().lend().get(2, launch=1).commit(3).skip_after(4, 5)),
+    "a skip before a writer dies in its restore": ("", Snapshots().lend().skip_after(3, 4).add(record.Gone(2, 0))),
+    "a skip after that, and a commit": ("skip", Snapshots().lend().add(record.Gone(2, 0)).commit(3).skip_after(4, 5)),
+    "a skip beside a loan and a commit": ("", Snapshots().snapshot(1, 3).lend(0.3).get(3, launch=1).skip_after(4)),
+    "a skip beside a loan alone": ("skip", Snapshots().snapshot(1, 3).lend().get(3, launch=1).skip_after(4)),
+    "a skip with two snapshots, of which one is lent": ("skip", Snapshots().lend(0.3).get(2, launch=1).skip_after(3)),
+    "a skip while the last one is lent": (
+        "skip",
+        Snapshots().snapshot(1, 3).snapshot(1, 4).lend(0.3).get(4, launch=1).snapshot(1, 5, "skipped"),
+    ),
     "an adopted one that is found again": ("", Snapshots().die().adopt(2).restart(2)),
     "an adopted one that is lost to the fence": ("rescue", Snapshots().die().adopt(2).restart(1)),
     "no rescue": ("rescue", Snapshots().die().restart(1)),
@@ -210,3 +235,10 @@ def test_a_run_that_met_no_rescue_by_a_partner_fails() -> None:
 
 def test_snapshots_make_up_for_no_other_run() -> None:
     assert "only 2 saves committed" in {each.detail for each in idleness(Snapshots().save(1, 3).history)}
+
+
+def test_a_rescue_shows_that_a_run_commits_and_a_restore_from_memory_does_not() -> None:
+    story = Snapshots()
+    story.history = [each for each in story.history if (getattr(each, "launch", 0), getattr(each, "step", 0)) != (1, 1)]
+    assert RUN not in Model(story.recall(2).history).runs_with_a_commit()
+    assert RUN in Model(story.die().restart(2).history).runs_with_a_commit()
