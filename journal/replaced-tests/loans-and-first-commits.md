@@ -1,4 +1,4 @@
-# Three checks that asked for what is not promised
+# Checks that asked for what is not promised
 
 No limit, timing, workload or seed has changed.
 
@@ -12,11 +12,11 @@ The test now requires that host to say nothing for 60 s, and to say `staged` wit
 Before the first fault, every run must commit within 120 s. The checker counted only commits of which a writer had heard. The jobs with snapshots mostly end by dying, and nobody hears of the commit that rescues them.
 One run failed so, although plain restores had returned two of its commits within the first 30 s.
 
-The wait is as it was, so a run that passed begins its faults at the same moment. If it runs out, a commit that a plain restore has returned in those 120 s counts too. A restore of `"held"` does not.
+The wait is as it was, so a run that passed begins its faults at the same moment. If it runs out, a commit that a plain restore has returned in those 120 s counts too, but only in the run with snapshots. A restore of `"held"` does not.
 
 ## A skip while another writer has borrowed a snapshot
 
-A live job never takes a snapshot back from a launch that may save, and may skip snapshots meanwhile. The history checker knew only some of the states in which that happens. No run has met the others. They were found by reading `Lending.spare` against the rule, and the simulator's rule already allows them all.
+A live job never takes a snapshot back from a launch that may save, and may skip snapshots meanwhile. The history checker knew only some of the states in which that happens. The others were found by reading `Lending.spare` against the rule, and the simulator's rule already allows them all. A run on a bucket then failed for the second.
 In the records of a long run, a writer borrowed from a job that went on and committed often about once in 500 faults.
 
 | State | Before | Now | Still a violation |
@@ -25,4 +25,10 @@ In the records of a long run, a writer borrowed from a job that went on and comm
 | The writer dies or raises in its restore, so the record does not say what it had borrowed. | Violation | Allowed | A skip after a commit that began when it had ended |
 | It has the last snapshot but one, and an older one is being committed. | Violation | Allowed | The same with no sign of a commit, with only two snapshots, or if it has the last one |
 
-`test_history_snapshots.py` has a history made by hand for each entry of the last two columns.
+The first call after the commit that ends a loan may be skipped too, since a rank hears of the commit before it gets the arena. A second skip is a violation.
+`test_history_snapshots.py` has a history made by hand for each of these.
+
+## A refusal that reaches the record before its cause
+
+If one rank's restore from memory raises, the others get `RefusedError`. The checker asked for that rank's error to stand earlier in the record. But the rank tells the store inside `restore`, and the record only afterwards, which has taken over a second on a busy machine.
+An error of the same restore now counts wherever it stands, and is still judged by itself. No run has met this.

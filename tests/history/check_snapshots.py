@@ -243,7 +243,10 @@ class _Snapshots:
             lent = [each for each in lent if each in gots]
         elif self.model.is_older(heir, job):
             return False
-        commits = [each for each in self.of_launch[job.number] if ended < each.began and each.known < earlier[-1].began]
+        # A rank hears of a commit just before it gets the arena back, so one call may fall between the two.
+        own = self.of_launch[job.number]
+        last_call = max((each.began for each in own if 0 < each.answered < skipped.began), default=-inf)
+        commits = [each for each in own if ended < each.began and each.known < last_call]
         return bool(lent) and not any(lent[-1].order <= each.order for each in commits)
 
     def _last_heard_of(self, launch: Launch) -> float:
@@ -393,11 +396,13 @@ def may_raise_on_all_ranks(model: Model, restore: Restore, event: record.Raised)
     since = [each for each in model.history if restore.launch.at < each.at < event.at]
     if "without its bytes" in event.text:
         is_ended = any(
-            (isinstance(each, record.Raised) and each.launch == event.launch and "without its bytes" not in each.text)
-            or (isinstance(each, record.Fault) and each.kind in ("kill", "kill all"))
-            or isinstance(each, record.HostLost)
+            (isinstance(each, record.Fault) and each.kind in ("kill", "kill all")) or isinstance(each, record.HostLost)
             for each in since
         )
+        # A rank tells the store of its error before it can tell the record, so the refusal may come first there.
+        errors = (each for each in model.history if isinstance(each, record.Raised) and each.launch == event.launch)
+        errors = (each for each in errors if each.at < event.at or each.restore == event.restore)
+        is_ended |= any("without its bytes" not in each.text for each in errors)
         return model.excuses.allow("restore from memory that lost a rank", is_ended or _lacks_a_rank(model, restore))
     has_commit = any(each.known < restore.began for each in model.saves_of[restore.launch.run])
     is_bare = "has no commit" in event.text and not has_commit

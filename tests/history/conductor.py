@@ -107,7 +107,8 @@ class Conductor:
             lane.start()
         if happens(lambda: all(self._commits[run] for run in RUNS)):
             return True
-        if lacking := RUNS.keys() - Model(self.history[:]).runs_with_a_commit():  # no rank hears of a rescue
+        rescued = {run for run in Model(self.history[:]).runs_with_a_commit() if run.endswith(record.SNAP)}
+        if lacking := {run for run in RUNS if not self._commits[run]} - rescued:  # no rank hears of a rescue
             self.note(record.Stuck(f"waited {PATIENCE:.0f} s in vain for a commit in {sorted(lacking)}"))
         return not lacking
 

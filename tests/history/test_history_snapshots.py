@@ -117,6 +117,16 @@ def pause(victim: str) -> record.Fault:
     return record.Fault("pause", victim, (victim,))
 
 
+def repaid() -> Snapshots:
+    return Snapshots().lend().get(2, launch=1).snapshot(1, 3).commit(4)
+
+
+def expired(restore: int) -> Snapshots:
+    """The error of rank 1 is recorded after the refusal that rank 0 gets."""
+    story = Snapshots().recall_in_vain(0, 1).add(record.Restoring(2, 1, restore))
+    return story.add(record.Raised(2, 1, restore, "PinExpiredError"), after=record.PIN_SECONDS + 1)
+
+
 BOTH, NODES = ("host-0", "host-1"), ("node-0", "node-1")
 STORIES = {
     "a rescue": ("", Snapshots().die().restart(2)),
@@ -132,6 +142,8 @@ STORIES = {
     ),
     "a refusal for a rank that ended before the restore": ("", Snapshots().recall_in_vain(0)),
     "a refusal though every rank restores": ("errors", Snapshots().recall_in_vain(0, 1)),
+    "a refusal for an error that is recorded later": ("", expired(0)),
+    "a refusal before an error in the next restore": ("errors", expired(1)),
     "a skip while a writer may adopt an older one": ("", Snapshots().lend_and_skip(to_a_writer=True)),
     "a skip for a reader's sake": ("skip", Snapshots().lend_and_skip(to_a_writer=False)),
     "a skip while a writer still reads": ("", Snapshots().lend().commit(3).skip_after(4, 5).get(2, launch=1)),
@@ -139,6 +151,8 @@ STORIES = {
     "a skip before a writer dies in its restore": ("", Snapshots().lend().skip_after(3, 4).add(record.Gone(2, 0))),
     "a skip after that, and a commit": ("skip", Snapshots().lend().add(record.Gone(2, 0)).commit(3).skip_after(4, 5)),
     "a skip beside a loan and a commit": ("", Snapshots().snapshot(1, 3).lend(0.3).get(3, launch=1).skip_after(4)),
+    "a skip just after the commit that ends a loan": ("", repaid().snapshot(1, 5, "skipped")),
+    "a second skip after it": ("skip", repaid().snapshot(1, 5, "skipped").snapshot(1, 6, "skipped")),
     "a skip beside a loan alone": ("skip", Snapshots().snapshot(1, 3).lend().get(3, launch=1).skip_after(4)),
     "a skip with two snapshots, of which one is lent": ("skip", Snapshots().lend(0.3).get(2, launch=1).skip_after(3)),
     "a skip while the last one is lent": (
