@@ -72,6 +72,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [What handles a failure, and how a program ends](handling-failures.md)
 - [A cheap watch](a-cheap-watch.md)
 - [Partners follow from the racks](racks.md)
+- [A notice is spent on the held snapshot first](the-held-snapshot-first.md)
 - [Snapshots are held at the slowest host's pace](slow-hosts.md)
 - [A term outlasts an outage of the catalog](training-through-outages.md)
 - [The leader asks the hosts that do not call](asking-late-hosts.md)

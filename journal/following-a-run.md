@@ -24,6 +24,8 @@ Without the note, gaps in the numbers show that commits have gone, but not their
 The step that a follower is at is spared beside the next 16. Otherwise `keep` after an evaluation would lose the same race again.
 A follower that is more than 16 behind keeps the oldest, as the interface asks.
 
+A forced recovery can lose commits that a follower has read. Their numbers were then given out again, and the follower passed over as many new steps in silence. So the numbers now jump at a forced recovery, as the serials do, and the gap gives each follower one warning.
+
 ## What it gains
 
 The same pair now sees 20 of 20. A follower that waits has a small state 54 ms after the trainer's `commit` returns on servers (at worst 137 ms of 20), and 52 ms in a folder (124 ms). That was one run on two cores of a busy machine.

@@ -8,6 +8,6 @@ That commit ended after 56 s, where the grace was 42 s. If it succeeded, the new
 **Fix.** While some agent must stop, a doubt does not make a host slow. Its mirror must have been late with two partners. That alone gave 31 to 44 s and no lost step in 15 restarts.
 The slowest were those in which the other hosts gave way to the restore, fell behind, and had their parts sent twice. So now no host gives way while any must stop. [The runs](../failures.md#after-the-fixes) have the figures.
 
-**What it costs.** A host whose link turns sick within one mirror before the notice is found out later, and the commit may then miss the grace.
+**What it costs.** A host whose link turns sick within one mirror before the notice is found out later, and the commit could then miss the grace. [So the held snapshot now goes first](../the-held-snapshot-first.md).
 
 **Tests.** `test_a_host_that_must_stop_is_not_taken_for_sick_and_its_notice_is_not_spent_on_two_commits`, `test_no_host_s_rescue_gives_way_while_another_host_must_stop`.
