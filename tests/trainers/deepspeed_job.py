@@ -132,8 +132,9 @@ def check_thawing(ckpt):
     """A layer that was frozen has no master weights in the checkpoint, and a step must not undo its restore."""
     torch.manual_seed(0)
     saved = Model().frozen.bfloat16().float()
-    for stage in (1, 2, 3):
-        engine = build(1, {"stage": stage}, CASES["bf16"][2], is_thawed=True)
+    # With small subgroups, the thawed weights have partitions to themselves.
+    for stage in ({"stage": 1}, {"stage": 2}, {"stage": 3}, {"stage": 3, "sub_group_size": 1}):
+        engine = build(1, stage, CASES["bf16"][2], is_thawed=True)
         ckpt.restore({"bf16": engine}, missing="skip")
         for own, each in zip(engine.module.frozen.parameters(), saved.parameters(), strict=True):
             assert torch.equal(deepspeed.utils.safe_get_full_fp32_param(own), each), stage

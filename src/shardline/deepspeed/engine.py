@@ -7,6 +7,7 @@ groups                         each group's names, options and step counts
 scheduler, scaler and counts
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -48,7 +49,8 @@ class EngineState:
 
     def to_fill(self, contents: Contents) -> dict[str, Any]:
         """A fresh optimizer has no moments. It gets those that are made here only in `load`."""
-        self._filled = [self._room_for_moments(each, contents) for each in self._partitions]
+        saved = self._saved_moments(contents)
+        self._filled = [self._room_for_moments(each, saved[each.group]) for each in self._partitions]
         self._without_masters = [
             (piece, partition.master)
             for partition in self._partitions
@@ -122,10 +124,11 @@ class EngineState:
             raise InvalidInputError(f"The optimizer of {self._name!r} must have the groups that were saved. {how}.")
         for own, group in zip(inner.param_groups, groups, strict=True):
             own.update(group["options"])
+        trained = {number for name, number in present.items() if name in saved}
         for partition, moments in zip(self._partitions, self._filled, strict=True):
             group, state = groups[partition.group], dict[str, Any](moments)
             is_on_device = group["options"].get("fused") or group["options"].get("capturable")
-            for key, value in group["state"].items():
+            for key, value in group["state"].items() if partition.group in trained else ():
                 device = partition.master.device if is_on_device else "cpu"
                 state[key] = value.to(device, copy=True) if isinstance(value, torch.Tensor) else value
             inner.state[partition.master] = state
@@ -145,14 +148,22 @@ class EngineState:
                 )
         return moments
 
-    def _room_for_moments(self, partition: Partition, contents: Contents) -> _Moments:
-        held, room = self._moments_of(partition), _Moments()
-        for piece in partition.pieces:
-            for saved in contents.under(prefix := self._name_of("moments", piece) + "."):
-                if saved.is_array and (key := saved.name.removeprefix(prefix)) not in room:
-                    dtype = dtype_named(saved.dtype, saved.name)
-                    room[key] = held[key] if key in held else torch.zeros_like(partition.master, dtype=dtype)
-        return room
+    def _saved_moments(self, contents: Contents) -> dict[int, dict[str, torch.dtype]]:
+        """By group. A partition with only weights that were frozen gets its group's step count, so it needs these."""
+        found = defaultdict[int, dict[str, torch.dtype]](dict)
+        for partition in self._partitions:
+            for piece in partition.pieces:
+                for saved in contents.under(prefix := self._name_of("moments", piece) + "."):
+                    if saved.is_array and (key := saved.name.removeprefix(prefix)) not in found[partition.group]:
+                        found[partition.group][key] = dtype_named(saved.dtype, saved.name)
+        return found
+
+    def _room_for_moments(self, partition: Partition, dtypes: dict[str, torch.dtype]) -> _Moments:
+        held = self._moments_of(partition)
+        return {
+            key: held[key] if key in held else torch.zeros_like(partition.master, dtype=dtype)
+            for key, dtype in dtypes.items()
+        }
 
     def _name_of(self, kind: str, piece: Piece) -> str:
         return f"{self._name}.{kind}.{self._names[piece.parameter]}"
