@@ -22,10 +22,9 @@ from typing import Annotated
 import typer
 
 from benchmarks.failures.drill import Loss, Orders
-from benchmarks.failures.rows import ROWS, TRIAL, Scale
+from benchmarks.failures.rows import ROWS, SICK_RATIO_MAX, TRIAL, Scale
 
 ALL_ROWS = ROWS | TRIAL
-SICK_RATIO_MAX = 1.5
 _LONG_STEPS = 30
 _HALF_THE_CORES = max(1, len(os.sched_getaffinity(0)) // 2)
 

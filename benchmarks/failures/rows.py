@@ -58,6 +58,7 @@ class Row:
     scale: Scale = Scale()
 
 
+SICK_RATIO_MAX = 1.5
 _FOLDER, _BY_DEFAULT = Scale(nodes=0), 1.2 * Scale().least_commit_seconds
 _SICK = Row("host", "left out", trouble="slow victims", speed=0.05)
 _SLOW = Row("host", trouble="slow victims", speed=0.1, trouble_steps=40, steps_max=15)
