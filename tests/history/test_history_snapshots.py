@@ -124,6 +124,7 @@ def repaid() -> Snapshots:
 def expired(restore: int) -> Snapshots:
     """The error of rank 1 is recorded after the refusal that rank 0 gets."""
     story = Snapshots().recall_in_vain(0, 1).add(record.Restoring(2, 1, restore))
+    story.launches[2].restores = [None, None]
     return story.add(record.Raised(2, 1, restore, "PinExpiredError"), after=record.PIN_SECONDS + 1)
 
 
