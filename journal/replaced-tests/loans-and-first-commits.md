@@ -33,6 +33,11 @@ The first call after the commit that ends a loan may be skipped too, since a ran
 If one rank's restore from memory raises, the others get `RefusedError`. The checker asked for that rank's error to stand earlier in the record. But the rank tells the store inside `restore`, and the record only afterwards, which has taken over a second on a busy machine.
 An error of the same restore now counts wherever it stands, and is still judged by itself. No run has met this.
 
+## An error from `describe` itself
+
+`describe("held")` [now raises](../bugs/late-rank-describes-another-step.md) if its snapshot has gone, where it used to fall back. So the checker allows that error in any restore from memory that begins with `describe`, and no longer only once a rank has its description.
+It is still a violation without `describe`, or if any rank returns. Three stories show that.
+
 ## Second reader
 
 All four are accepted, after two were sent back. The wait had counted unheard commits in every run, though only one run has rescues. And the excuse for a loan had never ended if no snapshot was whole after the commit, which is how a leaked arena looks.

@@ -392,7 +392,7 @@ def may_raise_on_all_ranks(model: Model, restore: Restore, event: record.Raised)
     if not restore.is_held or restore.answers:
         return False
     if event.error == "FallBackError":  # the job may take it back, or a newer one may fence that job
-        return model.excuses.allow("described snapshot that went before its restore", restore.described < event.at)
+        return model.excuses.allow("described snapshot that went before its restore", restore.describes)
     since = [each for each in model.history if restore.launch.at < each.at < event.at]
     if "without its bytes" in event.text:
         is_ended = any(

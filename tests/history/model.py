@@ -131,6 +131,7 @@ class Restore:
     launch: Launch
     number: int
     began: float
+    describes: bool
     answers: list[record.Restored] = field(default_factory=list)
     described: float = inf
     """When `describe` first told a rank which step this restore would read."""
@@ -195,7 +196,7 @@ class Model:
                     self.saves[stamp].known = min(self.saves[stamp].known, event.at)
             case record.Restoring() if (event.launch, event.number) not in self.restores:
                 launch = self.launches[event.launch]
-                self.restores[event.launch, event.number] = Restore(launch, event.number, event.at)
+                self.restores[event.launch, event.number] = Restore(launch, event.number, event.at, event.describes)
                 if event.number == launch.rewind and (step := launch.restores[event.number]) is not None:
                     order = event.number, -1
                     rewind = Rewind(launch.run, launch, step, launch.overwrite, event.at, order, launch.is_read_only)

@@ -104,7 +104,7 @@ class Rank:
         state, step = self._new_state(may_be_changed=True), self._launch.restores[number]
         if self._together.random() < 0.5 and not self._launch.saves:  # commits and retention land between the ranks
             time.sleep(self._alone.uniform(0, 1.5))
-        self._note(record.Restoring(*self._me, number))
+        self._note(record.Restoring(*self._me, number, self._describes_before(number)))
         is_described, self._warnings.last = False, ""
         asked = "held" if number in self._launch.held else step
         try:

@@ -244,6 +244,7 @@ class Gone(OfRank):
 
 class Restoring(OfRank):
     number: int
+    describes: bool = False
 
 
 class Described(OfRank):

@@ -89,6 +89,10 @@ class Snapshots(Story):
         self.launch(writes=False, run=RUN, held=[0]).add(*(record.Restoring(2, rank, 0) for rank in callers))
         return self.add(record.Raised(2, 0, 0, "RefusedError", "without its bytes"), record.Gone(2, 1))
 
+    def lose_in_restore(self, describes: bool) -> Self:
+        self.launch(writes=False, run=RUN, held=[0]).add(record.Restoring(2, 0, 0, describes))
+        return self.add(record.Raised(2, 0, 0, "FallBackError"))
+
     def adopt(self, step: int) -> Self:
         """Launch 2 restores that step from memory, and both of its ranks take a snapshot that has no outcome yet."""
         self.writer().launches[2].held = [0]
@@ -145,6 +149,9 @@ STORIES = {
     "a refusal though every rank restores": ("errors", Snapshots().recall_in_vain(0, 1)),
     "a refusal for an error that is recorded later": ("", expired(0)),
     "a refusal before an error in the next restore": ("errors", expired(1)),
+    "a loss for which describe raises": ("", Snapshots().lose_in_restore(describes=True)),
+    "a loss for which a restore does not fall back": ("errors", Snapshots().lose_in_restore(describes=False)),
+    "a loss for which only one rank raises": ("errors", Snapshots().lose_in_restore(True).get(2, 1, ranks=(1,))),
     "a skip while a writer may adopt an older one": ("", Snapshots().lend_and_skip(to_a_writer=True)),
     "a skip for a reader's sake": ("skip", Snapshots().lend_and_skip(to_a_writer=False)),
     "a skip while a writer still reads": ("", Snapshots().lend().commit(3).skip_after(4, 5).get(2, launch=1)),

@@ -115,6 +115,22 @@ def test_all_ranks_fall_back_or_raise_if_the_snapshot_goes_in_the_middle(healthy
         assert "'late' was filled from a snapshot that was then lost" in str(results[0])
 
 
+@pytest.mark.parametrize("how", ["describe", "pin"])
+def test_a_late_rank_gets_no_other_step_where_the_ranks_cannot_fall_back(healthy: Cluster, how):
+    run = f"late-{how}"
+    with healthy.launch(run, 2) as job, healthy.launch(run, 2, site="reader", read_only=True) as readers:
+        job.commit(1)
+        assert snapshot(job, 2) == {"held"}
+        early, late = readers.ranks
+        assert early.describe("held").step == 2
+        job.each(lambda each: each.restore({"w": split(tensor_of(1), each.rank, 2)}, 1, rewind=True))
+        with pytest.raises(UnavailableError, match="lost or taken back"):
+            early.restore({"w": split(tensor_of(1), 0, 2)})
+        with pytest.raises(UnavailableError, match="lost or taken back"), contextlib.ExitStack() as stack:
+            late.describe("held") if how == "describe" else stack.enter_context(late.pin("held"))
+        assert_gets(readers, 1)
+
+
 def test_wrong_ways_to_ask_are_refused(healthy: Cluster):
     with healthy.launch("asking", 1) as job:
         (ckpt,) = job.ranks

@@ -48,11 +48,10 @@ class Chooser:
     def describe(self, step: Asked, check: Callable[[], None]) -> Description | None:
         try:
             pinned = self._pinned(pin := self._resolve(step, False, False, check), lambda _: None)
-            description = until_it_stands(pinned, Pinned.describe) if pinned else None
+            description = pinned.describe() if pinned else None
         except BaseException:
             self._link.locked(self._link.protocol.end_description)
             raise
-        pin = pinned.pin if pinned else pin
         self._described = _Described(pinned.step if pinned else None, pin, is_held=pin.held is not None)
         return description
 
@@ -133,13 +132,13 @@ class Chooser:
             if described:
                 described.release()
 
-    def _resolve(self, step: Asked, rewind: bool, is_early: bool, check: Callable[[], None]) -> Pin:
+    def _resolve(self, step: Asked, rewind: bool, can_fall_back: bool, check: Callable[[], None]) -> Pin:
         """`check` runs once the restore has begun, since a call that raises must count on every rank alike."""
         number = self._link.protocol.begin_restore()
         check()
         settle_other_saves(self._link, self._timeout)
         named = None if step is None or isinstance(step, str) else int(step)
-        is_early &= step is None and not (rewind or self._link.protocol.member.read_only)
+        is_early = can_fall_back and step is None and not (rewind or self._link.protocol.member.read_only)
         want: Want = "held" if isinstance(step, str) else "early" if is_early else "commit"
         resolve = partial(api.Resolve, number=number, step=named, rewind=bool(rewind), want=want, cursor=self.cursor)
         pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
@@ -147,6 +146,8 @@ class Chooser:
             self.cursor = cursor.at(pin.checkpoint.number, pin.checkpoint.step) if pin.checkpoint else cursor.waiting()
         if pin.warning:
             log.warning("%s", pin.warning)
+        if pin.round and want == "held" and not can_fall_back:  # earlier ranks may have been given another step
+            raise FallBackError(None, pin)
         if pin.checkpoint is None and named is not None:
             raise NotFoundError(
                 f"Run {self._run!r} has no committed step {step}. Omit `step` to restore the latest, "

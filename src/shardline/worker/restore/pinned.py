@@ -37,10 +37,9 @@ log = logging.getLogger("shardline")
 class FallBackError(UnavailableError):
     """The snapshot that was being read is gone. Every rank of the launch gets this error, with the same new pin."""
 
-    def __init__(self, lost_step: int, pin: Pin) -> None:
-        super().__init__(
-            f"The snapshot of step {lost_step} was lost or taken back while it was being read. Restore again."
-        )
+    def __init__(self, lost_step: int | None, pin: Pin) -> None:
+        which = "that the ranks were given" if lost_step is None else f"of step {lost_step}"
+        super().__init__(f"The snapshot {which} was lost or taken back while it was being read. Restore again.")
         self.pin = pin
 
 
