@@ -124,6 +124,10 @@ def _named(
     """Return the tensors to write with their new names, and the size of a head for those whose rows change places."""
     if template:
         return hugging_face.find_weights(tensors, template, prefix, partial(safetensors.are_equal, exporter))
+    if prefix and any(each.name.startswith(f"{prefix}.") for each in tensors):
+        prefix += "."
+    if prefix and not any(each.name.startswith(prefix) for each in tensors):
+        raise InvalidInputError(f"No name begins with {prefix!r}. `shardline show` lists the names.")
     names = {tensor: tensor.name.removeprefix(prefix or "") for tensor in tensors}
     if len(set(names.values())) < len(names):
         raise InvalidInputError(f"Without {prefix!r}, two tensors have the same name. Narrow --match.")

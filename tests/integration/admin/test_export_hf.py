@@ -123,6 +123,14 @@ def test_a_head_beside_the_names_of_a_folder_that_lacks_the_prefix_is_not_left_o
     torch.testing.assert_close(load_file(out / ONLY_FILE), trunk, rtol=0, atol=0)
 
 
+def test_plain_safetensors_take_a_prefix_without_its_dot_too_and_refuse_a_mistyped_one(healthy, tmp_path):
+    run = committed(healthy.store, {"net": MODEL})
+    with pytest.raises(InvalidInputError, match="begins with 'nets'"):
+        export(run, tmp_path / "out", healthy.store, strip_prefix="nets")
+    export(run, tmp_path / "out", healthy.store, strip_prefix="net")
+    assert load_file(tmp_path / "out" / ONLY_FILE).keys() == MODEL.keys()
+
+
 def test_the_benchmark_runs_and_finds_its_export_right(tmp_path):
     options = "--megabytes", "1", "--formats", "bfloat16", "--folder", tmp_path
     command = sys.executable, "-m", "benchmarks.speed.transfer", *options
