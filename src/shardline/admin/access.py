@@ -8,13 +8,13 @@ from typing import Protocol
 
 from shardline.admin import diagnosis, verification
 from shardline.admin.router import Router
-from shardline.errors import AuthenticationError, InvalidInputError, NotFoundError
+from shardline.errors import AuthenticationError, InvalidInputError, NotFoundError, StorageError, UnavailableError
 from shardline.hosting import visiting
 from shardline.limits import TRANSFER_SECONDS
 from shardline.objects.address import has_servers, is_folder
 from shardline.objects.interface import Objects
 from shardline.objects.opening import find_store, make_store, open_objects
-from shardline.protocol.operator_api import GetStatus, Status
+from shardline.protocol.operator_api import GetStatus, Problem, Status
 from shardline.protocol.query_api import CheckpointInfo, Checkpoints, ListCheckpoints
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import token_from_environment
@@ -101,8 +101,15 @@ class Storage:
             return await router.checkpoints(run)
 
     async def diagnose(self) -> diagnosis.StoreDiagnosis:
-        async with self.connect() as router:
-            status = await router.call(GetStatus(), Status)
+        try:
+            async with self.connect() as router:
+                status = await router.call(GetStatus(), Status)
+        except AuthenticationError as error:
+            remedy = "Use an account or a key that may read the store."
+            return diagnosis.StoreDiagnosis([], [Problem("wrong_token", str(error), remedy)])
+        except (StorageError, UnavailableError) as error:
+            remedy = "Check --store, and that this machine reaches the folder or the bucket."
+            return diagnosis.StoreDiagnosis([], [Problem("storage_failing", str(error), remedy)])
         return diagnosis.StoreDiagnosis([], status.warnings, status)
 
     async def clear(self, run: str) -> None:

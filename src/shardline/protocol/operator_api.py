@@ -23,6 +23,7 @@ ProblemCode = Literal[
     "standby_only",
     "wrong_token",
     "wrong_version",
+    "storage_failing",
     "catalog_slow",
     "leader_silent",
     "starting",

@@ -20,6 +20,7 @@ from proxy import TRANSACTION, before_etcd, holding
 from shardline.catalog import SqliteCatalog
 from shardline.format.checksums import with_crc, without_crc
 from shardline.format.store import RecordCopy
+from shardline.objects.layout import MARKER
 from shardline.protocol.operator_api import ProblemCode
 from shardline.rpc.auth.tokens import job_token
 
@@ -277,3 +278,8 @@ def test_the_disks_have_no_room_for_another_checkpoint(small_disks: Cluster) -> 
             (node.dir / "filler").write_bytes(bytes(free - (6 << 20)))
         assert_says(small_disks.store, "disks_full", 9, "last checkpoint of run 'run' has 16 MiB", "shardline rm")
         assert job.save_tensor(2, whole).status == "failed"
+
+
+def test_a_folder_that_cannot_be_read_as_a_store(tmp_path: Path) -> None:
+    (tmp_path / MARKER).write_text("{")
+    assert_says(str(tmp_path), "storage_failing", 3, "damaged")
