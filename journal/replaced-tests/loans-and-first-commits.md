@@ -40,5 +40,7 @@ It is still a violation without `describe`, or if any rank returns. Three storie
 
 ## Second reader
 
-All four are accepted, after two were sent back. The wait had counted unheard commits in every run, though only one run has rescues. And the excuse for a loan had never ended if no snapshot was whole after the commit, which is how a leaked arena looks.
+The first four are accepted, after two were sent back. The wait had counted unheard commits in every run, though only one run has rescues. And the excuse for a loan had never ended if no snapshot was whole after the commit, which is how a leaked arena looks.
 The checker now allows more than before, but only what docs/limits.md allows, or what the order of the record cannot tell apart from that.
+
+The part on `describe` came later, and is accepted too, since the call's contract has changed. As before, the checker asks for no cause of that error. So only `tests/integration/restore/test_held.py` would notice a `describe("held")` that always raises.
