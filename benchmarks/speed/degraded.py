@@ -74,6 +74,7 @@ def main(
                 saboteur.cue = "Restoring"
                 degraded_restore = job.restore(WorkloadLayout(24))
                 saboteur.heal()
+            with BenchJob(settings, store, Machines(), saboteur.hear, count_traffic=False) as job:  # another run
                 saboteur.cue = "Saving"
                 (degraded_save,) = job.save()
         figures = {"stored_ratio": save["stored_bytes"] / save["unique_bytes"]}

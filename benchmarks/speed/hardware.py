@@ -188,15 +188,15 @@ def four_runs() -> Results:
 
         reader, *writers = (
             stack.enter_context(BenchJob(small, store.store, Machines(), start_together, count_traffic=False))
-            for _ in range(5)
+            for _ in range(9)  # each job has a run of its own, and can begin it only once
         )
         reader.save()
         restores = [reader.restore(WorkloadLayout(4))]
         together = Barrier(4)
-        seconds = max(saves[0]["commit_seconds"] for saves in threads.map(BenchJob.save, writers))
+        seconds = max(saves[0]["commit_seconds"] for saves in threads.map(BenchJob.save, writers[:4]))
         together = Barrier(5)
         restoring = threads.submit(reader.restore, WorkloadLayout(4))
-        among = max(saves[0]["commit_seconds"] for saves in threads.map(BenchJob.save, writers))
+        among = max(saves[0]["commit_seconds"] for saves in threads.map(BenchJob.save, writers[4:]))
         restores.append(restoring.result())
     return {
         "commit_seconds_one_four_and_four_with_a_restore": [alone["commit_seconds"], seconds, among],
