@@ -9,7 +9,7 @@ from harness import Cluster
 from hosted import Hosted
 from hypothesis import HealthCheck, settings
 from s3_server import S3Server
-from tiers import SLOWEST_FIRST, is_quick, position
+from tiers import is_quick, turn
 
 # Property tests draw the same examples every time. `--hypothesis-profile random` draws new ones.
 settings.register_profile(
@@ -25,7 +25,7 @@ collect_ignore = ["trainers"]  # They run only when the folder is named, as `mak
 
 @pytest.hookimpl(tryfirst=True)  # The marker must be there before `-m` looks for it.
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    items.sort(key=lambda item: position(item.nodeid, SLOWEST_FIRST))
+    items.sort(key=lambda item: turn(item.nodeid))
     for item in items:
         if is_quick(item.nodeid):
             item.add_marker(pytest.mark.quick)

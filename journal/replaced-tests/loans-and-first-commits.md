@@ -38,6 +38,11 @@ An error of the same restore now counts wherever it stands, and is still judged 
 `describe("held")` [now raises](../bugs/late-rank-describes-another-step.md) if its snapshot has gone, where it used to fall back. So the checker allows that error in any restore from memory that begins with `describe`, and no longer only once a rank has its description.
 It is still a violation without `describe`, or if any rank returns. Three stories show that.
 
+## The checker's own halt of a copy
+
+To make a copy overrun, the checker sleeps inside it for 2.05 s, and `wait_staged` must return within 2.5 s of the call. Once a call took 0.5 s, so that sleep alone lasted until 2.55 s. The store gave the copy up 0.2 s later.
+The sleep is as it was. The part of it that lies past the limit is now left out of the time. A copy that the store begins late or gives up late still fails, as `test_only_the_checker_s_own_halt_is_left_out_of_a_wait` shows.
+
 ## Second reader
 
 The first four are accepted, after two were sent back. The wait had counted unheard commits in every run, though only one run has rescues. And the excuse for a loan had never ended if no snapshot was whole after the commit, which is how a leaked arena looks.

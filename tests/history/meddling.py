@@ -6,6 +6,7 @@ import os
 import random
 import signal
 import time
+from collections.abc import Callable
 from pathlib import Path
 from unittest import mock
 
@@ -20,8 +21,9 @@ _SPARED_BYTES = 8
 class Meddler:
     """Stops the copy that the next call leaves behind, after its first box. Left alone, it is over in a millisecond."""
 
-    def __init__(self, draw: random.Random) -> None:
+    def __init__(self, draw: random.Random, now: Callable[[], float]) -> None:
         self.next: Copying = "plain"
+        self._last_halt = 0.0, 0.0
         self._is_making = False
         make, run = Copy.make, Copies.run
 
@@ -39,11 +41,17 @@ class Meddler:
             run(copies[:1], deadline)
             if copying == "dies":
                 die()
+            began = now()
             time.sleep(STALL_LIMIT + 0.05 if copying == "overruns" else draw.choice([0, 0.02, 0.2]))
+            self._last_halt = began, now()
             return run(copies[1:], deadline)
 
         mock.patch.object(Copy, "make", make_haltingly).start()
         mock.patch.object(Copies, "run", run_haltingly).start()
+
+    def seconds_halted_after(self, moment: float) -> float:
+        began, ended = self._last_halt
+        return max(ended - max(began, moment), 0)
 
 
 def die() -> None:

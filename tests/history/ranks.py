@@ -99,6 +99,9 @@ class Rank:
         rows = RUNS[self._launch.run].rows
         return State(self._together.getrandbits(32), rows, self._rank, len(self._launch.hosts), may_be_changed)
 
+    def _new_meddler(self) -> Meddler:
+        return Meddler(random.Random(self._launch.seed - self._rank), lambda: self._stopwatch.seconds)
+
     def _restore(self, ckpt: Checkpointer, number: int) -> bool:
         """Say whether a program would go on: not after an error, nor without the step that it named."""
         state, step = self._new_state(may_be_changed=True), self._launch.restores[number]
@@ -162,11 +165,11 @@ class Rank:
         self._note(record.Returned(*self._me, step, seconds, busy, status_of(save)))
         return save
 
-    def _time_staging(self, save: Save, began: float, call_seconds: float) -> float:
-        """A busy conductor may keep this rank from asking until after the limit. Only that excess is left out."""
+    def _time_staging(self, save: Save, began: float, call_seconds: float, meddler: Meddler) -> float:
+        """A busy conductor may hold up this rank past the limit, and the meddler its copy. That excess is left out."""
         excess = max(self._stopwatch.seconds - began - max(record.STALL_LIMIT, call_seconds), 0)
         save.wait_staged()
-        return self._stopwatch.seconds - began - excess
+        return self._stopwatch.seconds - began - max(excess, meddler.seconds_halted_after(began + STALL_LIMIT))
 
     @contextlib.contextmanager
     def _refusable(self, step: int, unheard: list[Save], rollbacks: int = 0) -> Iterator[None]:
@@ -194,7 +197,7 @@ class WarmRank(Rank):
     def __init__(self, launch: Launch, rank: int, line: Line) -> None:
         Path("/proc/self/comm").write_text(f"worker{WARM}")
         super().__init__(launch, rank, line)
-        self._meddler, self._failures = Meddler(random.Random(launch.seed - rank)), 0
+        self._meddler, self._failures = self._new_meddler(), 0
 
     def _train(self, ckpt: Checkpointer) -> None:
         unheard: list[Save] = []
@@ -220,7 +223,7 @@ class WarmRank(Rank):
             hurry = self._together.random() if step != self._launch.saves[-1] else 1
             if hurry < 0.1 and copying in ("plain", "overlapped"):
                 continue  # the next save may find this one still copying, and its `wait_staged` must cover both
-            seconds = self._time_staging(save, began, seconds)
+            seconds = self._time_staging(save, began, seconds, self._meddler)
             while lent:
                 lent.pop().erase()
             self._note(record.Staged(*self._me, step, seconds, status_of(save)))

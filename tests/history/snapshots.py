@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from history import record
-from history.meddling import Meddler, die
+from history.meddling import die
 from history.ranks import FAILURES_BORNE, GiveUpError, Rank, status_of
 from history.record import SNAP, STEPS, Copying, Launch, Line
 from history.roles import children, send
@@ -29,7 +29,7 @@ class SnapshotRank(Rank):
         self._name = f"w{launch.number}{SNAP}"
         Path("/proc/self/comm").write_text(self._name)
         super().__init__(launch, rank, line)
-        self._meddler, self._state = Meddler(random.Random(launch.seed - rank)), self._new_state()
+        self._meddler, self._state = self._new_meddler(), self._new_state()
         self._rollbacks = self._failures = self._snapshots = 0
         self._unheard: list[tuple[Save, record.Saving]] = []
         self._last_commit: int | None = None
@@ -148,7 +148,7 @@ class SnapshotRank(Rank):
         if copying == "plain":
             self._state.erase()
         self._note(record.Returned(*self._me, step, seconds, busy, status_of(save), rollbacks=rollbacks))
-        seconds = self._time_staging(save, began, seconds)
+        seconds = self._time_staging(save, began, seconds, self._meddler)
         self._state.erase()
         self._note(record.Staged(*self._me, step, seconds, rollbacks=rollbacks))
         self._unheard.append((save, call))

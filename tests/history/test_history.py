@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, Self
 
 import numpy as np
@@ -12,7 +13,9 @@ import pytest
 from history import record
 from history.check import check, idleness
 from history.content import State
+from history.meddling import Meddler
 from history.planted import BUGS, LOW_LIMITS, copy_with, plant
+from history.ranks import Rank
 from history.record import DRILL, PIN_SECONDS, SLIPS, STALL_LIMIT, WARM, Copying, Entry, Launch
 
 pytestmark = pytest.mark.timeout(3600)  # A run bounds its own waits and faults, and most take about five minutes.
@@ -421,6 +424,18 @@ def test_words_give_away_their_save_and_their_place() -> None:
     state.write(8)
     data[...] = np.roll(data, 1, axis=0)
     assert state.stamps() == [-1, 8]
+
+
+@pytest.mark.parametrize(
+    ("halt", "returned", "counted"),
+    [((0.5, 2.5), 2.75, 2.25), ((0, 2), 3, 3), ((3, 5), 5, 3), ((-9, -7), 3, 3)],
+    ids=["halted past the limit", "given up late", "begun late", "an earlier call was halted"],
+)
+def test_only_the_checker_s_own_halt_is_left_out_of_a_wait(halt, returned, counted):
+    rank, meddler = Rank.__new__(Rank), Meddler.__new__(Meddler)
+    rank._stopwatch, meddler._last_halt = SimpleNamespace(seconds=0), halt
+    save = SimpleNamespace(wait_staged=lambda: setattr(rank._stopwatch, "seconds", returned))
+    assert rank._time_staging(save, 0, 0, meddler) == counted
 
 
 def run_checker(folder: Path, *options: str) -> subprocess.CompletedProcess[str]:

@@ -20,10 +20,16 @@ SLOWEST_FIRST = [
     "integration/nodes/test_sick_disks.py",
     "integration/leader",
     "integration/etcd",
-    "history/test_history.py",
     "simulation/test_seeds.py",
     "integration/torch/test_torchrun.py",
 ]
+
+# Each of these keeps three cores busy. Together they would starve the tests that judge how long calls take.
+LAST = ["history/test_history.py::test_a_planted_bug_is_caught"]
+
+
+def turn(test_id: str) -> tuple[int, bool]:
+    return position(test_id, SLOWEST_FIRST), position(test_id, LAST) < len(LAST)
 
 
 def position(test_id: str, names: Sequence[str]) -> int:

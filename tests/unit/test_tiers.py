@@ -1,6 +1,6 @@
 """A test that is renamed or moved must not drop out of `make test` unnoticed."""
 
-from tiers import QUICK, SLOWEST_FIRST, TESTS, position
+from tiers import LAST, QUICK, SLOWEST_FIRST, TESTS, position
 
 
 def exists(name: str) -> bool:
@@ -9,7 +9,7 @@ def exists(name: str) -> bool:
 
 
 def test_every_listed_test_exists() -> None:
-    assert [name for name in (*QUICK, *SLOWEST_FIRST) if not exists(name)] == []
+    assert [name for name in (*QUICK, *SLOWEST_FIRST, *LAST) if not exists(name)] == []
 
 
 def test_a_name_covers_what_is_below_it_and_not_what_only_begins_alike() -> None:
