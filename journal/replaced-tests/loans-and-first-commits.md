@@ -49,3 +49,5 @@ The first four are accepted, after two were sent back. The wait had counted unhe
 The checker now allows more than before, but only what docs/limits.md allows, or what the order of the record cannot tell apart from that.
 
 The part on `describe` came later, and is accepted too, since the call's contract has changed. As before, the checker asks for no cause of that error. So only `tests/integration/restore/test_held.py` would notice a `describe("held")` that always raises.
+
+The part on the halt is accepted. It leaves out only the checker's own sleep, and only past the limit, so the store still gets the same 0.5 s.
