@@ -4,11 +4,15 @@ import asyncio
 
 import pytest
 
+from shardline.errors import UnavailableError
+from simulation.cases.test_from_memory import start, upload_seconds  # noqa: F401 (a fixture)
+from simulation.cases.test_outages import step_of
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
+from simulation.serverless.story import tell
 from simulation.snapshot_checks import launches_on
 
 SHAPE = Shape(domains=3, hosts=2)
@@ -64,3 +68,48 @@ def test_no_rank_hears_an_outcome_before_a_leader_has_freed_an_arena_for_its_nex
         assert job.outcomes == ["held" if mirror else "staged"] * 8
 
     play(script, SHAPE)
+
+
+def keep_the_outcome_from(cluster: Cluster, host: str, step: int) -> None:
+    """No answer of the present leader that has this step's outcome reaches the host."""
+
+    async def call_in_vain(*arguments, **options):
+        view = getattr(reply := await call(*arguments, **options), "view", None)
+        told = view.snapshots if view and view.session == session else []
+        if any(each.attempt.step == step and each.outcome for each in told):
+            raise UnavailableError("The connection was lost.")
+        return reply
+
+    launch = launches_on(cluster, host)[-1]
+    call, session, launch.group.call = launch.group.call, launch.view.session, call_in_vain
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+@pytest.mark.parametrize("has_servers", [False, True])
+@pytest.mark.usefixtures("upload_seconds")
+def test_a_restart_gets_the_snapshot_that_only_a_lost_host_has_heard_to_be_held(has_servers, is_held) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("snapshot"), Action("snapshot", after_seconds=1), FOR_GOOD]
+        *hosts, spare = cluster.hosts
+        await outcomes(job := start(cluster, history, hosts, actions), 2)
+        leader = next(who for _, who, text in cluster.trace if "committed step" in text).removeprefix("agent@")
+        hosts.remove(told := "host0" if has_servers else leader)
+        for host in hosts:
+            keep_the_outcome_from(cluster, host, 3)
+        assert await job.on_outcome.until(lambda: job.outcomes[6:] == ["held"], 5)
+        cluster.power_off(leader), cluster.power_off(told), job.kill()
+        for host in hosts:  # so that the restart is the first to reach the next leader
+            cluster.processes[f"agent@{host}"].pause()
+        if has_servers:
+            cluster.power_on(leader)
+        new = start(cluster, history, [spare], [Action("restore", is_held=is_held)])
+        assert await new.changed.until(lambda: new.action == 0, 30)
+        await asyncio.sleep(1)
+        for host in hosts:
+            cluster.processes[f"agent@{host}"].resume()
+        assert await step_of(new, history, 200) == 3
+
+    if has_servers:
+        play(script, Shape(domains=3, hosts=4))
+    else:
+        tell(lambda story: script(story.cluster, story.history), hosts=4)

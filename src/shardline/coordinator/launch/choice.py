@@ -93,7 +93,7 @@ class Choice:
     def _would_be_slower(self, saves: Saves, snapshot: LeaderSave, now: float) -> bool:
         """A snapshot that lacks mirrors must not hold up the held one before it, by needing a host that may be sick."""
         barrier, membership = snapshot.barrier, saves.membership
-        if snapshot.outcome == "held":
+        if snapshot.may_be_held:
             return False
         if snapshot.outcome:
             return bool(snapshot.parts_on_slow_hosts(membership) or barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))

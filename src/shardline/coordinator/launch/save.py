@@ -131,6 +131,11 @@ class LeaderSave:
         return self.state is not StateOnLeader.COLLECTING or self.barrier.is_complete
 
     @property
+    def may_be_held(self) -> bool:
+        """An earlier leader may have said so only to a host that is now lost, and whose part has a mirror."""
+        return self.outcome == "held" or (self.barrier.is_complete and not self.barrier.is_owned)
+
+    @property
     def is_sound(self) -> bool:
         """False once it is known that it will never be committed."""
         return not (self.is_given_up or self.refusal or self.barrier.why_part_failed(None))
@@ -185,7 +190,7 @@ class LeaderSave:
     def parts_on_slow_hosts(self, membership: Membership) -> list[Part]:
         """Those that have yet to be uploaded, and that only a host which has fallen behind the others can supply."""
         slow, barrier = membership.slow_agents, self.barrier
-        parts = barrier.unreported(self.upload).values() if slow and self.outcome != "held" else ()
+        parts = barrier.unreported(self.upload).values() if slow and not self.may_be_held else ()
         return [part for part in parts if all(each.agent in slow for each in barrier.able_holders(part))]
 
     def lost_ranks(self, now: float, seconds: float = LOST_HOST_SECONDS) -> set[int]:
