@@ -209,7 +209,12 @@ class SnapshotChecks:
         # A flush asks for the newest snapshot or a later one, until one of those has committed.
         committed = {each.attempt for each in history.commits[:-1] if each.launch is launch}
         last_saved = max((call.began for call in calls if call.attempt in committed), default=launch.started)
-        harmed = {host for time, host in (*cluster.memory_losses, *cluster.agent_deaths) if time >= began}
+        # So does the loss of a mirror of the held snapshot before this one, unless that has committed.
+        held = [call for call in calls if call.status == "held" and call.began < began]
+        before = max(held, key=lambda call: call.began).attempt if held else attempt
+        since = min(call.began for call in calls if call.attempt == before)
+        since = since if since > last_saved else began
+        harmed = {host for time, host in (*cluster.memory_losses, *cluster.agent_deaths) if time >= since}
         harmed |= {agent.machine for agent in cluster.told_to_stop if agent.is_alive}
         others = (each for each in history.restores if each.launch.run == launch.run and each.launch is not launch)
         is_flushed = self._flushed.get(launch.run, -math.inf) >= min(began, last_saved)

@@ -181,6 +181,20 @@ def test_no_timer_commits_it_after_the_restore_but(cause: str, changes_leader: b
     play(script, SHAPE)
 
 
+def test_a_lost_mirror_commits_a_later_snapshot_too_though_a_restore_has_followed_that() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("snapshot"), Action("snapshot", 1, False), Action("restore"), FOR_GOOD]
+        await outcomes(Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True)), 2)
+        cluster.kill("agent@host1")
+        cluster.agent("host1")[0].pause()  # until the restore has been answered
+        await asyncio.sleep(1.5)
+        cluster.processes["agent@host1"].resume()
+        await asyncio.sleep(5)
+        assert committed_steps(history) == [1, 3] and history.commits[-1].is_rescue
+
+    play(script, Shape(domains=3, hosts=2))
+
+
 @pytest.mark.parametrize("commit_every", [10, 1200])
 def test_a_restore_ends_the_commit_that_a_timer_has_begun(commit_every: float, monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
