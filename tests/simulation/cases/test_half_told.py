@@ -113,3 +113,21 @@ def test_a_restart_gets_the_snapshot_that_only_a_lost_host_has_heard_to_be_held(
         play(script, Shape(domains=3, hosts=4))
     else:
         tell(lambda story: script(story.cluster, story.history), hosts=4)
+
+
+@pytest.mark.parametrize("late", [[], ["host1"], ["host2"]])
+def test_a_later_snapshot_that_lacks_the_lost_host_does_not_take_the_place_of_that_one(late) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("snapshot", after_seconds=1, waits=False), Action("snapshot"), FOR_GOOD]
+        await outcomes(job := start(cluster, history, cluster.hosts, actions), 1)
+        keep_the_outcome_from(cluster, "host1", 2), keep_the_outcome_from(cluster, "host2", 2)
+        cluster.network.delays["host0"] = 0.2  # so that step 3 is whole before step 2 is held
+        assert await job.on_outcome.until(lambda: job.outcomes[3:] == ["held"], 10)
+        cluster.power_off("coordinator0"), cluster.power_off("host0")
+        cluster.network.cuts += [({"coordinator0"}, {*late}), ({*late}, {"coordinator0"})]
+        cluster.power_on("coordinator0")
+        await asyncio.sleep(25)  # the other workers hang in a collective
+        cluster.network.cuts.clear(), cluster.network.retransmit(), job.kill()
+        assert await restored_step(cluster, history) == 2
+
+    play(script, Shape(domains=3, hosts=3))

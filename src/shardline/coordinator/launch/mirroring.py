@@ -120,7 +120,7 @@ class Mirroring:
         return [each for each in pending if each.outcome]
 
     def _to_mirror(self, snapshots: Sequence[LeaderSave]) -> Iterator[LeaderSave]:
-        return (each for each in snapshots if not each.outcome and _is_reported(each) and self._has_mirrors(each))
+        return (each for each in snapshots if not each.outcome and each.is_reported and self._has_mirrors(each))
 
     def _has_mirrors(self, snapshot: LeaderSave) -> bool:
         return self._membership.wants_mirror and len(snapshot.barrier.parts) > 1
@@ -129,7 +129,7 @@ class Mirroring:
         barrier, membership = snapshot.barrier, self._membership
         if barrier.why_withdrawn:
             return "staged"
-        if not _is_reported(snapshot):
+        if not snapshot.is_reported:
             return "staged" if barrier.seconds_awaited(now) > LOST_HOST_SECONDS else None
         if barrier.is_sealed(self._has_mirrors(snapshot)):
             return "held" if membership.wants_mirror else "staged"
@@ -216,10 +216,6 @@ class Mirroring:
 
 def _addresses(hosts: list[_Host]) -> list[str]:
     return [each.address for each in hosts]
-
-
-def _is_reported(snapshot: LeaderSave) -> bool:
-    return snapshot.barrier.is_complete and snapshot.barrier.is_owned
 
 
 def _blame(transfers: Sequence[_Transfer], known: Collection[str]) -> dict[str, str]:

@@ -131,6 +131,11 @@ class LeaderSave:
         return self.state is not StateOnLeader.COLLECTING or self.barrier.is_complete
 
     @property
+    def is_reported(self) -> bool:
+        """Whether every host has told this leader of its own part."""
+        return self.barrier.is_complete and self.barrier.is_owned
+
+    @property
     def may_be_held(self) -> bool:
         """An earlier leader may have said so only to a host that is now lost, and whose part has a mirror."""
         return self.outcome == "held" or (self.barrier.is_complete and not self.barrier.is_owned)

@@ -140,11 +140,14 @@ def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, now: floa
     The newest held snapshot stays until a newer one is held or committed, so that the loss of a host cannot lose it. A
     newer one that is only staged stays beside it. One that has no outcome yet stays too, as its mirror is still being
     made. So does the newest that needs no silent host, since an earlier leader may have told a rank that it is held.
+    All stay while some host has yet to report the newest: that host may know better, and no rank can go on without it.
     """
     useful = [each for each in snapshots if each.outcome and each.sequence > committed_sequence and each.is_sound]
     held = [each for each in useful if each.outcome == "held"]
     at_hand = [each for each in useful if is_at_hand(each, now)] if len(useful) > 2 else []
     kept = [*held[-1:], *at_hand[-1:], *useful[-1:]]
+    if useful and not useful[-1].is_reported:
+        kept = useful
     return [each for each in snapshots if not each.is_sound or (each.outcome and each not in kept)]
 
 
