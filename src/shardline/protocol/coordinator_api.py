@@ -394,7 +394,10 @@ class LaunchView(msgspec.Struct):
     """A sentence that names the hosts which hold the launch's snapshots back, if any do."""
     archive: ArchiveView | None = None
     tallied: tuple[bytes, int] = (b"", 0)
-    """The plan for which a `Tally` will do, and a count of plans. If it changes, those who sent one report anew."""
+    """The plan for which a `Tally` will do, and a count of plans. If it changes, those who sent one report anew.
+
+    While the count is 0, hosts keep to what the last leader has said.
+    """
     awaited: Cursor | None = None
     """A follower with this cursor need not ask yet."""
 

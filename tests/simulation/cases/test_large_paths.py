@@ -1,11 +1,16 @@
 """What only a large job does, with the limits lowered so that three hosts do it too."""
 
+import asyncio
+
 import pytest
 
 from shardline.agent.save.host_layout import HostLayout
+from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import CachedPlan
+from simulation.cases.test_outages import change_leader
 from simulation.cases.test_snapshots import FOR_GOOD, SHAPE, drill, outcomes, restored_step, start
 from simulation.drills import LOSSES, Plot
+from simulation.faults import among
 from simulation.programs import Action, Model
 from simulation.scale import as_if_large
 from simulation.scenario import play
@@ -62,4 +67,48 @@ def test_tallies_that_do_not_cancel_cost_no_step_whose_copies_agree(monkeypatch,
         assert await outcomes(job, 4) == [good] * 4 and set(verdicts) == {False}
 
     spoil_reports_of_the_last_host(monkeypatch, without_hashes)
+    play(script, SHAPE)
+
+
+async def hold_two_snapshots(cluster, history, pause_seconds):
+    """Two more follow the pause."""
+    job = start(
+        cluster, history, [*(Action("snapshot", after_seconds=each) for each in (1, 1, pause_seconds, 8)), FOR_GOOD]
+    )
+    assert await outcomes(job, 2) == ["held"] * 2
+    return job
+
+
+@pytest.mark.parametrize("moment", ["Watch", "HostStatus", "BeginMirror"])
+def test_a_new_leader_holds_snapshots_before_it_has_a_plan_and_they_outlast_a_host(monkeypatch, moment):
+    async def script(cluster, history):
+        async def make_later(*arguments):
+            await may_plan.wait()
+            return await make(*arguments)
+
+        job = await hold_two_snapshots(cluster, history, 10)
+        make, may_plan, is_time = Planner._make, asyncio.Event(), asyncio.Event()
+        monkeypatch.setattr(Planner, "_make", make_later)
+        await asyncio.sleep(1)
+        with among(cluster.taps, lambda _, __, message: type(message).__name__ == moment and is_time.set()):
+            await is_time.wait()
+        change_leader(cluster)
+        assert await asyncio.wait_for(outcomes(job, 4), 30) == ["held"] * 4
+        cluster.power_off(cluster.hosts.pop(1))
+        job.kill()
+        may_plan.set()
+        assert await restored_step(cluster, history) == 4
+
+    play(script, SHAPE)
+
+
+def test_copies_that_differ_fail_a_snapshot_under_a_new_leader_with_no_plan(monkeypatch):
+    async def script(cluster, history):
+        job = await hold_two_snapshots(cluster, history, 15)
+        change_leader(cluster)
+        spoil_reports_of_the_last_host(monkeypatch, lambda _, found: found + (1 << 32))
+        assert (await outcomes(job, 3))[-1].startswith("failed 'bias' differs between ranks 0, 2,")
+        job.kill()
+        assert await restored_step(cluster, history) == 2
+
     play(script, SHAPE)

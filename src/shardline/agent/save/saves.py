@@ -71,6 +71,7 @@ class HostSaves:
         self._view: LaunchView | None = None
         self._tallied: tuple[bytes, int] | None = None
         """What the view said, if the last status had a tally."""
+        self._plan_to_tally = b""
         self._partners: list[str] = []
         standing = Standing(
             lambda: not self._is_urgent() and all(each.left for each in members()),
@@ -196,7 +197,7 @@ class HostSaves:
             for part in self.parts()
         ]
         tallied = self._view.tallied if self._view else (b"", 0)
-        short = [self._uploader.tallied(each, tallied[0]) for each in described]
+        short = [self._uploader.tallied(each, self._plan_to_tally) for each in described]
         self._tallied = tallied if short != described else None
         return short
 
@@ -206,6 +207,8 @@ class HostSaves:
 
     def follow(self, view: LaunchView, partners: list[str]) -> None:
         self._view, self._partners = view, partners
+        if view.tallied[1]:
+            self._plan_to_tally = view.tallied[0]
         if self._tallied not in (None, view.tallied):
             self._tallied = None
             self._report_status(True)

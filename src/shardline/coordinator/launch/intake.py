@@ -110,6 +110,7 @@ class Intake:
                 save.sequence, save.is_inherited = host_save.status.sequence, True
                 save.move(StateOnLeader.STAGED)
                 self._schedule.note_snapshot(now)
+            save.earlier_plan = host_save.status.plan_digest or save.earlier_plan
             save.outcome = "held" if host_save.status.outcome == "held" else save.outcome or host_save.status.outcome
         # A snapshot that is held had all its ranks before the withdrawal, and the hosts have dropped the last one.
         if save.outcome != "held" and (reason := save.barrier.why_withdrawn):

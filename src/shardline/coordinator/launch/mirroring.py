@@ -80,6 +80,7 @@ class Mirroring:
         self._ring = _Ring(None, [], [])
         self._transfers: list[_Transfer] = []
         self._began = 0.0
+        self._has_sizes = False
         self._pace: Pace | None = None
         self._usual_pace: Pace | None = None
         """That of the last snapshot in which no mirror was late."""
@@ -149,6 +150,7 @@ class Mirroring:
             hosts = map(_Host, [membership.hosts.get(part.ranks[0], "") for part in parts], agents, addresses)
             self._ring = _Ring(key, list(hosts), [membership.rack_of(part.ranks) for part in parts])
         shares = snapshot.plan.assignments if snapshot.plan else {}
+        self._has_sizes = bool(shares)
         self._transfers = [
             _Transfer(digest, shares[digest].size if digest in shares else 0, host, partners.copy(), now)
             for digest, host, partners in zip(digests, self._ring.hosts, self._ring.partners, strict=True)
@@ -166,7 +168,7 @@ class Mirroring:
                     each.pass_over("takes no mirrors", now)
                 each.done_at = min(each.done_at, now) if snapshot.barrier.has_mirror(part) else math.inf
         done = [each.size for each in self._transfers if each.done_at < math.inf]
-        if snapshot.is_inherited:  # nobody knows since when its parts have been on their way
+        if snapshot.is_inherited or not self._has_sizes:  # a new leader cannot tell when its parts are due
             return
         if not self._pace and done and 2 * len(done) >= len(self._transfers):
             self._pace = Pace(now - self._began, max(done))

@@ -1,7 +1,12 @@
-"""Keeps the layouts that a launch's hosts have sent, and the plan that was last made from them."""
+"""Keeps the layouts that a launch's hosts have sent, and the plan that was last made from them.
 
+A plan depends on nothing but the layouts, and each host keeps its own share of it. So while the layouts stay the same,
+a new leader needs no plan to compare a snapshot's tallies or to have it sealed. It needs one only to commit or lend.
+"""
+
+import asyncio
 import operator
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, ValuesView
 from contextlib import suppress
 
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave
@@ -10,9 +15,10 @@ from shardline.format.manifest import build_index
 from shardline.format.tables import unpack_host_layouts
 from shardline.limits import MIB
 from shardline.plan.save import plan_save
+from shardline.plan.tallies import cancel_out
 from shardline.protocol.coordinator_api import Fingerprints, Tally
 from shardline.runtime.apart import call_apart
-from shardline.runtime.tasks import in_thread
+from shardline.runtime.tasks import TaskScope, in_thread
 
 _APART_BYTES = 2 * MIB
 """Layouts of this size take about half a second to plan, and starting a process takes a quarter."""
@@ -29,13 +35,15 @@ class Planner:
         self._last: CachedPlan | None = None
         self._plans_made = 0
         self._has_doubted = False
+        self._planning = asyncio.Lock()
+        self._catching_up: asyncio.Task[None] | None = None
 
     @property
     def tallied(self) -> tuple[bytes, int]:
         """See `LaunchView.tallied`."""
         if self._last and self._last.copy_check.sample_bytes > UNTALLIED_BYTES_MAX and not self._has_doubted:
             return self._last.digest, self._plans_made
-        return b"", 0
+        return b"", self._plans_made
 
     def can_compare(self, plan: CachedPlan, found: Sequence[Fingerprints | Tally]) -> bool:
         """Whether the hosts have said enough of their copies. If not, `tallied` has changed, and they will say more.
@@ -50,6 +58,33 @@ class Planner:
         self._has_doubted |= self.tallied[0] in plans
         return False
 
+    def passes_by_earlier_plan(self, snapshot: LeaderSave) -> bool:
+        """Whether a leader with no plan has tallies of all parts, for just these layouts, and they cancel.
+
+        A host gets the weights for a tally only from a leader that has found those layouts to fit together.
+        """
+        if self._last or not (snapshot.is_snapshot and snapshot.barrier.is_complete):
+            return False
+        digest, found = snapshot.barrier.plan_digest(), (each.fingerprints for each in snapshot.barrier.parts.values())
+        numbers = [each.number if isinstance(each, Tally) and each.plan_digest == digest else None for each in found]
+        if passes := cancel_out(numbers):
+            snapshot.earlier_plan = digest
+        return passes
+
+    async def plan_for_sealing(self, snapshot: LeaderSave, live: ValuesView[LeaderSave], background: TaskScope) -> None:
+        """Like `plan`, but an earlier leader's is made again in the background, since only a new agent lacks it."""
+
+        async def catch_up(digest: bytes, layouts: dict[bytes, bytes]) -> None:
+            plan = await self._make(digest, layouts)
+            for each in live:
+                if each.plan_digest == digest:
+                    each.plan = plan
+
+        if self._last or not snapshot.plan_digest or (self._catching_up and self._catching_up.done()):
+            await self.plan(snapshot, live)
+        elif not self._catching_up and (layouts := self._layouts_of(snapshot, live)):
+            self._catching_up = background.spawn(catch_up(snapshot.plan_digest, layouts))
+
     async def plan(self, save: LeaderSave, live: Iterable[LeaderSave]) -> CachedPlan | None:
         """Give the save its plan. Return None while it lacks some rank, or some host has yet to send its layout.
 
@@ -57,19 +92,31 @@ class Planner:
         """
         if not save.barrier.is_complete:
             return None
-        digests, digest = save.barrier.layout_digests(), save.barrier.plan_digest()
+        digest = save.barrier.plan_digest()
         if save.plan is None or save.plan.digest != digest:
+            if self._last and self._last.digest == digest:
+                save.plan = self._last
+            elif layouts := self._layouts_of(save, live):
+                save.plan = await self._make(digest, layouts)
+            else:
+                return None
+        return save.plan
+
+    def _layouts_of(self, save: LeaderSave, live: Iterable[LeaderSave]) -> dict[bytes, bytes] | None:
+        if not self.layouts.keys() >= save.barrier.parts.keys():
+            return None
+        needed = {each for other in live for each in other.barrier.parts}
+        self.layouts = {each: layout for each, layout in self.layouts.items() if each in needed}
+        return {each: self.layouts[each] for each in save.barrier.layout_digests()}
+
+    async def _make(self, digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
+        async with self._planning:
             if self._last is None or self._last.digest != digest:
-                if not self.layouts.keys() >= set(digests):
-                    return None
-                needed = {each for other in live for each in other.barrier.parts}
-                self.layouts = {each: layout for each, layout in self.layouts.items() if each in needed}
-                layouts = {each: self.layouts[each] for each in digests}
                 is_large = sum(map(len, layouts.values())) > _APART_BYTES
                 self._last = await in_thread(call_apart if is_large else operator.call, make_plan, digest, layouts)
                 self._plans_made += 1
-            save.plan = self._last
-        return save.plan
+            assert self._last
+            return self._last
 
 
 def make_plan(digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:

@@ -90,6 +90,8 @@ class LeaderSave:
     sequence: int = 0
     """Its place among the launch's saves and snapshots, as rank 0 counts them. It is known from `STAGED` on."""
     plan: CachedPlan | None = None
+    earlier_plan: bytes = b""
+    """The digest of one that an earlier leader has made for this snapshot's layouts."""
     upload: UploadGrant | None = None
     upload_deadline: float = math.inf
     """A snapshot's deadline runs from the start of its upload, since it may have waited in memory for long."""
@@ -125,6 +127,14 @@ class LeaderSave:
     @property
     def is_snapshot(self) -> bool:
         return self.attempt.is_snapshot
+
+    @property
+    def plan_digest(self) -> bytes:
+        """That for which the hosts must seal their parts. It is empty unless some leader has made that plan."""
+        if self.plan:
+            return self.plan.digest
+        is_same = self.barrier.is_complete and self.barrier.plan_digest() == self.earlier_plan
+        return self.earlier_plan if is_same else b""
 
     @property
     def is_whole(self) -> bool:

@@ -75,7 +75,7 @@ class Saves:
                 each.attempt,
                 each.sequence,
                 None if self._keeps_all_snapshots else each.outcome,
-                each.plan.digest if each.plan else b"",
+                each.plan_digest,
             )
             for each in self.ledger.snapshots()
         ]
@@ -170,18 +170,18 @@ class Saves:
         elif save.state is StateOnLeader.UPLOADING:
             return await self.uploads.follow(save)
         elif save.state is StateOnLeader.STAGED and save.barrier.is_complete and not save.outcome:
-            await self.planner.plan(
-                save, self.ledger.live.values()
-            )  # under a new leader, hosts may have yet to seal it
+            await self.planner.plan_for_sealing(save, self.ledger.live.values(), self._context.background)
         return None
 
     async def _collect(self, save: LeaderSave) -> SaveOutcome | None:
         barrier, now = save.barrier, clock.now()
         if outcome := save.refusal or barrier.failure:
             return outcome
-        if not (plan := await self.planner.plan(save, self.ledger.live.values())):
+        if self.planner.passes_by_earlier_plan(save):
+            pass
+        elif not (plan := await self.planner.plan(save, self.ledger.live.values())):
             return self.intake.why_never_whole(save, now)
-        if save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
+        elif save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # or an earlier leader has compared them
             if plan.digest != barrier.plan_digest() or barrier.failure:  # a host has spoken during the planning
                 return None
             found = [barrier.parts[digest].fingerprints or (b"", {}) for digest in plan.assignments]
