@@ -76,6 +76,7 @@ class SaveBarrier:
         self.stall_seconds = 0.0
         self.resumed: set[tuple[ResumePoint, ...]] = set()
         self.trace_builder = TraceBuilder("save", attempt.step, world_size, now)
+        self._all_sequences: set[int] = set()
         self._world_size = world_size
         self._membership = membership
         self._stalled_before = membership.stalled_seconds(now)
@@ -97,7 +98,7 @@ class SaveBarrier:
         self._unmirrored: set[bytes] = set()
         """The parts that have no holder on their own host, and those that have none on another."""
         self._unreported: tuple[UploadGrant, dict[bytes, Part]] | None = None
-        """The last answer of `unreported`, until some report changes."""
+        """The last answer of `unreported`, which `add` keeps up to date."""
         self._is_known_sound = False
         """Whether each part was found to have an able holder, and no part or failure is new since. All readers ask."""
 
@@ -107,6 +108,7 @@ class SaveBarrier:
             self.trace_builder.add(save.host_trace, now)
         self._staged.update(save.ranks)
         self.sequences[save.ranks[0]] = save.sequence
+        self._all_sequences.add(save.sequence)
         self.has_latecomers |= save.latecomers > 0
         self.stall_seconds = max(self.stall_seconds, save.stall_seconds)
         self.resumed.update(save.resumed)
@@ -130,7 +132,11 @@ class SaveBarrier:
             if save.failed_partners:
                 part.failed_partners[agent] = save.failed_partners
             if save.report:
-                part.reports[holder], self._unreported = save.report, None
+                part.reports[holder] = save.report
+                if self._unreported and self._unreported[0] == save.report.upload:
+                    self._unreported[1].pop(save.layout_digest, None)
+                else:  # it may have taken the place of one that counted
+                    self._unreported = None
 
     def note_all_changed(self) -> None:
         self._changed.update(self.parts)
@@ -218,6 +224,8 @@ class SaveBarrier:
 
     def is_sealed(self, with_mirrors: bool) -> bool:
         """Whether every part has a sealed copy. A host mirrors only what it has sealed, so a mirror speaks for both."""
+        if with_mirrors and self._unmirrored:
+            return False
         return all(map(self.has_mirror if with_mirrors else self._sealed_holders, self.parts.values()))
 
     def has_mirror(self, part: Part) -> bool:
@@ -398,7 +406,8 @@ class SaveBarrier:
             is_unproven = other.is_complete or (is_mirrored and not mine.is_snapshot)
             return set() if is_unproven else other._staged - self._staged
         # An agent reports all its saves at once. So once a later save is complete, no report of this one is still due.
-        is_later = other.is_complete and any(other.sequences.get(at, 0) > own for at, own in self.sequences.items())
+        may_be_later = other.is_complete and max(other._all_sequences, default=0) > min(self._all_sequences, default=0)
+        is_later = may_be_later and any(other.sequences.get(at, 0) > own for at, own in self.sequences.items())
         is_told = is_later and other.is_owned
         return other._staged - self._staged if is_told else set()
 

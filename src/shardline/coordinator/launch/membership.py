@@ -26,14 +26,11 @@ class _Agent:
     address: str = ""
     heard_until: float = -math.inf
     """It is in the future while the leader holds the agent's call."""
-    is_cut_off_from_nodes: bool = False
     told_until: float = -math.inf
     """The leader has heard of all that happened on its host before this."""
     alive_at: float = -math.inf
     """When it last got an answer after which it has called again."""
     last_status: int = 0
-    is_replaced: bool = False
-    """Another agent has taken its workers over."""
 
 
 class Membership:
@@ -64,7 +61,10 @@ class Membership:
         self._agents: dict[int, _Agent] = {}
         self._all_heard_until = math.inf
         """No agent's `heard_until` is earlier."""
-        self._has_replaced = self._has_forgotten = False
+        self._has_forgotten = False
+        self._replaced: set[int] = set()
+        """The agents whose workers another has taken over."""
+        self._cut_off_from_nodes: set[int] = set()
         self._agent_of: dict[int, int] = {}
         """By rank."""
         self._combiners: dict[int, str] = {}
@@ -119,7 +119,9 @@ class Membership:
     def hear_agent(self, agent: int, until: float, address: str | None = None) -> None:
         if (known := self._agents.get(agent)) is None:
             if len(self._agents) > 2 * max(len(self.members), self._ranks_due) + 64:  # agents that were replaced
-                del self._agents[min(self._agents, key=lambda each: self._agents[each].heard_until)]
+                del self._agents[oldest := min(self._agents, key=lambda each: self._agents[each].heard_until)]
+                self._replaced.discard(oldest)
+                self._cut_off_from_nodes.discard(oldest)
                 self._has_forgotten = True
             self._agents[agent] = known = _Agent()
         if address is None:
@@ -148,22 +150,21 @@ class Membership:
         """Note that this agent speaks for those of these workers that have been added."""
         for rank in (each.rank for each in members if self.members.get(each.rank) is each):
             for each in {self._agent_of.get(rank, agent), agent} & self._agents.keys():
-                self._agents[each].is_replaced = each != agent
-                self._has_replaced |= each != agent
+                (self._replaced.discard if each == agent else self._replaced.add)(each)
             self._agent_of[rank] = agent
 
     def is_replaced(self, agent: int) -> bool:
-        return agent not in self._agents or self._agents[agent].is_replaced
+        return agent not in self._agents or agent in self._replaced
 
     def speaks_for_its_ranks(self, agent: int) -> bool:
         """Whether the members are still as this agent has last told of them."""
         return not self.is_replaced(agent) and self._agents[agent].last_status > 0
 
     def hear_of_nodes(self, watch: Watch) -> None:
-        self._agents[watch.agent].is_cut_off_from_nodes = watch.is_cut_off_from_nodes
+        (self._cut_off_from_nodes.add if watch.is_cut_off_from_nodes else self._cut_off_from_nodes.discard)(watch.agent)
 
     def is_cut_off_from_nodes(self, now: float) -> bool:
-        return any(each.is_cut_off_from_nodes and self._is_in_touch(agent, now) for agent, each in self._agents.items())
+        return any(self._is_in_touch(each, now) for each in self._cut_off_from_nodes)
 
     def reaches_the_store(self, now: float) -> bool:
         """Whether the launch is whole and has workers left, whose hosts all reach both the leader and the nodes."""
@@ -222,8 +223,9 @@ class Membership:
         self._all_heard_until = min((each.heard_until for each in known.values()), default=math.inf)
         return {each for each in agents if each not in known or now - known[each].heard_until > seconds}
 
-    def replaced_among(self, agents: Iterable[int]) -> set[int]:
-        return set(filter(self.is_replaced, agents)) if self._has_replaced or self._has_forgotten else set()
+    def replaced_among(self, agents: Collection[int]) -> set[int]:
+        forgotten = set(agents) - self._agents.keys() if self._has_forgotten else set()
+        return forgotten | {each for each in self._replaced if each in agents}
 
     def has_called(self, agent: int, since: float) -> bool:
         """Unlike a short `silence`, this proves that the agent was alive then."""

@@ -9,6 +9,7 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import count
 from typing import NamedTuple
 
 from shardline.coordinator.launch.membership import Membership
@@ -43,6 +44,7 @@ class _Ring:
 class _Transfer:
     """One part on its way to a partner."""
 
+    place: int
     digest: bytes
     size: int
     sender: _Host
@@ -60,7 +62,8 @@ class _Transfer:
         return self.done_at < math.inf
 
     def pass_over(self, trouble: str, now: float) -> None:
-        self.passed_over[self.partners.pop(0).name], self.began = trouble, now
+        left, *self.partners = self.partners
+        self.passed_over[left.name], self.began = trouble, now
 
 
 class Mirroring:
@@ -79,6 +82,10 @@ class Mirroring:
         """Those that the last snapshot has shown to be slow themselves. Another partner would not help them."""
         self._ring = _Ring(None, [], [])
         self._transfers: list[_Transfer] = []
+        self._by_part: dict[bytes, _Transfer] = {}
+        self._done: set[_Transfer] = set()
+        self._troubled: set[_Transfer] = set()
+        """Those that are late, have left a partner or have none. A round looks at these, and at parts with news."""
         self._began = 0.0
         self._has_sizes = False
         self._pace: Pace | None = None
@@ -90,7 +97,7 @@ class Mirroring:
     def laggards(self, now: float) -> dict[str, str]:
         """By name, the hosts that hold snapshots back, and how. A host stays until it has kept up with a snapshot."""
         silent = dict.fromkeys(self._membership.silent_hosts(now, SILENT_MIRROR_SECONDS), "does not answer")
-        return dict(sorted((_blame(self._transfers, self._laggards) | self._laggards | silent).items()))
+        return dict(sorted((_blame(self._troubled, self._laggards) | self._laggards | silent).items()))
 
     def advance(self, snapshots: Sequence[LeaderSave], now: float) -> list[LeaderSave]:
         """Give the snapshots their outcomes, and return those that have just got one."""
@@ -112,8 +119,8 @@ class Mirroring:
                 following = next(self._to_mirror(pending), None)
         if following and not self.attempt:
             self._begin(following, now)
-        turned = {each.sender.agent: _addresses(each.partners) for each in self._transfers if each.passed_over}
-        self.partners = self._ring.addresses | turned if self._transfers else {}
+        turned = {each.sender.agent: _addresses(each.partners) for each in _in_order(self._troubled) if each.passed_over}
+        self.partners = (self._ring.addresses | turned if turned else self._ring.addresses) if self._transfers else {}
         return [each for each in pending if each.outcome]
 
     def _to_mirror(self, snapshots: Sequence[LeaderSave]) -> Iterator[LeaderSave]:
@@ -134,7 +141,8 @@ class Mirroring:
             is_stuck = bool(barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
         elif is_stuck := snapshot.attempt == self.attempt:
             replaced = membership.replaced_among(senders := self._ring.addresses)
-            hopeless = [each for each in self._transfers if not each.partners or each.sender.agent in replaced]
+            doubted = self._transfers if replaced else self._troubled
+            hopeless = [each for each in doubted if not each.partners or each.sender.agent in replaced]
             silent = membership.silent_among(senders, now, SILENT_MIRROR_SECONDS)
             is_stuck = bool(silent) or not all(each.is_done for each in hopeless)
         is_overdue = now - barrier.began > membership.save_deadline
@@ -152,26 +160,29 @@ class Mirroring:
         shares = snapshot.plan.assignments if snapshot.plan else {}
         self._has_sizes = bool(shares)
         self._transfers = [
-            _Transfer(digest, shares[digest].size if digest in shares else 0, host, partners.copy(), now)
-            for digest, host, partners in zip(digests, self._ring.hosts, self._ring.partners, strict=True)
+            _Transfer(place, digest, shares[digest].size if digest in shares else 0, host, partners, now)
+            for place, digest, host, partners in zip(count(), digests, self._ring.hosts, self._ring.partners)
         ]
+        self._by_part = dict(zip(digests, self._transfers, strict=True))
+        self._troubled = {each for each in self._transfers if not each.partners}
 
     def _last_heard_of(self, agents: list[int], now: float) -> int:
         return min(agents, key=lambda each: (self._membership.silence(each, now), each)) if agents[1:] else agents[0]
 
     def _follow(self, snapshot: LeaderSave, now: float) -> None:
         changed = snapshot.barrier.take_changed()
-        for each in [each for each in self._transfers if each.digest in changed or each.passed_over]:
+        for each in self._troubled.union(filter(None, map(self._by_part.get, changed))):
             if part := snapshot.barrier.parts.get(each.digest):
                 failed = {"", *part.failed_partners.get(each.sender.agent, ())}
                 while each.partners and each.partners[0].address in failed:
                     each.pass_over("takes no mirrors", now)
+                    self._troubled.add(each)
                 each.done_at = min(each.done_at, now) if snapshot.barrier.has_mirror(part) else math.inf
-        done = [each.size for each in self._transfers if each.done_at < math.inf]
+                (self._done.add if each.done_at < math.inf else self._done.discard)(each)
         if snapshot.is_inherited or not self._has_sizes:  # a new leader cannot tell when its parts are due
             return
-        if not self._pace and done and 2 * len(done) >= len(self._transfers):
-            self._pace = Pace(now - self._began, max(done))
+        if not self._pace and self._done and 2 * len(self._done) >= len(self._transfers):
+            self._pace = Pace(now - self._began, max(each.size for each in self._done))
         if pace := self._pace or (self._usual_pace if len(self._transfers) < _HOSTS_FOR_A_MAJORITY else None):
             self._find_late(pace, bool(snapshot.stopping_agents), now)
 
@@ -191,6 +202,8 @@ class Mirroring:
                     each.is_late = True
                 elif each.partners[0].agent not in stragglers:
                     each.pass_over("takes mirrors too slowly", now)
+                if each.is_late or each.passed_over:
+                    self._troubled.add(each)
             # A doubt is enough for a rescue to begin anew with the held snapshot, unless some hosts lack the time.
             if each.is_late or (is_doubtful and not is_urgent):
                 self._membership.slow_agents.add(each.sender.agent)
@@ -202,14 +215,19 @@ class Mirroring:
 
     def _finish(self) -> None:
         """A snapshot that was cut short clears nobody."""
-        blamed, transfers = _blame(self._transfers, self._laggards), self._transfers
-        is_whole = all(each.is_done for each in transfers)
+        blamed, transfers = _blame(self._troubled, self._laggards), self._transfers
+        is_whole = len(self._done) == len(transfers)
         self._laggards, self.has_failed = blamed if is_whole else self._laggards | blamed, not is_whole
-        self._membership.slow_agents -= {each.sender.agent for each in transfers if each.is_done and not each.is_late}
-        self._late_senders = {each.sender for each in transfers if each.is_late}
+        if self._membership.slow_agents:
+            self._membership.slow_agents -= {each.sender.agent for each in self._done if not each.is_late}
+        self._late_senders = {each.sender for each in self._troubled if each.is_late}
         if is_whole and not blamed:
             self._usual_pace = self._pace
-        self.attempt, self._transfers = None, []
+        self.attempt, self._transfers, self._by_part, self._done, self._troubled = None, [], {}, set(), set()
+
+
+def _in_order(transfers: Collection[_Transfer]) -> list[_Transfer]:
+    return sorted(transfers, key=lambda each: each.place)
 
 
 def _addresses(hosts: list[_Host]) -> list[str]:
@@ -220,10 +238,10 @@ def _is_reported(snapshot: LeaderSave) -> bool:
     return snapshot.barrier.is_complete and snapshot.barrier.is_owned
 
 
-def _blame(transfers: Sequence[_Transfer], known: Collection[str]) -> dict[str, str]:
+def _blame(transfers: Collection[_Transfer], known: Collection[str]) -> dict[str, str]:
     """While it is open which end of a transfer is at fault, both are named, unless one is known to be sick anyway."""
     certain, doubtful = dict[str, str](), list[dict[str, str]]()
-    for each in (each for each in transfers if each.is_late or each.passed_over):
+    for each in (each for each in _in_order(transfers) if each.is_late or each.passed_over):
         tried = each.passed_over | ({each.partners[0].name: ""} if each.is_late and each.partners else {})
         if each.is_done and not each.is_late:
             certain = each.passed_over | certain
