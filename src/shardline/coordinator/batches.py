@@ -1,4 +1,4 @@
-"""Serves the requests of a group's hosts one by one, so that no rule of a launch knows of groups."""
+"""Gives each host of a group the answer that it would have had alone, so that no rule of a launch knows of groups."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
@@ -18,12 +18,32 @@ M = TypeVar("M", bound=Message)
 _Prompt = HostStatus | GetUploadAssignment | Progress | PutTrace
 """These hardly ever wait, so they are spared a task each."""
 
+_encode = msgspec.msgpack.Encoder().encode
+
 _REPLY_BYTES = MESSAGE_BYTES_MAX // 16
-_REQUESTS_PER_TURN = 8
-"""All groups call at the same moment, and the standby's heartbeat must get in between."""
+_REQUESTS_PER_TURN = 16
 
 
-async def serve_each(requests: Sequence[M], serve: Callable[[M], Awaitable[Message]]) -> Batched:
+class Turns:
+    """All groups call at the same moment, and the standby's heartbeat and other jobs must get in between."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+
+    async def take(self) -> None:
+        """Return in a pass of the event loop in which no other caller does."""
+        async with self._lock:
+            await asyncio.sleep(0)
+
+
+def serve_together(requests: Sequence[Message], serve: Callable[[], Sequence[Message]]) -> Batched:
+    try:
+        return Batched(list(map(_encode, serve())))
+    except Exception as error:
+        return Batched([Failure.of(as_shardline_error(error, "coordinator"))] * len(requests))
+
+
+async def serve_each(requests: Sequence[M], serve: Callable[[M], Awaitable[Message]], turns: Turns) -> Batched:
     async def reply_to(request: M) -> Message:
         try:
             return await serve(request)
@@ -31,25 +51,24 @@ async def serve_each(requests: Sequence[M], serve: Callable[[M], Awaitable[Messa
             return Failure.of(as_shardline_error(error, "coordinator"))
 
     async def in_turn(request: M) -> Message:
-        async with turn:
-            await asyncio.sleep(0)
+        await own_turns.take()
         return await reply_to(request)
 
     if not isinstance(requests[0], _Prompt):
-        turn = asyncio.Lock()
+        own_turns = Turns()
         return _as_many_as_fit(await run_all(map(in_turn, requests), len(requests)))
-    replies = []
+    replies: list[Message] = []
     for request in requests:
-        replies.append(await reply_to(request))
         if len(replies) % _REQUESTS_PER_TURN == 0:
-            await asyncio.sleep(0)
+            await turns.take()
+        replies.append(await reply_to(request))
     return _as_many_as_fit(replies)
 
 
 def _as_many_as_fit(replies: list[Message]) -> Batched:
     batched, size = Batched([]), 0
     for reply in replies:
-        encoded = msgspec.msgpack.encode(reply)
+        encoded = _encode(reply)
         batched.replies.append(reply if isinstance(reply, Failure) else encoded)
         if (size := size + len(encoded)) > _REPLY_BYTES:
             break
@@ -61,6 +80,6 @@ def with_one_view(answers: list[Watched]) -> Batched:
     for watched in answers:
         view, watched.view = watched.view, None
         if view and not batched.view:
-            batched.view, batched.view_id = msgspec.msgpack.encode(view), (view.session, view.version)
-        batched.replies.append(msgspec.msgpack.encode(watched))
+            batched.view, batched.view_id = _encode(view), (view.session, view.version)
+        batched.replies.append(_encode(watched))
     return batched

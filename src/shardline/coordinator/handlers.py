@@ -13,7 +13,7 @@ import msgspec
 
 from shardline.coordinator import branches
 from shardline.coordinator.arrivals import Arrivals
-from shardline.coordinator.batches import serve_each, with_one_view
+from shardline.coordinator.batches import Turns, serve_each, serve_together, with_one_view
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.choice import list_newest
 from shardline.coordinator.launch.keeping import Keeping
@@ -103,6 +103,7 @@ class Handlers(abc.ABC):
         self._crashes: dict[api.LaunchId, Failure] = {}
         self._readers = Readers()
         self._tickets = Tickets()
+        self._turns = Turns()
         self._branches = branches.Branches(context.records)
         self._arrivals = Arrivals(context, self._write_off, self._call_roll)
 
@@ -171,7 +172,12 @@ class Handlers(abc.ABC):
             return group_api.Combining(membership.find_combiner(request, clock.now()))
         if watches := [each for each in request.requests if isinstance(each, api.Watch)]:
             return with_one_view(await self._launch_state(watches[0].launch).watch(watches))
-        return await serve_each(request.requests, self.serve)
+        if statuses := [each for each in request.requests if isinstance(each, api.HostStatus)]:
+            await self._turns.take()
+            launch = statuses[0].launch
+            if self._may_watch(launch) and rules.find_launch(self._records.run(launch.run), launch.token):
+                return serve_together(statuses, lambda: self._launch_state(launch).book(statuses))
+        return await serve_each(request.requests, self.serve, self._turns)
 
     async def _serve_launch(self, request: _OfLaunch) -> Message:
         match request:

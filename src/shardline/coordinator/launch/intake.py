@@ -1,6 +1,7 @@
 """Enters what the hosts of a launch report in its ledger."""
 
 import math
+from collections.abc import Sequence, Set
 
 import msgspec
 
@@ -10,14 +11,12 @@ from shardline.coordinator.launch.missing import Missing
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.snapshots import Schedule
-from shardline.coordinator.records import rules
 from shardline.format.records import Attempt, SaveOutcome
 from shardline.protocol.coordinator_api import (
     HostSave,
     HostStatus,
     Watch,
 )
-from shardline.runtime import clock
 
 _REFUSALS_SECONDS = 1.0
 """A host repeats its old refusals in the status that follows its first."""
@@ -43,9 +42,8 @@ class Intake:
         staged = [(each.attempt.restores, each.attempt.step) for each in host_status.saves]
         self._forgotten_until = max([self._forgotten_until, *staged])
 
-    def hear(self, host_status: HostStatus) -> list[bytes]:
-        """Return the digests of the layouts that the host must send."""
-        now, decided = clock.now(), {outcome.attempt for outcome in rules.outcomes(self._ledger.record)}
+    def hear(self, host_status: HostStatus, decided: Set[Attempt], now: float) -> list[bytes]:
+        """Return the digests of the layouts that the host must send. The record has the `decided` attempts."""
         self._planner.layouts.update(host_status.layouts)
         self._forgotten_until = max(self._forgotten_until, host_status.forgotten_until)
         self._missing.note_status(host_status, now)
@@ -75,10 +73,11 @@ class Intake:
                 self._ledger.live[attempt].barrier.note_release(host_status.agent)
         return unknown
 
-    def hear_watch(self, watch: Watch, now: float) -> None:
+    def hear_watches(self, watches: Sequence[Watch], now: float) -> None:
         self._missing.note_watch()
-        self._membership.hear_of_nodes(watch)
-        if (save := self._ledger.opened()) and save.upload and save.upload.serial == watch.uploaded[0]:
+        if not ((save := self._ledger.opened()) and save.upload):
+            return
+        for watch in (each for each in watches if each.uploaded[0] == save.upload.serial):
             if watch.uploaded[1] > save.bytes_uploaded.get(watch.agent, 0):
                 save.upload_moved_at = now
             save.bytes_uploaded[watch.agent] = watch.uploaded[1]

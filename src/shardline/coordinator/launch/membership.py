@@ -117,19 +117,21 @@ class Membership:
         return ""
 
     def hear_agent(self, agent: int, until: float, address: str | None = None) -> None:
-        if (known := self._agents.get(agent)) is None:
-            if len(self._agents) > 2 * max(len(self.members), self._ranks_due) + 64:  # agents that were replaced
-                del self._agents[oldest := min(self._agents, key=lambda each: self._agents[each].heard_until)]
-                self._replaced.discard(oldest)
-                self._cut_off_from_nodes.discard(oldest)
-                self._has_forgotten = True
-            self._agents[agent] = known = _Agent()
+        known = self._agents.get(agent) or self._meet(agent)
         if address is None:
             known.heard_until = until
         else:
             self.has_new_address |= address != known.address
             known.address, known.heard_until = address, max(known.heard_until, until)
         self._all_heard_until = min(self._all_heard_until, until)
+
+    def _meet(self, agent: int) -> _Agent:
+        if len(self._agents) > 2 * max(len(self.members), self._ranks_due) + 64:  # agents that were replaced
+            del self._agents[oldest := min(self._agents, key=lambda each: self._agents[each].heard_until)]
+            self._replaced.discard(oldest)
+            self._cut_off_from_nodes.discard(oldest)
+            self._has_forgotten = True
+        return self._agents.setdefault(agent, _Agent())
 
     def find_combiner(self, request: FindCombiner, now: float) -> str:
         self.hear_agent(request.agent, now, request.address)
@@ -160,9 +162,6 @@ class Membership:
         """Whether the members are still as this agent has last told of them."""
         return not self.is_replaced(agent) and self._agents[agent].last_status > 0
 
-    def hear_of_nodes(self, watch: Watch) -> None:
-        (self._cut_off_from_nodes.add if watch.is_cut_off_from_nodes else self._cut_off_from_nodes.discard)(watch.agent)
-
     def is_cut_off_from_nodes(self, now: float) -> bool:
         return any(self._is_in_touch(each, now) for each in self._cut_off_from_nodes)
 
@@ -178,17 +177,29 @@ class Membership:
     def _is_in_touch(self, agent: int, now: float) -> bool:
         return self.silence(agent, now) < CONTROL_SECONDS
 
-    def hear_workers(self, watch: Watch, hold_seconds: float) -> None:
-        """The request may have waited for long, in the network or for a paused leader.
+    def hear_watches(self, watches: Iterable[Watch], session: int, now: float, hold_seconds: float) -> None:
+        """A request may have waited for long, in the network or for a paused leader.
 
         So the silences count from the earliest time at which it can have been sent. Otherwise a hung job would look as
         if it had just been heard, and a restart would not wait for its snapshot.
         """
-        self._hold_seconds = hold_seconds
-        self._agents[watch.agent].alive_at = watch.last_answered_at
-        self._agents[watch.agent].told_until = watch.last_answered_at - watch.untold_seconds
-        for rank in watch.worker_silence.keys() & self._workers_heard.keys():
-            self._workers_heard[rank] = watch.last_answered_at - watch.worker_silence[rank]
+        until, workers_heard, cut_off = now + hold_seconds, self._workers_heard, self._cut_off_from_nodes
+        for watch in watches:
+            known = self._agents.get(watch.agent) or self._meet(watch.agent)
+            known.heard_until = until
+            (cut_off.add if watch.is_cut_off_from_nodes else cut_off.discard)(watch.agent)
+            if watch.session == session:  # otherwise its time is from another leader's clock
+                self._hold_seconds, answered_at = hold_seconds, watch.last_answered_at
+                known.alive_at, known.told_until = answered_at, answered_at - watch.untold_seconds
+                for rank, seconds in watch.worker_silence.items():
+                    if rank in workers_heard:
+                        workers_heard[rank] = answered_at - seconds
+        self._all_heard_until = min(self._all_heard_until, until)
+
+    def note_answers(self, watches: Iterable[Watch], now: float) -> None:
+        for watch in watches:
+            (self._agents.get(watch.agent) or self._meet(watch.agent)).heard_until = now
+        self._all_heard_until = min(self._all_heard_until, now)
 
     def stalled_seconds(self, now: float) -> float:
         """Return how long the leader has been stalled in all. That time must not count as the hosts' silence.

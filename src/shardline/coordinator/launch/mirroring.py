@@ -119,7 +119,9 @@ class Mirroring:
                 following = next(self._to_mirror(pending), None)
         if following and not self.attempt:
             self._begin(following, now)
-        turned = {each.sender.agent: _addresses(each.partners) for each in _in_order(self._troubled) if each.passed_over}
+        turned = {
+            each.sender.agent: _addresses(each.partners) for each in _in_order(self._troubled) if each.passed_over
+        }
         self.partners = (self._ring.addresses | turned if turned else self._ring.addresses) if self._transfers else {}
         return [each for each in pending if each.outcome]
 

@@ -91,10 +91,8 @@ class LaunchState:
 
     async def report_status(self, host_status: HostStatus) -> HostStatusReply:
         self._agents_heard = clock.now()
-        if session := host_status.abridged_for:
-            is_known = session == self._view.session and self._membership.speaks_for_its_ranks(host_status.agent)
-            if not is_known:
-                return HostStatusReply(self._view.session, host_status.epoch, wants_whole=True)
+        if self._wants_whole(host_status):
+            return HostStatusReply(self._view.session, host_status.epoch, wants_whole=True)
         if not host_status.epoch and host_status.members and not self._launch:
             self._has_had_workers |= not all(member.left for member in host_status.members)
             if not self._has_had_workers:  # An outage leaves many such launches, and each would cost a write.
@@ -107,26 +105,45 @@ class LaunchState:
                 lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active),
                 caller_repeats=True,
             )
+        return self.book([host_status])[0]
+
+    def book(self, statuses: Sequence[HostStatus]) -> list[HostStatusReply]:
+        """Take statuses that need no change to the record. All that have no members get the very same reply."""
         self._is_known_to_hosts = True
+        self._agents_heard = now = clock.now()
         self._has_news.set()
-        launch, fenced, now = self._launch, self._why_fenced(), clock.now()
-        self._membership.hear_agent(host_status.agent, now, host_status.address)
-        status_reply = HostStatusReply(self._view.session, launch.epoch if launch else host_status.epoch)
-        status_reply.run_has_checkpoints = bool(self._records.run(self._id.run).checkpoints)
-        is_first = self._membership.is_first_status(host_status.agent, host_status.number)
-        if not self._membership.note_status(host_status.agent, host_status.number):
-            return status_reply
-        if host_status.members:
-            self._admit(host_status, status_reply, fenced, now)
-        if launch and (launch.adopted or not fenced):
-            if is_first and any(member.epoch for member in host_status.members):
-                self.saves.intake.note_newly_heard(host_status, now)
-            status_reply.unknown_layouts = self.saves.intake.hear(host_status)
-        self.archiving.hear(host_status)
-        if host_status.restores:
-            self._restores.hear(host_status)
-            self._workers_heard = clock.now()
-        return status_reply
+        launch, fenced, membership, intake = self._launch, self._why_fenced(), self._membership, self.saves.intake
+        session, epoch = self._view.session, launch.epoch if launch else statuses[0].epoch
+        has_checkpoints = bool(self._records.run(self._id.run).checkpoints)
+        replies = [HostStatusReply(session, epoch, run_has_checkpoints=has_checkpoints)] * len(statuses)
+        decided = {outcome.attempt for outcome in rules.outcomes(launch)} if launch else set()
+        for place, status in enumerate(statuses):
+            if self._wants_whole(status):
+                replies[place] = HostStatusReply(session, status.epoch, wants_whole=True)
+                continue
+            membership.hear_agent(status.agent, now, status.address)
+            is_first = status.members and membership.is_first_status(status.agent, status.number)
+            if not membership.note_status(status.agent, status.number):
+                continue
+            if status.members:
+                replies[place] = HostStatusReply(session, epoch, run_has_checkpoints=has_checkpoints)
+                self._admit(status, replies[place], fenced, now)
+            if launch and (launch.adopted or not fenced):
+                if is_first and any(member.epoch for member in status.members):
+                    intake.note_newly_heard(status, now)
+                if unknown := intake.hear(status, decided, now):
+                    replies[place] = msgspec.structs.replace(replies[place], unknown_layouts=unknown)
+            self.archiving.hear(status)
+            if status.restores:
+                self._restores.hear(status)
+                self._workers_heard = now
+        return replies
+
+    def _wants_whole(self, status: HostStatus) -> bool:
+        session = status.abridged_for
+        return session != 0 and not (
+            session == self._view.session and self._membership.speaks_for_its_ranks(status.agent)
+        )
 
     def _admit(self, host_status: HostStatus, status_reply: HostStatusReply, fenced: str, now: float) -> None:
         launch = self._launch
@@ -150,20 +167,16 @@ class LaunchState:
         """Answer them all once any has news. A combiner sends those of its group together."""
         self._agents_heard = now = clock.now()
         hold = min(_HOLD_SECONDS_MAX, *(each.hold_seconds for each in watches))
-        for watch in watches:
-            if watch.workers_are_alive:
-                self._workers_heard = now
-            self._membership.hear_agent(watch.agent, now + hold)
-            if watch.session == self._view.session:  # otherwise its time is from another leader's clock
-                self._membership.hear_workers(watch, hold)
-                self._is_watched = True
-            self.saves.intake.hear_watch(watch, now)
+        if any(each.workers_are_alive for each in watches):
+            self._workers_heard = now
+        self._is_watched |= any(each.session == self._view.session for each in watches)
+        self._membership.hear_watches(watches, self._view.session, now, hold)
+        self.saves.intake.hear_watches(watches, now)
         self.saves.timekeeper.pass_time(now)
         seen = {(each.session, each.version) for each in watches}
         has_changed = await self._changed.until(lambda: seen != {(self._view.session, self._view.version)}, hold)
         view, now, time_counts = self._view if has_changed else None, clock.now(), self.saves.timekeeper.time_counts
-        for watch in watches:
-            self._membership.hear_agent(watch.agent, now)
+        self._membership.note_answers(watches, now)
         return [Watched(view, self._partners.get(each.agent, []), now, time_counts) for each in watches]
 
     async def demand(self, demand: Demand) -> Owners:
