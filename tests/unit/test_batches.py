@@ -7,7 +7,7 @@ import pytest
 
 from shardline.agent.abridging import Abridger
 from shardline.agent.group.batching import ask_together
-from shardline.coordinator.batches import Turns, serve_each
+from shardline.coordinator.batches import serve_each
 from shardline.errors import AuthenticationError, NotFoundError
 from shardline.format.records import Attempt, SaveId
 from shardline.limits import MIB
@@ -32,7 +32,7 @@ class Leader:
         self.heard.append(request)
         if isinstance(request, GetPages):
             return Pages([b"page %d" % each for each in request.numbers])
-        return await serve_each(request.requests, self.serve, Turns())
+        return await serve_each(request.requests, self.serve)
 
     async def serve(self, request):
         if not request.layout_digest:

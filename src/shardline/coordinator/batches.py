@@ -1,6 +1,7 @@
 """Gives each host of a group the answer that it would have had alone, so that no rule of a launch knows of groups."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
@@ -21,7 +22,9 @@ _Prompt = HostStatus | GetUploadAssignment | Progress | PutTrace
 _encode = msgspec.msgpack.Encoder().encode
 
 _REPLY_BYTES = MESSAGE_BYTES_MAX // 16
-_REQUESTS_PER_TURN = 16
+_REQUESTS_PER_TURN = 8
+_TURN_SECONDS_MAX = 0.2
+"""While thousands of hosts connect, one pass can take a second. Batches that timed out would bring more of them."""
 
 
 class Turns:
@@ -31,9 +34,10 @@ class Turns:
         self._lock = asyncio.Lock()
 
     async def take(self) -> None:
-        """Return in a pass of the event loop in which no other caller does."""
-        async with self._lock:
-            await asyncio.sleep(0)
+        """Return in a pass of the event loop in which no other caller does, unless that takes too long."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_TURN_SECONDS_MAX), self._lock:
+                await asyncio.sleep(0)
 
 
 def serve_together(requests: Sequence[Message], serve: Callable[[], Sequence[Message]]) -> Batched:
@@ -43,7 +47,7 @@ def serve_together(requests: Sequence[Message], serve: Callable[[], Sequence[Mes
         return Batched([Failure.of(as_shardline_error(error, "coordinator"))] * len(requests))
 
 
-async def serve_each(requests: Sequence[M], serve: Callable[[M], Awaitable[Message]], turns: Turns) -> Batched:
+async def serve_each(requests: Sequence[M], serve: Callable[[M], Awaitable[Message]]) -> Batched:
     async def reply_to(request: M) -> Message:
         try:
             return await serve(request)
@@ -51,17 +55,18 @@ async def serve_each(requests: Sequence[M], serve: Callable[[M], Awaitable[Messa
             return Failure.of(as_shardline_error(error, "coordinator"))
 
     async def in_turn(request: M) -> Message:
-        await own_turns.take()
+        async with turn:
+            await asyncio.sleep(0)
         return await reply_to(request)
 
     if not isinstance(requests[0], _Prompt):
-        own_turns = Turns()
+        turn = asyncio.Lock()
         return _as_many_as_fit(await run_all(map(in_turn, requests), len(requests)))
-    replies: list[Message] = []
+    replies = []
     for request in requests:
-        if len(replies) % _REQUESTS_PER_TURN == 0:
-            await turns.take()
         replies.append(await reply_to(request))
+        if len(replies) % _REQUESTS_PER_TURN == 0:
+            await asyncio.sleep(0)
     return _as_many_as_fit(replies)
 
 

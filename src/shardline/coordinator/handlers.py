@@ -177,7 +177,7 @@ class Handlers(abc.ABC):
             launch = statuses[0].launch
             if self._may_watch(launch) and rules.find_launch(self._records.run(launch.run), launch.token):
                 return serve_together(statuses, lambda: self._launch_state(launch).book(statuses))
-        return await serve_each(request.requests, self.serve, self._turns)
+        return await serve_each(request.requests, self.serve)
 
     async def _serve_launch(self, request: _OfLaunch) -> Message:
         match request:
