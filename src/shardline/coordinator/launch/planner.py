@@ -71,8 +71,10 @@ class Planner:
             snapshot.earlier_plan = digest
         return passes
 
-    async def plan_for_sealing(self, snapshot: LeaderSave, live: ValuesView[LeaderSave], background: TaskScope) -> None:
-        """Like `plan`, but an earlier leader's is made again in the background, since only a new agent lacks it."""
+    async def plan_or_catch_up(
+        self, save: LeaderSave, live: ValuesView[LeaderSave], background: TaskScope
+    ) -> CachedPlan | None:
+        """Like `plan`, but return None while an earlier leader's is made again, so that snapshots go on meanwhile."""
 
         async def catch_up(digest: bytes, layouts: dict[bytes, bytes]) -> None:
             plan = await self._make(digest, layouts)
@@ -80,10 +82,11 @@ class Planner:
                 if each.plan_digest == digest:
                     each.plan = plan
 
-        if self._last or not snapshot.plan_digest or (self._catching_up and self._catching_up.done()):
-            await self.plan(snapshot, live)
-        elif not self._catching_up and (layouts := self._layouts_of(snapshot, live)):
-            self._catching_up = background.spawn(catch_up(snapshot.plan_digest, layouts))
+        if self._last or not save.plan_digest or (self._catching_up and self._catching_up.done()):
+            return await self.plan(save, live)
+        if not self._catching_up and (layouts := self._layouts_of(save, live)):
+            self._catching_up = background.spawn(catch_up(save.plan_digest, layouts))
+        return None
 
     async def plan(self, save: LeaderSave, live: Iterable[LeaderSave]) -> CachedPlan | None:
         """Give the save its plan. Return None while it lacks some rank, or some host has yet to send its layout.

@@ -170,7 +170,7 @@ class Saves:
         elif save.state is StateOnLeader.UPLOADING:
             return await self.uploads.follow(save)
         elif save.state is StateOnLeader.STAGED and save.barrier.is_complete and not save.outcome:
-            await self.planner.plan_for_sealing(save, self.ledger.live.values(), self._context.background)
+            await self.planner.plan_or_catch_up(save, self.ledger.live.values(), self._context.background)
         return None
 
     async def _collect(self, save: LeaderSave) -> SaveOutcome | None:

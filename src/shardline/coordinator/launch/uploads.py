@@ -75,7 +75,9 @@ class Uploads:
         """Open the save in the catalog, which closes any other of this launch, and let the hosts upload."""
         if reason := self._context.keeper.why_saves_are_refused():
             return SaveOutcome(save.attempt, "failed", reason)
-        if not (plan := await self._planner.plan(save, self._ledger.live.values())):
+        if not (
+            plan := await self._planner.plan_or_catch_up(save, self._ledger.live.values(), self._context.background)
+        ):
             return None
         is_rescue = save.is_snapshot and self._schedule.is_rescue
         if save.is_snapshot and not self._ledger.is_open(save):
