@@ -36,14 +36,45 @@ I had expected most from the batches. But half of what they left was the leader'
 
 One seed in five of the simulator has groups of two or three ranks, and `simulation/cases/test_groups.py` has the scripted cases.
 
+## The leader's bookkeeping
+
+The leader was sampled through a whole run on 1,024 hosts. Of 4,649 samples, its rounds had 674, statuses 597, watches 322 and decoding 250. No line had more than 5%. So there were three changes:
+
+- **A new leader holds snapshots with no plan.** A plan depends only on the layouts, and each host keeps its share. Hosts go on sending tallies until a leader with a plan says otherwise. If all are for just these layouts and cancel, the snapshot has passed the same comparison as before. Anything else waits for the plan, which is made in the background. Until then no commit opens, and no mirror counts as late, since the parts' sizes are unknown.
+- **A round looks only at hosts with news or trouble.** The late mirrors, the unreported parts, and the agents that are replaced or cut off are kept as sets.
+- **A group's statuses and watches are booked at once,** with one look at the record, and one group's statuses in each pass of the event loop.
+
+These are three alternating runs each of `python -m benchmarks.scale --rest-seconds 3 --commits 2 --snapshots 3 --readers 0`, with 4,096 hosts on 32 cores.
+
+| Seconds: median (range) | 165755f8 | 9633c94e | Limit |
+|---|--:|--:|--:|
+| The leader dies, until held | 19.8 (19.1 to 28.1) | 7.1 (6.6 to 7.4) | 15 |
+| The leader's CPU for a snapshot | 1.08 (0.93 to 1.27) | 0.73 (0.61 to 2.07) | 0.25 |
+| From the last copy until held | 1.12 (1.02 to 1.36) | 0.83 (0.69 to 1.11) | 1 |
+| The leader's CPU for a later commit | 1.53 (1.26 to 1.74) | 1.29 (1.09 to 1.38) | 1 |
+| Another job's slowest answer in a snapshot | 0.21 (0.16 to 0.32) | 0.06 (0.02 to 1.11) | 0.5 |
+| ... in a first commit | 0.49 (0.41 to 0.55) | 0.36 (0.34 to 0.54) | 0.5 |
+| ... in a first start | 3.9 (3.5 to 4.6) | 4.5 (3.0 to 4.9) | 0.5 |
+| The slowest heartbeat in a first start | 0.31 (0.29 to 0.43) | 0.36 (0.26 to 0.61) | 0.3 |
+
+In one snapshot of the nine, the new code stood still for 1.1 s, and so did its heartbeat. The other eight cost at most 0.96 s. I suspect the timed collection of garbage, but have not shown it.
+
+The first change acts only under a new leader, and accounts for the first row. The other two were timed only together, and share the other gains.
+
+Two tries failed:
+
+- At first a batch waited for its pass without a bound. A first start then took 36 to 64 s in place of 10 to 14, and in two runs of three the standby seems to have taken over. Passes are slow while thousands of hosts connect, so the batches probably timed out. They now wait 0.2 s at most.
+- At first a commit still awaited the plan in the launch's loop, and the leader's death cost 18 s in the one valid run. In this benchmark a commit is usually open at that moment.
+
+I did not build combiners that merge equal reports. Hardly any are equal, since each has its own layout, tally, seal and workers' silences, and the rules need those for each host.
+
 ## What is left
 
 The leader's calls and connections grow with the groups, but its bookkeeping still grows with the hosts: two statuses and two watches of each for a snapshot. The profile of that is flat. To go further, a combiner would have to merge its hosts' parts into one, and the rules about holders, silence and slow mirrors would have to move into it.
 
-[At the full size](../docs/performance.md#the-leader-at-the-real-size) a snapshot costs 0.25 ms a host, four times the aim. The old code was not run at that size. The other misses:
+At the full size a snapshot costs 0.18 ms a host, three times the aim. The code without groups was not run at that size. The other misses:
 
 - **A first start** keeps the leader busy for 12 s, since 4,096 hosts connect at once, and another job's new connection waits behind them. Spreading those calls would cure the wait, but would delay the spare hosts of every restart.
-- **A new leader** needs about 6 s to be elected, and then collects all layouts and plans 660,000 names again, as for a first commit. The standby has no copy of the plan.
 - **The restore** had not ended when each of those runs was stopped. The benchmark let only two hosts of a process read the manifest at once, so each of their calls waited the whole 0.2 s for its group. With sixteen, a restore on 1,536 ranks fell from 50 s to 13.
 
 ## A group at work

@@ -1,12 +1,14 @@
 """What only a large job does, with the limits lowered so that three hosts do it too."""
 
 import asyncio
+from dataclasses import replace
 
 import pytest
 
 from shardline.agent.save.host_layout import HostLayout
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import CachedPlan
+from shardline.protocol.coordinator_api import Watched
 from simulation.cases.test_outages import change_leader
 from simulation.cases.test_snapshots import FOR_GOOD, SHAPE, drill, outcomes, restored_step, start
 from simulation.drills import LOSSES, Plot
@@ -14,6 +16,8 @@ from simulation.faults import among
 from simulation.programs import Action, Model
 from simulation.scale import as_if_large
 from simulation.scenario import play
+
+ONE_COORDINATOR = replace(SHAPE, coordinators=1)
 
 
 @pytest.fixture(autouse=True)
@@ -70,6 +74,16 @@ def test_tallies_that_do_not_cancel_cost_no_step_whose_copies_agree(monkeypatch,
     play(script, SHAPE)
 
 
+def hold_plans_back(monkeypatch):
+    async def make_later(*arguments):
+        await may_plan.wait()
+        return await make(*arguments)
+
+    make, may_plan = Planner._make, asyncio.Event()
+    monkeypatch.setattr(Planner, "_make", make_later)
+    return may_plan
+
+
 async def hold_two_snapshots(cluster, history, pause_seconds):
     """Two more follow the pause."""
     job = start(
@@ -82,13 +96,8 @@ async def hold_two_snapshots(cluster, history, pause_seconds):
 @pytest.mark.parametrize("moment", ["Watch", "HostStatus", "BeginMirror"])
 def test_a_new_leader_holds_snapshots_before_it_has_a_plan_and_they_outlast_a_host(monkeypatch, moment):
     async def script(cluster, history):
-        async def make_later(*arguments):
-            await may_plan.wait()
-            return await make(*arguments)
-
         job = await hold_two_snapshots(cluster, history, 10)
-        make, may_plan, is_time = Planner._make, asyncio.Event(), asyncio.Event()
-        monkeypatch.setattr(Planner, "_make", make_later)
+        may_plan, is_time = hold_plans_back(monkeypatch), asyncio.Event()
         await asyncio.sleep(1)
         with among(cluster.taps, lambda _, __, message: type(message).__name__ == moment and is_time.set()):
             await is_time.wait()
@@ -99,7 +108,7 @@ def test_a_new_leader_holds_snapshots_before_it_has_a_plan_and_they_outlast_a_ho
         may_plan.set()
         assert await restored_step(cluster, history) == 4
 
-    play(script, SHAPE)
+    play(script, ONE_COORDINATOR)
 
 
 def test_copies_that_differ_fail_a_snapshot_under_a_new_leader_with_no_plan(monkeypatch):
@@ -111,4 +120,26 @@ def test_copies_that_differ_fail_a_snapshot_under_a_new_leader_with_no_plan(monk
         job.kill()
         assert await restored_step(cluster, history) == 2
 
-    play(script, SHAPE)
+    play(script, ONE_COORDINATOR)
+
+
+def test_a_commit_that_waits_for_a_new_leaders_plan_holds_up_no_snapshot(monkeypatch):
+    async def script(cluster, history):
+        later = [Action("snapshot", after_seconds=each) for each in (1, 10)]
+        job, is_time = start(cluster, history, [*later, FOR_GOOD], commit_every=5), asyncio.Event()
+        assert await outcomes(job, 1) == ["held"]
+
+        def notice_upload(_, __, message):
+            if isinstance(message, Watched) and message.view and message.view.upload:
+                is_time.set()
+
+        with among(cluster.taps, notice_upload):
+            await is_time.wait()
+        may_plan = hold_plans_back(monkeypatch)
+        change_leader(cluster)
+        assert await outcomes(job, 2) == ["held"] * 2
+        job.kill()
+        may_plan.set()
+        assert await restored_step(cluster, history) == 2
+
+    play(script, ONE_COORDINATOR)
