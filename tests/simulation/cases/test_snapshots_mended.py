@@ -477,8 +477,8 @@ def test_a_flush_does_not_wait_for_the_layout_of_a_lost_host(monkeypatch: pytest
     async def script(cluster: Cluster, history: History) -> None:
         hear, lost = Intake.hear, asyncio.Event()
 
-        def hear_and_lose_the_host(intake: Intake, status: HostStatus) -> list[bytes]:
-            wanted = hear(intake, status)
+        def hear_and_lose_the_host(intake: Intake, status: HostStatus, *rest) -> list[bytes]:
+            wanted = hear(intake, status, *rest)
             if wanted and not lost.is_set():
                 lost.set()
                 host = intake._membership.hosts[status.saves[0].ranks[0]]
