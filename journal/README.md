@@ -167,4 +167,3 @@ Each page records one design decision: the problem, the options that were tried 
 - [Tests that changed with the rules](replaced-tests.md)
 - [Folders that show the design, and the field's own words](regrouping.md)
 - [What the simulator judges, and what it excuses](what-the-simulator-judges.md)
-- [Changes that wait for a whole test run](waiting-changes.md)
