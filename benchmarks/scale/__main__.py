@@ -2,6 +2,7 @@
 
     python -m benchmarks.scale                                   # 16,384 ranks, 660,000 names, 39 TB; wants 32 cores
     python -m benchmarks.scale --writers 1024 --names 41250      # a sixteenth of it
+    python -m benchmarks.scale --crash                           # the first restore reads the hosts' memory
     python -m benchmarks.scale --model fsdp --names 300          # few names
     python -m benchmarks.scale --writers 100000 --readers 100000 --model fsdp --names 30
 
@@ -77,16 +78,22 @@ class Measurement:
         self._find_leader()
 
     def restart(self, readers: int, crashes: bool) -> None:
+        if crashes:
+            self._store.kill(self._leader.name)
+            self._crowd.order("lose_rack", 1)
         self._crowd.order("leave", crashes)
-        self._join(f"join of {readers:,}", readers)
+        self._find_leader()
+        self._join(f"join of {readers:,}", readers, rests=not crashes)
         with self._phase(f"restore on {readers:,}"):
-            assert set(self._crowd.order("restore")) == {self._step}
+            assert set(self._crowd.order("restore", "held" if crashes else "early")) == {self._step}
 
-    def _join(self, name: str, ranks: int) -> None:
+    def _join(self, name: str, ranks: int, rests: bool = True) -> None:
         self._crowd.prepare(LaunchId("run", f"launch-{next(self._launches)}"), ranks)
         self._rate_at_rest = self._host_rate_at_rest = 0.0
         with self._phase(name):
             self._crowd.order("join")
+        if not rests:
+            return
         with self._phase(f"rest after the {name}") as rest:
             time.sleep(self._rest_seconds)
         self._rate_at_rest, self._host_rate_at_rest = (rest[each] / rest["seconds"] for each in ("cpu", "host"))
@@ -169,7 +176,7 @@ def main(
     snapshots: Annotated[int, typer.Option(min=1)] = 3,
     commits: Annotated[int, typer.Option(help="After the first.")] = 2,
     faults: Annotated[bool, typer.Option(help="Lose the busiest agent, and then the leader.")] = True,
-    crash: Annotated[bool, typer.Option(help="The writers die, so the first restore reads their snapshot.")] = False,
+    crash: Annotated[bool, typer.Option(help="The writers die with a rack and the leader.")] = False,
     rest_seconds: Annotated[float, typer.Option(help="For how long to measure a launch at rest.")] = 16,
     processes: Annotated[int, typer.Option(help="For the hosts.")] = max(1, len(os.sched_getaffinity(0)) - 2),
     logs: Annotated[Path | None, typer.Option(help="Keep the logs in this folder.")] = None,
@@ -191,10 +198,11 @@ def main(
         if faults:
             measurement.lose_an_agent()
             measurement.lose_the_leader()
-        for count in readers:
-            measurement.restart(count, crash)
+        for number, count in enumerate(readers):
+            measurement.restart(count, crash and not number)
         said = "".join(path.read_text() for path in site.logs.glob("coordinator-*.log"))
-        rows = [*rows_of(measurement.phases, readers), ("Leaders deposed", [said.count("Leading,") - 1 - faults], 0)]
+        deposed = said.count("Leading,") - 1 - faults - crash
+        rows = [*rows_of(measurement.phases, readers), ("Leaders deposed", [deposed], 0)]
         rows.append(("Memory of all hosts (GiB)", [sum(map(peak_memory_bytes, crowd.pids)) / 2**30], None))
     print(f"{writers:,} writers, {model}, on {len(os.sched_getaffinity(0))} cores")
     print("| | Median | Worst | Limit |\n|---|--:|--:|--:|")

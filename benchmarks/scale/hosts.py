@@ -23,7 +23,7 @@ from benchmarks.scale.models import Model
 from shardline.agent.restore import host_restore
 from shardline.agent.server import Agent
 from shardline.agent.worker_channel import WorkerChannel
-from shardline.format.records import SaveOutcome
+from shardline.format.records import SaveOutcome, Want
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Failure, Message
@@ -107,9 +107,9 @@ class _Rank:
         outcome = save.wait(0)
         return f"{outcome.status} {outcome.reason or ''}".strip()
 
-    async def restore(self) -> int:
+    async def restore(self, want: Want) -> int:
         number = self._protocol.begin_restore()
-        pin = (await self._ask(partial(api.Resolve, number=number, step=None, want="early"))).pin
+        pin = (await self._ask(partial(api.Resolve, number=number, step=None, want=want))).pin
         read = partial(api.Read, number=number, serial=pin.source.serial, layout=self._state.layout, round=pin.round)
         assert isinstance(await self._ask(partial(read, timeout=PATIENCE)), api.BlocksCopied)
         if pin.is_tentative:
@@ -151,6 +151,7 @@ class Host:
 
     def __init__(self, site: Site, number: int, arena: Arena, turn: asyncio.Lock) -> None:
         self._site, self.number, self._arena, self._turn = site, number, arena, turn
+        self._name = f"host-{number}"
         self._ranks: list[_Rank] = []
         self._tasks, self._is_doomed = TaskScope(), False
 
@@ -175,8 +176,8 @@ class Host:
         outcomes = [await rank.outcome_of(save) for rank, save in zip(self._ranks, saves, strict=True)]
         return max(outcomes), copied, clock.now()
 
-    async def restore(self) -> int:
-        (step,) = set(await asyncio.gather(*(rank.restore() for rank in self._ranks)))
+    async def restore(self, want: Want) -> int:
+        (step,) = set(await asyncio.gather(*(rank.restore(want) for rank in self._ranks)))
         return step
 
     async def leave(self, crashes: bool) -> None:
@@ -188,6 +189,14 @@ class Host:
     async def doom_agent(self, number: int) -> None:
         """That host's agent will die as soon as its ranks have staged again."""
         self._is_doomed = number == self.number
+
+    async def lose_rack(self, rack: int) -> None:
+        """Spare hosts take the places of its hosts."""
+        if self.number // self._site.hosts_per_rack == rack:
+            for rank in self._ranks:
+                rank.channel.close()
+            self._ranks, self._name = [], f"spare-{self.number}"
+            await self._replace_agent()
 
     async def _replace_agent(self) -> None:
         """It says no goodbye, and its connections close."""
@@ -203,7 +212,7 @@ class Host:
         if self._tasks.is_idle:
             self._listener = listen("127.0.0.1:0")
             token = job_token(token_from_environment())
-            self._agent = Agent(self._site.store, token, self._listener, True, f"host-{self.number}")
+            self._agent = Agent(self._site.store, token, self._listener, True, self._name)
             self._agent.rack = f"rack-{self.number // self._site.hosts_per_rack}"
             self._tasks.spawn(self._agent.run(None, PATIENCE, stays=True))
         for rank in self._ranks:
