@@ -63,3 +63,7 @@ But on the two hosts that we looked at, the intake swung between 130 and 400 Mbi
 Two earlier tries gave fewer figures than planned. In the first, both shapes met at one port at once, and neither began. In the second, our limit of 220 s for both cut the 11 hosts' restores short.
 
 We did not run 4,096 ranks on one machine. All runs on many together took 213 core-hours, of which the full count took 175.
+
+## The same question, after the cures
+
+Do 16,384 ranks resume, now that a group's segments are located once, and silent hosts are found without a scan? One machine cannot say, since it has no memory for 4,096 agents, and without bytes nobody fetches or goes around a peer. A quarter of the count goes first.

@@ -104,11 +104,16 @@ class Manifest(msgspec.Struct, array_like=True, dict=True):
         """The numbers of the segments that these ranges of sections are in, each once. The ranges must be in order."""
         edges = [0, *(edge for pair in sections for edge in pair), int(self.first_sections[-1])]
         require(all(map(operator.le, edges, edges[1:])), "the checkpoint has no such sections")
-        start, stop = np.array(sections, np.int64).reshape(-1, 2).T
-        first = self.first_sections.searchsorted(start, "right") - 1
-        numbers = expand(first, self.first_sections.searchsorted(stop) - first)[1]
-        unique: list[int] = numbers[run_starts(numbers)].tolist()
-        return unique
+        return rows_with(self.first_sections, sections)
+
+
+def rows_with(first_sections: Ints, sections: Sequence[tuple[int, int]]) -> list[int]:
+    """Of segments that begin there, and have all these ranges of sections, pick those that the ranges are in."""
+    start, stop = np.array(sections, np.int64).reshape(-1, 2).T
+    first = first_sections.searchsorted(start, "right") - 1
+    rows = expand(first, first_sections.searchsorted(stop) - first)[1]
+    unique: list[int] = rows[run_starts(rows)].tolist()
+    return unique
 
 
 _MANIFEST = msgspec.msgpack.Decoder(Manifest)

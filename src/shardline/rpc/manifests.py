@@ -5,9 +5,10 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 from shardline.errors import PinExpiredError, UnavailableError
-from shardline.format.manifest import SECTIONS_PER_PAGE, SEGMENT_PAGES, Root, read_tensor_pages
+from shardline.format.manifest import SECTIONS_PER_PAGE, SEGMENT_PAGES, Root, read_tensor_pages, rows_with
 from shardline.format.parsing import parse
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
@@ -51,10 +52,14 @@ async def get_listings(leader: LeaderClient, save: SaveId, root: Root, keys: Int
 
 
 async def get_segments(leader: LeaderClient, save: SaveId, sections: list[tuple[int, int]]) -> dict[int, Segment]:
-    """Return at least those that these ranges of sections are in, by their first sections."""
+    """Return those that these ranges of sections are in, by their first sections."""
     spans = (range(first // SECTIONS_PER_PAGE, -(-stop // SECTIONS_PER_PAGE)) for first, stop in sections)
     pages = await get_pages(leader, save, sorted({SEGMENT_PAGES + number for span in spans for number in span}))
-    return {first: segment for page in pages.values() for first, segment in parse(_SEGMENT_PAGE, page).items()}
+    listed: dict[int, Segment] = {}
+    for page in pages.values():
+        listed |= parse(_SEGMENT_PAGE, page)
+    firsts = np.fromiter(listed, np.int64)
+    return {first: listed[first] for first in firsts[rows_with(firsts, sections)].tolist()}
 
 
 async def list_tensors(leader: LeaderClient, save: SaveId) -> list[Tensor]:

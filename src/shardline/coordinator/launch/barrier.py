@@ -91,9 +91,10 @@ class SaveBarrier:
         self._plan_digest: bytes | None = None
         self._layout_digests: list[bytes] = []
         self._changed: set[bytes] = set()
-        self._agents: set[int] = set()
+        self._parts_of = defaultdict[int, set[bytes]](set)
+        """By agent. Some may have been replaced since."""
         self._partners: set[int] = set()
-        """All that hold some part, and those of them that hold a mirror."""
+        """The agents that hold a mirror."""
         self._unowned: set[bytes] = set()
         self._unmirrored: set[bytes] = set()
         """The parts that have no holder on their own host, and those that have none on another."""
@@ -123,7 +124,7 @@ class SaveBarrier:
         if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
             part.holders.add(holder)
             self._changed.add(save.layout_digest)
-            self._agents.add(agent)
+            self._parts_of[agent].add(save.layout_digest)
             if save.is_mirror:
                 self._partners.add(agent)
             (self._unmirrored if save.is_mirror else self._unowned).discard(save.layout_digest)
@@ -263,12 +264,20 @@ class SaveBarrier:
         """
         is_unheard = not self.is_complete and self.seconds_awaited(now) > seconds
         silent = set(range(self._world_size)) - self._part_of.keys() if is_unheard else set()
-        agents = self._membership.silent_among(self._agents, now, seconds)
-        in_doubt = {PartHolder(agent, is_mirror) for agent in agents for is_mirror in (False, True)} | {*self.failures}
-        for part in self.unreported(upload).values() if in_doubt else ():
-            if part.holders <= in_doubt and all(each.agent in agents for each in self.able_holders(part, upload)):
+        agents = self.silent_agents(now, seconds)
+        for part in self.in_doubt(agents, upload).values():
+            if all(each.agent in agents for each in self.able_holders(part, upload)):
                 silent.update(part.ranks)
         return silent
+
+    def silent_agents(self, now: float, seconds: float) -> set[int]:
+        return self._membership.silent_among(self._parts_of, now, seconds)
+
+    def in_doubt(self, agents: Set[int], upload: UploadGrant | None) -> dict[bytes, Part]:
+        """The `unreported` parts that these agents or a failed one hold, or that their own host has not told of."""
+        unreported, holders = self.unreported(upload), agents | {each.agent for each in self.failures}
+        digests = self._unowned.union(*(self._parts_of.get(each, ()) for each in holders))
+        return {each: unreported[each] for each in digests if each in unreported}
 
     def why_part_failed(self, upload: UploadGrant | None) -> SaveOutcome | None:
         """Say why, if some part is still needed and all its holders have reported a failure."""

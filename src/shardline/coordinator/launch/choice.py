@@ -54,6 +54,9 @@ class Choice:
         found = self._newest(now)
         if not isinstance(found, Offer):
             return found if is_over else Otherwise.WAIT
+        # A new leader can take many seconds to plan. Hosts that waited so long for the manifest would take it for lost.
+        if not found.snapshot.plan and found.lender.planner.is_busy:
+            return Otherwise.WAIT
         if self._want == "held":
             return self._in_turn(found, now)
         # If its commit failed and there were no other, the state would be overwritten with nothing to put back.

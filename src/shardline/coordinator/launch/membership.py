@@ -60,7 +60,8 @@ class Membership:
         """Whether an agent has given one since they were last compared with the record."""
         self._agents: dict[int, _Agent] = {}
         self._all_heard_until = math.inf
-        """No agent's `heard_until` is earlier."""
+        """No agent's `heard_until` is earlier, unless it is among the `_quiet`."""
+        self._quiet: set[int] = set()
         self._has_forgotten = False
         self._replaced: set[int] = set()
         """The agents whose workers another has taken over."""
@@ -225,14 +226,16 @@ class Membership:
         self.stalled_seconds(now)
         return now - self._agents[agent].heard_until if agent in self._agents else math.inf
 
-    def silent_among(self, agents: Iterable[int], now: float, seconds: float) -> set[int]:
-        """Those whose `silence` is longer. Rules ask this of all hosts in every round, and mostly there are none."""
+    def silent_among(self, agents: Collection[int], now: float, seconds: float) -> set[int]:
+        """Those whose `silence` is longer. Rules ask this of all hosts in every round, and mostly there are few."""
         self.stalled_seconds(now)
-        if now - self._all_heard_until <= seconds and not self._has_forgotten:
-            return set()
         known = self._agents
-        self._all_heard_until = min((each.heard_until for each in known.values()), default=math.inf)
-        return {each for each in agents if each not in known or now - known[each].heard_until > seconds}
+        if now - self._all_heard_until > seconds:
+            self._quiet = {agent for agent, each in known.items() if now - each.heard_until > seconds}
+            others = (each.heard_until for agent, each in known.items() if agent not in self._quiet)
+            self._all_heard_until = min(others, default=math.inf)
+        doubted = agents if self._has_forgotten else filter(agents.__contains__, self._quiet)
+        return {each for each in doubted if each not in known or now - known[each].heard_until > seconds}
 
     def replaced_among(self, agents: Collection[int]) -> set[int]:
         forgotten = set(agents) - self._agents.keys() if self._has_forgotten else set()

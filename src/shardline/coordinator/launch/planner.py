@@ -45,6 +45,10 @@ class Planner:
             return self._last.digest, self._plans_made
         return b"", self._plans_made
 
+    @property
+    def is_busy(self) -> bool:
+        return self._planning.locked()
+
     def can_compare(self, plan: CachedPlan, found: Sequence[Fingerprints | Tally]) -> bool:
         """Whether the hosts have said enough of their copies. If not, `tallied` has changed, and they will say more.
 

@@ -138,17 +138,13 @@ def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, now: floa
 def parts_for_partners(snapshot: LeaderSave, membership: Membership, now: float) -> list[bytes]:
     """Return the digests of the parts that a partner uploads too: their own host is slow, silent or has failed."""
     barrier, upload = snapshot.barrier, snapshot.upload
-    return [
+    unfit = membership.slow_agents | barrier.silent_agents(now, FALLBACK_SECONDS)
+    stranded = {
         digest
-        for digest, part in barrier.unreported(upload).items()
-        if snapshot.is_late(digest, now)
-        or all(
-            each.is_mirror
-            or each.agent in membership.slow_agents
-            or membership.silence(each.agent, now) > FALLBACK_SECONDS
-            for each in barrier.able_holders(part, upload)
-        )
-    ]
+        for digest, part in barrier.in_doubt(unfit, upload).items()
+        if all(each.is_mirror or each.agent in unfit for each in barrier.able_holders(part, upload))
+    }
+    return [each for each in barrier.unreported(upload) if each in stranded or snapshot.is_late(each, now)]
 
 
 def has_lost_a_mirror(snapshot: LeaderSave) -> bool:
