@@ -9,17 +9,20 @@ from shardline.agent.abridging import Abridger
 from shardline.agent.group.batching import ask_together
 from shardline.coordinator.batches import serve_each
 from shardline.errors import AuthenticationError, NotFoundError
+from shardline.format.manifest import Manifest
 from shardline.format.records import Attempt, SaveId
-from shardline.limits import MIB
+from shardline.format.segments import Segment
+from shardline.limits import MIB, SECTION_BYTES
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.combiner_api import PassOn
 from shardline.protocol.group_api import Batch
-from shardline.protocol.restore_api import GetPages, Pages
+from shardline.protocol.restore_api import GetPages, Locate, Pages, Placement, Placements
 from shardline.protocol.scope import Scope
 from shardline.rpc.auth.permission import require_permission
 
 LAUNCH = api.LaunchId("run", "launch")
 ATTEMPT = Attempt(1, 0, is_snapshot=True)
+MANIFEST = Manifest([Segment(number, 3 * SECTION_BYTES, 1, 1) for number in range(6)], None)
 
 
 class Leader:
@@ -32,6 +35,11 @@ class Leader:
         self.heard.append(request)
         if isinstance(request, GetPages):
             return Pages([b"page %d" % each for each in request.numbers])
+        if isinstance(request, Locate):
+            if request.save.serial != 1:
+                raise NotFoundError("no such save")
+            rows = MANIFEST.segments_with(request.sections)
+            return Placements([Placement(MANIFEST.segments[row], []) for row in rows], [3 * row for row in rows])
         return await serve_each(request.requests, self.serve)
 
     async def serve(self, request):
@@ -65,6 +73,17 @@ def test_each_page_is_fetched_once():
     pages = [msgspec.msgpack.decode(each.reply, type=Pages).pages for each in answers]
     assert pages == [[b"page 3", b"page 1"], [b"page 1", b"page 2"], []]
     assert [each.numbers for each in leader.heard] == [[1, 2, 3]]
+
+
+def test_each_segment_is_located_once():
+    wanted = [(0, 1), (2, 4), (16, 17)], [(1, 3)], [(5, 6), (12, 18)], []
+    requests = [Locate(SaveId("run", 1), sections) for sections in wanted]
+    *answers, refused = asyncio.run(ask_together(leader := Leader(), [*requests, Locate(SaveId("run", 2), [])], 0))
+    assert [each.sections for each in leader.heard] == [[(0, 4), (5, 6), (12, 18)], []]
+    located = [msgspec.msgpack.decode(each.reply, type=Placements) for each in answers]
+    assert [each.first_sections for each in located] == [[0, 3, 15], [0], [3, 12, 15], []]
+    assert located == [asyncio.run(leader.call(each, Placements)) for each in requests]
+    assert refused.reply.kind == "NotFoundError"
 
 
 @pytest.mark.parametrize("wrap", [lambda each: Batch([each]), lambda each: PassOn(each.launch, 1, "", each)])

@@ -1,14 +1,17 @@
 """The leader's decisions about snapshots, in orders of events that the simulator needed a thousand seeds to find."""
 
+import random
+
 import pytest
 
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.mirroring import Mirroring
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
-from shardline.coordinator.launch.snapshots import needless
+from shardline.coordinator.launch.snapshots import needless, parts_for_partners
 from shardline.format.records import Attempt, SaveOutcome
-from shardline.protocol.coordinator_api import HostSave, SnapshotOutcome, UploadGrant, UploadResult
+from shardline.limits import FALLBACK_SECONDS
+from shardline.protocol.coordinator_api import HostSave, PartFailure, SnapshotOutcome, UploadGrant, UploadResult
 
 
 def part(attempt: Attempt, rank: int, upload: UploadGrant | None = None, is_mirror: bool = False) -> HostSave:
@@ -49,3 +52,28 @@ def test_a_snapshot_that_a_host_has_given_up_does_not_displace_the_one_before() 
     assert needless([first, second], committed_sequence=0, now=0) == [first]
     second.refusal = SaveOutcome(second.attempt, "failed")
     assert needless([first, second], committed_sequence=0, now=0) == [second]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_the_silent_parts_are_those_that_a_look_at_all_would_find(seed: int) -> None:
+    chance, membership, attempt = random.Random(seed), Membership(), Attempt(1, 0, 0, True)
+    barrier, upload = SaveBarrier(attempt, 6, membership, 0, 600), UploadGrant(attempt, 1, b"plan")
+    for rank in range(6):
+        membership.hear_agent(rank, 0)
+        barrier.add(part(attempt, rank, is_mirror=True), (rank + 1) % 6, 0)
+    for now in (tick / 2 for tick in range(200)):
+        membership.hear_agent(agent := chance.randrange(6), now + chance.choice([0, 3]))
+        is_mirror = chance.random() < 0.5
+        told = part(attempt, (agent - is_mirror) % 6, upload if chance.random() < 0.02 else None, is_mirror)
+        if chance.random() < 0.04:
+            told.failure = PartFailure(SaveOutcome(attempt, "failed"), chance.choice([None, 1]))
+        barrier.add(told, agent, now)
+        able = {digest: barrier.able_holders(each, upload) for digest, each in barrier.unreported(upload).items()}
+        for seconds in chance.sample([FALLBACK_SECONDS, 5, 10], 2):
+            heard = {
+                at: [each for each in its if membership.silence(each.agent, now) <= seconds] for at, its in able.items()
+            }
+            assert barrier.silent_ranks(now, seconds, upload) == {at[0] for at in heard if not heard[at]}
+            if seconds == FALLBACK_SECONDS:
+                expected = [at for at in heard if all(each.is_mirror for each in heard[at])]
+                assert parts_for_partners(LeaderSave(barrier, upload=upload), membership, now) == expected

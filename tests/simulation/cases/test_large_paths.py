@@ -6,9 +6,12 @@ from dataclasses import replace
 import pytest
 
 from shardline.agent.save.host_layout import HostLayout
+from shardline.coordinator.launch import planner
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import CachedPlan
 from shardline.protocol.coordinator_api import Watched
+from shardline.protocol.restore_api import GetManifestHeader
+from simulation.cases.test_from_memory import HELD, restored
 from simulation.cases.test_outages import change_leader
 from simulation.cases.test_snapshots import FOR_GOOD, SHAPE, drill, outcomes, restored_step, start
 from simulation.drills import LOSSES, Plot
@@ -141,5 +144,28 @@ def test_a_commit_that_waits_for_a_new_leaders_plan_holds_up_no_snapshot(monkeyp
         job.kill()
         may_plan.set()
         assert await restored_step(cluster, history) == 2
+
+    play(script, ONE_COORDINATOR)
+
+
+def test_a_restart_asks_for_no_manifest_while_a_new_leader_plans(monkeypatch):
+    async def script(cluster, history):
+        async def plan_later(*arguments):
+            is_planning.set()
+            await may_end.wait()
+            return await in_thread(*arguments)
+
+        job = await hold_two_snapshots(cluster, history, 100)
+        in_thread, is_planning, may_end, asked = planner.in_thread, asyncio.Event(), asyncio.Event(), set()
+        monkeypatch.setattr(planner, "in_thread", plan_later)
+        change_leader(cluster)
+        job.kill()
+        await is_planning.wait()
+        with among(cluster.taps, lambda _, __, message: asked.add(type(message))):
+            restart = start(cluster, history, [HELD, FOR_GOOD])
+            await asyncio.sleep(30)
+            assert GetManifestHeader not in asked
+            may_end.set()
+            assert set(await restored(restart, history, 5)) == {2} and GetManifestHeader in asked
 
     play(script, ONE_COORDINATOR)
