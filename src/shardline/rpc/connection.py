@@ -273,7 +273,10 @@ class Connection:
             self._loop.add_reader(self._fd, self._on_readable)
             self._is_listening = True
         self._reading = self._loop.create_future()
-        await self._wait(self._reading, select.POLLIN)
+        try:
+            await self._wait(self._reading, select.POLLIN)
+        finally:
+            self._reading = None
 
     def _on_readable(self) -> None:
         """Stays registered from one message to the next, since registering costs more than most messages do."""
@@ -300,25 +303,29 @@ class Connection:
     async def _until_ready(self, event: int) -> None:
         loop, ready, is_writing = self._loop, self._loop.create_future(), event == select.POLLOUT
         watch, unwatch = (loop.add_writer, loop.remove_writer) if is_writing else (loop.add_reader, loop.remove_reader)
-        watch(self._fd, lambda: None if ready.done() else ready.set_result(None))
+        watch(self._fd, lambda ready: None if ready.done() else ready.set_result(None), ready)
         try:
             await self._wait(ready, event)
         finally:
             unwatch(self._fd)
+            del ready
 
     async def _wait(self, waiting: asyncio.Future[None], event: int) -> None:
-        def give_up() -> None:
+        """No frame may keep the future. Its error holds the frames, and collecting such cycles pauses a server."""
+
+        def give_up(waiting: asyncio.Future[None]) -> None:
             # Look once more: if it was this process that stood still, the peer is not to blame.
             if not waiting.done() and self._is_ready(event):
                 waiting.set_result(None)
             elif not waiting.done():
                 waiting.set_exception(TimeoutError(f"no answer for {self.silence_seconds:g} s"))
 
-        timer = self._loop.call_later(self.silence_seconds, give_up)
+        timer = self._loop.call_later(self.silence_seconds, give_up, waiting)
         try:
             await waiting
         finally:
             timer.cancel()
+            del waiting
 
     def _is_ready(self, event: int) -> bool:
         poller = select.poll()
