@@ -77,6 +77,8 @@ class Node:
         self._process_id = clock.new_id()
         self._token = token
         self._client = Client(token)
+        self._heartbeat_client = Client(token)
+        """Its connections stay open. In a large store the other's would be closed between two heartbeats."""
         self._disk = Disk(folder, files, page_saves)
         self._monitor = DiskMonitor()
         self._rebuilder = rebuild.Rebuilder(self._client, self._disk, self._monitor)
@@ -311,7 +313,7 @@ class Node:
             try:
                 origin = self._disk.records.origin()
                 request = NodeHeartbeat(self._name, address, origin, coordinators, self._domain, self._process_id)
-                reply = await self._client.call(coordinator, request, NodeHeartbeatReply)
+                reply = await self._heartbeat_client.call(coordinator, request, NodeHeartbeatReply)
             except ShardlineError as error:  # a standby is unavailable too, and that is no trouble
                 level, news = logging.INFO if isinstance(error, UnavailableError) else logging.WARNING, str(error)
             else:

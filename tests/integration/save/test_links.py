@@ -5,6 +5,7 @@ import contextlib
 import selectors
 import socket
 import time
+import weakref
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from types import SimpleNamespace
@@ -173,6 +174,29 @@ def test_a_connection_is_idle_only_while_no_data_moves() -> None:
         listener.accept()[0] as ours,
     ):
         asyncio.run(check(ours, theirs))
+
+
+@pytest.mark.parametrize("error", [ConnectionResetError, TimeoutError])
+def test_a_connection_that_has_failed_needs_no_garbage_collector(error: type[OSError]) -> None:
+    async def check(ours: socket.socket) -> None:
+        connection = Connection(ours, 0.01 if error is TimeoutError else PATIENCE)
+        with contextlib.suppress(error):
+            await connection.read(1)
+            pytest.fail("the read has ended well")
+        connection.close()
+        kept = weakref.ref(connection)
+        del connection
+        await asyncio.sleep(0)  # the task has the future until its step ends
+        assert kept() is None
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as theirs,
+        listener.accept()[0] as ours,
+    ):
+        if error is ConnectionResetError:
+            theirs.close()
+        asyncio.run(check(ours))
 
 
 def node_set(addresses: Iterable[str], total: int) -> NodeSet:
