@@ -1,0 +1,12 @@
+# Tests that raced with work in the background
+
+[Another page](../checks/flaky-tests.md) says how each race was brought out. No assertion is gone, and no limit is wider.
+
+| Test | The race | The change |
+|---|---|---|
+| `test_a_spare_reads_from_the_partner_of_a_lost_host` | It requires that the nodes serve no byte. But the rescue commits the snapshot some seconds after the crash, and a restart that comes later rightly reads it from the nodes. | Proxies hold the rescue's fragments until the ranks have their bytes. So a restore of `"held"` must now also return with no commit, which is stricter. |
+| `test_a_server_that_is_killed_in_an_upload_only_delays_the_commit` | It polled the server's folder for an upload, and could miss the whole save. | A proxy holds each object's second part until the server is killed. During the outage the client now has its connections closed, where they were refused. `test_a_server_that_is_down_may_come_back` shows that a refusal is an error to try again after. |
+| `test_ranks_with_a_key_that_only_reads_agree_through_their_group` | It counted the run's records as soon as the writers had exited. DCP closes no writer, so the agent records that launch's end a moment later. | It counts once every launch has ended. |
+| `test_without_a_majority_all_waits_but_the_snapshots` | The reader's timeout of 3 s was meant for the restore that must fail. It also bounded the join, before any fault. | Only the restore has it. |
+| `test_two_machines_add_up_to_one_job` | It freed an ephemeral port, and used it seconds later. | It reserves a port as the stores do. |
+| `mirror_files`, in test_snapshots.py | The agent could close a descriptor between two looks at it. | It looks once. |
