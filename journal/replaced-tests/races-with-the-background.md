@@ -10,3 +10,7 @@
 | `test_without_a_majority_all_waits_but_the_snapshots` | The reader's timeout of 3 s was meant for the restore that must fail. It also bounded the join, before any fault. | Only the restore has it. |
 | `test_two_machines_add_up_to_one_job` | It freed an ephemeral port, and used it seconds later. | It reserves a port as the stores do. |
 | `mirror_files`, in test_snapshots.py | The agent could close a descriptor between two looks at it. | It looks once. |
+
+**Second reader: these six are accepted,** by reading. Each keeps its assertions, and the spare's test still compares every byte. One limit is wider after all: the reader's join in the voters' test has the usual patience in place of 3 s. That join comes before the fault, and nothing is promised of its time.
+
+The wait in `test_a_slow_follower_gets_every_step_and_keeps_the_best` is accepted too. A step is now spared until the leader knows that every rank has left it, so it may have the reason `follower` a moment longer. The same list is still required, and a step that was retired too soon could never come back into it.
