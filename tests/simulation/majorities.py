@@ -71,7 +71,8 @@ class Majorities:
 
     def needs_force(self, is_catalog_lost: bool) -> bool:
         """Whether so many voters have lost their records that the store cannot go on, even if all nodes answer."""
-        suffice = meets_every_majority_twice if is_catalog_lost else is_majority
+        is_unconfirmed = is_catalog_lost or self._is_the_last_term_forgotten()
+        suffice = meets_every_majority_twice if is_unconfirmed else is_majority
         for note in (each[STORE_KEY] for each in (self.catalog, self.stored) if STORE_KEY in each):
             able = [name for name in self._cluster.nodes if self._has_vote(name, note.store_id)]
             # The leader may not have heard from those that had the last change before they lost their records.
@@ -136,6 +137,16 @@ class Majorities:
         files = filter(None, [store, term, *(durable_note(disk, key) for key in self.stored)])
         is_whole = store and term and not any(file.is_rotten for file in files)
         return bool(is_whole) and note_in(store.data).store_id == store_id
+
+    def _is_the_last_term_forgotten(self) -> bool:
+        """Whether no voter can confirm the last leader that served. A clone's catalog would look the same."""
+        served = max((each.term.number for each in self.catalog.values() if each.is_term_known), default=0)
+        if not (served and (note := self.catalog.get(STORE_KEY))):
+            return False
+        voters = self._cluster.nodes.keys() & _store_in(note).voters
+        able = (name for name in voters if self._has_vote(name, note.store_id))
+        files = (durable_note(self._cluster.drives[name].root, STORE_KEY) for name in able)
+        return not any(file and note_in(file.data).term.number >= served for file in files)
 
     def _yet_to_store(self, note: RecordCopy) -> list[list[str]]:
         """Of the lists before and after its term's last change of the store, those whose majority lacks this copy."""

@@ -137,6 +137,23 @@ def test_two_outdated_nodes_do_not_overrule_an_intact_catalog_while_a_third_is_s
     tell(script, Shape(domains=3))
 
 
+def test_if_the_third_has_lost_its_disk_the_store_says_why_it_waits_and_force_ends_that() -> None:
+    async def script(story: Story) -> None:
+        assert story.auditor
+        await leave_step_2_with_node1(story)
+        assert not story.auditor.majorities.needs_force(False)
+        story.replace_disk("node1")
+        story.start("node1")
+        await asyncio.sleep(5)
+        assert story.auditor.majorities.needs_force(False) and await story.steps() is None
+        said = (await story.problems())["waiting_for_nodes"]
+        assert all(each in said for each in ("node0, node2", "old disk", "node1 (has not caught up)", "--force"))
+        assert (await story.recover(force=True)).is_done
+        assert await story.commits(3) and await story.restore(1) == 1
+
+    tell(script, Shape(domains=3))
+
+
 def test_an_operator_gives_up_such_a_catalog_by_recovering_into_an_empty_one() -> None:
     async def script(story: Story) -> None:
         await leave_step_2_with_node1(story)

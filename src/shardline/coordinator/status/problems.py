@@ -102,6 +102,14 @@ def waiting_for_voters(voters: int, lacking: Sequence[NodeState], refused: Seque
     return Problem("waiting_for_nodes", cause, _MEND_THE_VOTERS)
 
 
+def outdated_voters(names: Sequence[str], lacking: Sequence[NodeState], refused: Sequence[RefusedInfo]) -> Problem:
+    cause = (
+        f"None of the voters {_some(names, ', ')} knows the last leader, so one has an old disk, or the catalog is a "
+        "clone's. The leader waits for another voter, or for `shardline recover --force`."
+    )
+    return Problem("waiting_for_nodes", f"{cause}{_list_lacking(lacking)}{_list_refused(refused)}", _MEND_THE_VOTERS)
+
+
 def no_majority(voters: int, lacking: Sequence[NodeState]) -> Problem:
     cause = f"Commits and restores wait for {_majority(voters)}.{_list_lacking(lacking)}"
     return Problem("too_few_witnesses", cause, _MEND_THE_VOTERS)

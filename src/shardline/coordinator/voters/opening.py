@@ -87,6 +87,9 @@ class Opening:
             return None
         lacking = set(self._voters.names) - {each.node.name for each in able if each.origin.caught_up_in}
         nodes = filter(None, map(registry.nodes.get, sorted({*lacking, *self._verdict.awaited(able)})))
+        others = sorted(set(self._voters.names) - lacking)
+        if majority.has_majority(self._voters.names, others) and self._verdict.lack_the_last_term(able):
+            return problems.outdated_voters(others, list(nodes), refused)
         return problems.waiting_for_voters(len(self._voters.names), list(nodes), refused)
 
     async def bid(self, replicas: Sequence[Replica]) -> None:

@@ -41,10 +41,13 @@ class Verdict:
 
         If none of these holds the last term that served, one has an old disk, or the catalog is a clone's.
         """
-        heard, voters = self._caught_up(replicas), set(self._store.voters)
-        if self._served and voters.isdisjoint(self._caught_up(replicas, self._served)):
-            return sorted(voters - heard)
+        heard = self._caught_up(replicas)
+        if self.lack_the_last_term(replicas):
+            return sorted(set(self._store.voters) - heard)
         return migration.awaited_witnesses(self._store_copy, heard)
+
+    def lack_the_last_term(self, replicas: Sequence[Replica]) -> bool:
+        return bool(self._served) and self._caught_up(replicas, self._served).isdisjoint(self._store.voters)
 
     def _caught_up(self, replicas: Sequence[Replica], since: int = 0) -> set[str]:
         terms = ((each.node.name, each.origin.caught_up_in) for each in replicas)
