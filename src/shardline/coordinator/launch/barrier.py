@@ -76,6 +76,7 @@ class SaveBarrier:
         self.stall_seconds = 0.0
         self.resumed: set[tuple[ResumePoint, ...]] = set()
         self.trace_builder = TraceBuilder("save", attempt.step, world_size, now)
+        self._all_sequences: set[int] = set()
         self._world_size = world_size
         self._membership = membership
         self._stalled_before = membership.stalled_seconds(now)
@@ -90,14 +91,15 @@ class SaveBarrier:
         self._plan_digest: bytes | None = None
         self._layout_digests: list[bytes] = []
         self._changed: set[bytes] = set()
-        self._agents: set[int] = set()
+        self._parts_of = defaultdict[int, set[bytes]](set)
+        """By agent. Some may have been replaced since."""
         self._partners: set[int] = set()
-        """All that hold some part, and those of them that hold a mirror."""
+        """The agents that hold a mirror."""
         self._unowned: set[bytes] = set()
         self._unmirrored: set[bytes] = set()
         """The parts that have no holder on their own host, and those that have none on another."""
         self._unreported: tuple[UploadGrant, dict[bytes, Part]] | None = None
-        """The last answer of `unreported`, until some report changes."""
+        """The last answer of `unreported`, which `add` keeps up to date."""
         self._is_known_sound = False
         """Whether each part was found to have an able holder, and no part or failure is new since. All readers ask."""
 
@@ -107,6 +109,7 @@ class SaveBarrier:
             self.trace_builder.add(save.host_trace, now)
         self._staged.update(save.ranks)
         self.sequences[save.ranks[0]] = save.sequence
+        self._all_sequences.add(save.sequence)
         self.has_latecomers |= save.latecomers > 0
         self.stall_seconds = max(self.stall_seconds, save.stall_seconds)
         self.resumed.update(save.resumed)
@@ -121,7 +124,7 @@ class SaveBarrier:
         if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
             part.holders.add(holder)
             self._changed.add(save.layout_digest)
-            self._agents.add(agent)
+            self._parts_of[agent].add(save.layout_digest)
             if save.is_mirror:
                 self._partners.add(agent)
             (self._unmirrored if save.is_mirror else self._unowned).discard(save.layout_digest)
@@ -130,7 +133,11 @@ class SaveBarrier:
             if save.failed_partners:
                 part.failed_partners[agent] = save.failed_partners
             if save.report:
-                part.reports[holder], self._unreported = save.report, None
+                part.reports[holder] = save.report
+                if self._unreported and self._unreported[0] == save.report.upload:
+                    self._unreported[1].pop(save.layout_digest, None)
+                else:  # it may have taken the place of one that counted
+                    self._unreported = None
 
     def note_all_changed(self) -> None:
         self._changed.update(self.parts)
@@ -218,6 +225,8 @@ class SaveBarrier:
 
     def is_sealed(self, with_mirrors: bool) -> bool:
         """Whether every part has a sealed copy. A host mirrors only what it has sealed, so a mirror speaks for both."""
+        if with_mirrors and self._unmirrored:
+            return False
         return all(map(self.has_mirror if with_mirrors else self._sealed_holders, self.parts.values()))
 
     def has_mirror(self, part: Part) -> bool:
@@ -255,12 +264,20 @@ class SaveBarrier:
         """
         is_unheard = not self.is_complete and self.seconds_awaited(now) > seconds
         silent = set(range(self._world_size)) - self._part_of.keys() if is_unheard else set()
-        agents = self._membership.silent_among(self._agents, now, seconds)
-        in_doubt = {PartHolder(agent, is_mirror) for agent in agents for is_mirror in (False, True)} | {*self.failures}
-        for part in self.unreported(upload).values() if in_doubt else ():
-            if part.holders <= in_doubt and all(each.agent in agents for each in self.able_holders(part, upload)):
+        agents = self.silent_agents(now, seconds)
+        for part in self.in_doubt(agents, upload).values():
+            if all(each.agent in agents for each in self.able_holders(part, upload)):
                 silent.update(part.ranks)
         return silent
+
+    def silent_agents(self, now: float, seconds: float) -> set[int]:
+        return self._membership.silent_among(self._parts_of, now, seconds)
+
+    def in_doubt(self, agents: Set[int], upload: UploadGrant | None) -> dict[bytes, Part]:
+        """The `unreported` parts that these agents or a failed one hold, or that their own host has not told of."""
+        unreported, holders = self.unreported(upload), agents | {each.agent for each in self.failures}
+        digests = self._unowned.union(*(self._parts_of.get(each, ()) for each in holders))
+        return {each: unreported[each] for each in digests if each in unreported}
 
     def why_part_failed(self, upload: UploadGrant | None) -> SaveOutcome | None:
         """Say why, if some part is still needed and all its holders have reported a failure."""
@@ -398,7 +415,8 @@ class SaveBarrier:
             is_unproven = other.is_complete or (is_mirrored and not mine.is_snapshot)
             return set() if is_unproven else other._staged - self._staged
         # An agent reports all its saves at once. So once a later save is complete, no report of this one is still due.
-        is_later = other.is_complete and any(other.sequences.get(at, 0) > own for at, own in self.sequences.items())
+        may_be_later = other.is_complete and max(other._all_sequences, default=0) > min(self._all_sequences, default=0)
+        is_later = may_be_later and any(other.sequences.get(at, 0) > own for at, own in self.sequences.items())
         is_told = is_later and other.is_owned
         return other._staged - self._staged if is_told else set()
 

@@ -90,6 +90,8 @@ class LeaderSave:
     sequence: int = 0
     """Its place among the launch's saves and snapshots, as rank 0 counts them. It is known from `STAGED` on."""
     plan: CachedPlan | None = None
+    earlier_plan: bytes = b""
+    """The digest of one that an earlier leader has made for this snapshot's layouts."""
     upload: UploadGrant | None = None
     upload_deadline: float = math.inf
     """A snapshot's deadline runs from the start of its upload, since it may have waited in memory for long."""
@@ -127,8 +129,26 @@ class LeaderSave:
         return self.attempt.is_snapshot
 
     @property
+    def plan_digest(self) -> bytes:
+        """That for which the hosts must seal their parts. It is empty unless some leader has made that plan."""
+        if self.plan:
+            return self.plan.digest
+        is_same = self.barrier.is_complete and self.barrier.plan_digest() == self.earlier_plan
+        return self.earlier_plan if is_same else b""
+
+    @property
     def is_whole(self) -> bool:
         return self.state is not StateOnLeader.COLLECTING or self.barrier.is_complete
+
+    @property
+    def is_reported(self) -> bool:
+        """Whether every host has told this leader of its own part."""
+        return self.barrier.is_complete and self.barrier.is_owned
+
+    @property
+    def may_be_held(self) -> bool:
+        """An earlier leader may have said so only to a host that is now lost, and whose part has a mirror."""
+        return self.outcome == "held" or (self.barrier.is_complete and not self.barrier.is_owned)
 
     @property
     def is_sound(self) -> bool:
@@ -185,7 +205,7 @@ class LeaderSave:
     def parts_on_slow_hosts(self, membership: Membership) -> list[Part]:
         """Those that have yet to be uploaded, and that only a host which has fallen behind the others can supply."""
         slow, barrier = membership.slow_agents, self.barrier
-        parts = barrier.unreported(self.upload).values() if slow and self.outcome != "held" else ()
+        parts = barrier.unreported(self.upload).values() if slow and not self.may_be_held else ()
         return [part for part in parts if all(each.agent in slow for each in barrier.able_holders(part))]
 
     def lost_ranks(self, now: float, seconds: float = LOST_HOST_SECONDS) -> set[int]:
