@@ -11,3 +11,6 @@ Only its message misled: it asked for two voters of three, and named one as lack
 
 The check reads the disks, and not the leader's verdict. The store must still serve afterwards, with no wrong answer. No limit, timing or seed has changed.
 `test_if_the_third_has_lost_its_disk_the_store_says_why_it_waits_and_force_ends_that` shows that the new rule does not apply while a voter with that term is merely down.
+
+**Second reader: accepted,** by reading. A majority has held any term that served, so of three voters or more, one bad disk can never bring this case about. No check of safety has changed.
+It does concede progress: with one old and one lost disk among three voters, the store needs `recover --force`.
