@@ -19,5 +19,6 @@ It did so only if it had reached the new leader before the old hosts, and if the
 If the next snapshot was whole already, and the other workers hung instead of dying, the new leader called both `staged` after 10 s. It then dropped the first, though the second lacked the lost host's part.
 A rule kept the newest snapshot that needs no silent host, but only among three, and not while a partner was late in finding the leader. The restart got the last commit, with a warning.
 
-A leader now drops no sound, uncommitted snapshot while some host has yet to report the newest. That costs nothing, since no later snapshot can be whole without that host.
+A leader now drops no sound snapshot after the newest held one while some host has yet to report the newest. That costs nothing, since no later snapshot can be whole without that host.
+A first form kept the older ones too, also without mirrors. A rank could then have every outcome and no free arena, which an existing case caught.
 `test_a_later_snapshot_that_lacks_the_lost_host_does_not_take_the_place_of_that_one` shows it.

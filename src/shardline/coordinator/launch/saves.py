@@ -231,8 +231,8 @@ class Saves:
             self.ledger.figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         self._keeps_all_snapshots = self.missing.awaits_hosts(now)
-        committed = self.ledger.record.committed_sequence
-        needless = [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, now)
+        committed, mirrored = self.ledger.record.committed_sequence, self.membership.wants_mirror
+        needless = [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, mirrored, now)
         idle = [each for each in needless if not (each is opened or each is self._advancing or each.committing)]
         for snapshot in self.lending.spare(idle):
             self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))

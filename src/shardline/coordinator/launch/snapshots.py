@@ -134,20 +134,20 @@ def _threatened_before(snapshot: LeaderSave, held: Sequence[LeaderSave], now: fl
     return next((each for each in older if each.needs_stopping_agents and is_at_hand(each, now)), None)
 
 
-def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, now: float) -> list[LeaderSave]:
+def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, mirrored: bool, now: float) -> list[LeaderSave]:
     """Return the snapshots whose arenas the workers can have back, unless they are being committed.
 
     The newest held snapshot stays until a newer one is held or committed, so that the loss of a host cannot lose it. A
     newer one that is only staged stays beside it. One that has no outcome yet stays too, as its mirror is still being
     made. So does the newest that needs no silent host, since an earlier leader may have told a rank that it is held.
-    All stay while some host has yet to report the newest: that host may know better, and no rank can go on without it.
+    While some host has yet to report the newest, all after the held one stay, since that host may know better.
     """
     useful = [each for each in snapshots if each.outcome and each.sequence > committed_sequence and each.is_sound]
     held = [each for each in useful if each.outcome == "held"]
     at_hand = [each for each in useful if is_at_hand(each, now)] if len(useful) > 2 else []
     kept = [*held[-1:], *at_hand[-1:], *useful[-1:]]
-    if useful and not useful[-1].is_reported:
-        kept = useful
+    if mirrored and useful and not useful[-1].is_reported:
+        kept += [each for each in useful if not held or each.sequence > held[-1].sequence]
     return [each for each in snapshots if not each.is_sound or (each.outcome and each not in kept)]
 
 
