@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import random
 import socket
 import threading
@@ -13,7 +12,6 @@ import pytest
 
 from shardline.format.segments import ArrivingBlocks, Segment, checksum_blocks, spans_of
 from shardline.limits import BULK_BYTES
-from shardline.native.library import kernels
 from shardline.protocol.messages import Done
 from shardline.rpc import pump
 from shardline.rpc.auth.tags import Tagger
@@ -46,31 +44,9 @@ async def carry(parts, into, on_arrival=None):
         assert await far.receive(DECODER) == Done()
 
 
-@pytest.fixture(params=["this processor", "one that leaves tags to the library"])
-def any_processor(request, monkeypatch):
-    if request.param != "this processor":
-        monkeypatch.setattr(kernels, "has_wide_multiply", lambda: False)
-
-
-@pytest.mark.skipif(not kernels.has_wide_multiply(), reason="the library makes all tags on this processor")
-def test_a_running_tag_is_the_library_s_for_every_size_and_any_cuts():
-    async def main():
-        for size in [*range(1, 1600), *(draw.randrange(LARGE) for _ in range(10))]:
-            key, data = draw.randbytes(32), draw.randbytes(size)
-            ours, theirs = Tagger(key), Tagger(key)
-            for cuts in 0, 1, 6:
-                tag = ours.begin()
-                for start, stop in pairwise(sorted([0, size, *(draw.randint(0, size) for _ in range(cuts))])):
-                    kernels.gmac_add(tag.gmac, data[start:stop], ctypes.c_int64(stop - start))
-                assert await tag.finish() == theirs.tag(data)
-
-    draw = random.Random(0)
-    asyncio.run(main())
-
-
 @pytest.mark.parametrize("size", [1, SLICE, BULK_BYTES - 1, BULK_BYTES, LARGE])
 @pytest.mark.parametrize("cuts", [0, 5, 5000])
-def test_a_payload_in_any_parts_arrives_and_has_its_checksums_taken(size, cuts, any_processor):
+def test_a_payload_in_any_parts_arrives_and_has_its_checksums_taken(size, cuts):
     draw, segment = random.Random(size), Segment(0, size, 1, 0, seal=7)
     data, into = memoryview(draw.randbytes(size)), memoryview(bytearray(size))
     arriving = ArrivingBlocks(segment, segment.blocks, into)
@@ -82,7 +58,7 @@ def test_a_payload_in_any_parts_arrives_and_has_its_checksums_taken(size, cuts, 
 
 
 @pytest.mark.parametrize("place", [0, SLICE, LARGE - 1, LARGE])
-def test_a_bit_that_is_changed_in_any_slice_or_in_the_tag_is_noticed(place, any_processor):
+def test_a_bit_that_is_changed_in_any_slice_or_in_the_tag_is_noticed(place):
     async def main():
         with connected() as (near, far):
             (wire := bytearray(LARGE) + Tagger(bytes(32)).tag(bytes(LARGE)))[place] ^= 1

@@ -1,12 +1,11 @@
-/* Moves a payload between a socket and memory in one call, without the GIL, and tags and checks each slice while it is
- * in the processor's cache. The socket does not block. See rpc/pump.py. */
+/* Moves a payload between a socket and memory in one call, without the GIL, and checks each slice that arrives while it
+ * is in the processor's cache. The socket does not block. See rpc/pump.py. */
 
 #include <errno.h>
 #include <poll.h>
+#include <stdint.h>
 #include <sys/socket.h>
 #include <time.h>
-
-#include "gmac.h"
 
 enum { WANT_READ = 2, WANT_WRITE = 3 }; /* OpenSSL's */
 enum { SLICE_BYTES = 256 << 10, PARTS_MAX = 64 };
@@ -23,10 +22,6 @@ typedef struct {
 typedef struct {
     struct iovec *unmoved; /* These are used up as the bytes move. None is empty. */
     int64_t left;
-    Gmac *gmac;
-    /* In sending, the parts that `gmac` has yet to take. They are followed by one more, which gets the tag. */
-    struct iovec *untagged;
-    int64_t left_untagged;
     /* In receiving, this is told how many bytes are still to come. */
     void (*check)(void *context, int64_t left);
     void *context;
@@ -60,20 +55,9 @@ int move_records(int socket, const Tls *tls, int *error, char *bytes, int size) 
     return done;
 }
 
-static void tag_a_slice(Flow *flow) {
-    for (int64_t room = SLICE_BYTES, size; room && flow->left_untagged; room -= size, flow->left_untagged -= size) {
-        gmac_add(flow->gmac, flow->untagged->iov_base, size = smaller(room, flow->untagged->iov_len));
-        use_up(&flow->untagged, size);
-    }
-    if (!flow->left_untagged) gmac_finish(flow->gmac, flow->untagged->iov_base);
-}
-
-static int64_t ready_to_send(const Flow *flow) { return flow->left - (flow->left_untagged ? flow->left_untagged + GMAC_BYTES : 0); }
-
 static int64_t send_a_slice(Flow *flow, int socket, const Tls *tls, int *error) {
-    if (flow->left_untagged && ready_to_send(flow) < SLICE_BYTES / 2) tag_a_slice(flow);
     struct iovec parts[PARTS_MAX] = {0};
-    int64_t most = smaller(ready_to_send(flow), 2 * SLICE_BYTES), size = 0, count = 0, sent;
+    int64_t most = smaller(flow->left, 2 * SLICE_BYTES), size = 0, count = 0, sent;
     for (; size < most && count < PARTS_MAX; size += parts[count++].iov_len)
         parts[count] = (struct iovec){flow->unmoved[count].iov_base, smaller(flow->unmoved[count].iov_len, most - size)};
     const struct msghdr message = {.msg_iov = parts, .msg_iovlen = count};
@@ -88,7 +72,6 @@ static int64_t send_a_slice(Flow *flow, int socket, const Tls *tls, int *error) 
 
 /* The next bytes are in their place. */
 void note_arrival(Flow *flow, int64_t size) {
-    if (flow->gmac) gmac_add(flow->gmac, flow->unmoved->iov_base, size);
     use_up(&flow->unmoved, size);
     flow->left -= size;
     if (flow->check) flow->check(flow->context, flow->left);

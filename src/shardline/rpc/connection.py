@@ -23,7 +23,7 @@ from shardline.native.library import OnArrival
 from shardline.native.openssl import Context
 from shardline.protocol.messages import Continue, Message, Payload, Proceed, Received
 from shardline.protocol.scope import Scope
-from shardline.rpc.auth.tags import TAG_BYTES, RunningTag, Tagger, require_same
+from shardline.rpc.auth.tags import TAG_BYTES, PayloadTag, Tagger, require_same
 from shardline.rpc.pump import Inflow, Outflow
 from shardline.rpc.streams import PlainStream, Stream, TlsStream
 from shardline.runtime.tasks import in_thread
@@ -220,35 +220,45 @@ class Connection:
         return data
 
     async def _read_payload(self, into: memoryview, on_arrival: OnArrival | None) -> None:
-        await self._read_into(into, tag := self._received.begin(), on_arrival)
+        await self._read_into(into, tag := self._received.begin(into), on_arrival)
+        due = await tag.get()
         if not self._ahead:
             with contextlib.suppress(BlockingIOError):  # The tag has mostly come by now, which spares a wait.
                 self._ahead += self._stream.receive(TAG_BYTES)
-        require_same(await self.read(TAG_BYTES), await tag.finish(into))
+        require_same(await self.read(TAG_BYTES), due)
 
     async def _read_into(
-        self, into: memoryview, tag: RunningTag | None = None, on_arrival: OnArrival | None = None
+        self, into: memoryview, tag: PayloadTag | None = None, on_arrival: OnArrival | None = None
     ) -> None:
-        pump = Inflow(self._stream, into, tag, on_arrival)
+        pump = Inflow(self._stream, into, on_arrival)
         while pump.left:
             if self._ahead:
                 self._pumped += min(len(self._ahead), pump.left)
                 pump.take(self._ahead)
-            elif not await self._turn(pump):
+            elif not await self._turn(pump, tag):
                 await self._until_read_ahead()
 
     async def _write_payload(self, head: memoryview, payload: Sequence[memoryview]) -> None:
-        tag = self._sent.begin()
-        tail = bytearray(TAG_BYTES) if tag.gmac else await tag.finish(*payload)
-        await self._pump_out(Outflow(self._stream, [head, *payload, memoryview(tail)], tag))
+        tag = self._sent.begin(*payload)
+        if sum(map(len, payload)) < BULK_BYTES:
+            await self._pump_out(Outflow(self._stream, [head, *payload, memoryview(tag.make())]))
+        else:  # With the tag made last, both ends make theirs at the same time.
+            await self._pump_out(Outflow(self._stream, [head, *payload]), tag)
+            await self.write(memoryview(await tag.get()))
 
-    async def _pump_out(self, pump: Outflow) -> None:
+    async def _pump_out(self, pump: Outflow, tag: PayloadTag | None = None) -> None:
         while pump.left:
-            if not await self._turn(pump):
+            if not await self._turn(pump, tag):
                 await self._until_ready(select.POLLOUT)
 
-    async def _turn(self, pump: Inflow | Outflow) -> bool:
+    async def _turn(self, pump: Inflow | Outflow, tag: PayloadTag | None) -> bool:
         """Return False if the socket must be waited for."""
+
+        def move_the_rest() -> None:
+            pump.turn(patient=True)
+            if tag and not pump.left:  # This spares handing it to another thread.
+                tag.make()
+
         left = pump.left
         try:
             if left < BULK_BYTES:
@@ -257,7 +267,7 @@ class Connection:
                 if isinstance(pump, Inflow):
                     self._stop_listening()
                 async with self._on_thread:
-                    await in_thread(pump.turn, True)
+                    await in_thread(move_the_rest)
         except BlockingIOError:
             return False
         finally:

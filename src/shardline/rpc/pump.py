@@ -1,4 +1,4 @@
-"""Moves a payload between a socket and memory, and tags and checks each slice while that is in the processor's cache.
+"""Moves a payload between a socket and memory, and checks each slice that arrives while that is in the cache.
 
 A pump decides nothing, and holds a thread only for one short turn at a time. Between two turns the event loop waits for
 the socket, times the transfer out or cancels it. So no stalled or idle connection costs a thread, and a cancelled call,
@@ -14,7 +14,6 @@ from ctypes import byref, c_int64, c_void_p
 import numpy as np
 
 from shardline.native.library import OnArrival, kernels, pointer_to
-from shardline.rpc.auth.tags import RunningTag
 from shardline.rpc.streams import Stream
 from shardline.rpc.window import ReceiveWindow
 
@@ -25,9 +24,6 @@ class _Flow(ctypes.Structure):
     _fields_ = (
         ("unmoved", c_void_p),
         ("left", c_int64),
-        ("gmac", c_void_p),
-        ("untagged", c_void_p),
-        ("left_untagged", c_int64),
         ("check", c_void_p),
         ("context", c_void_p),
     )
@@ -36,11 +32,10 @@ class _Flow(ctypes.Structure):
 class Pump:
     """It holds all the memory that its flow points to, so none of that can be unmapped under a turn."""
 
-    def __init__(self, stream: Stream, parts: Sequence[memoryview], tag: RunningTag | None) -> None:
-        self._stream, self._parts, self._tag = stream, parts, tag
+    def __init__(self, stream: Stream, parts: Sequence[memoryview]) -> None:
+        self._stream, self._parts = stream, parts
         self._unmoved = np.array([(pointer_to(part), len(part)) for part in parts if part], np.int64)
-        gmac = ctypes.addressof(tag.gmac) if tag and tag.gmac else None
-        self._flow = _Flow(self._unmoved.ctypes.data, sum(map(len, parts)), gmac)
+        self._flow = _Flow(self._unmoved.ctypes.data, sum(map(len, parts)))
 
     @property
     def left(self) -> int:
@@ -48,23 +43,16 @@ class Pump:
 
 
 class Outflow(Pump):
-    def __init__(self, stream: Stream, parts: Sequence[memoryview], tag: RunningTag | None = None) -> None:
-        """A tag's `gmac` takes all parts but the first and the last, and its result is written to the last."""
-        super().__init__(stream, parts, tag)
-        if self._flow.gmac:
-            self._untagged = self._unmoved[1:].copy()
-            self._flow.untagged, self._flow.left_untagged = self._untagged.ctypes.data, sum(map(len, parts[1:-1]))
-
     def turn(self, patient: bool) -> None:
         """Raise BlockingIOError if the socket keeps the pump waiting. Only a thread may be `patient`."""
         self._stream.run(lambda *stream: kernels.pump_out(*stream, byref(self._flow), _PATIENCE_MS * patient), False)
 
 
 class Inflow(Pump):
-    def __init__(self, stream: Stream, into: memoryview, tag: RunningTag | None, on_arrival: OnArrival | None) -> None:
+    def __init__(self, stream: Stream, into: memoryview, on_arrival: OnArrival | None) -> None:
         if into.readonly or (on_arrival and on_arrival.size != len(into)):
             raise ValueError("The buffer does not fit the payload.")
-        super().__init__(stream, [into], tag)
+        super().__init__(stream, [into])
         self._window, self._on_arrival = ReceiveWindow(stream.socket), on_arrival
         if on_arrival:
             self._flow.check = ctypes.cast(on_arrival.function, c_void_p)
