@@ -45,6 +45,10 @@ class _Step(NamedTuple):
     waiting: float
     off_core: float
     """While the trainer neither called nor waited."""
+    queued: float
+    """While it could have run and had no core, in the call or after it."""
+    call_cpu: float
+    """That of all the process's threads."""
     faults: float
     is_pending: float
 
@@ -71,10 +75,11 @@ class Trainer:
     def step(self, way: Way | None, number: int | None = None) -> _Step:
         """Begin with a call if a `number` is given."""
         dist.barrier()
-        faults, began = _faults(), time.perf_counter()
+        faults, queued, all_threads, began = _faults(), _queued_seconds(), time.process_time(), time.perf_counter()
         if way and number is not None:
             way.call(number)
         called, on_core = time.perf_counter(), time.thread_time()
+        call_cpu = time.process_time() - all_threads
         self.run_pass()
         passed = time.perf_counter()
         if way:
@@ -82,9 +87,10 @@ class Trainer:
         waiting = time.perf_counter() - passed
         self.optimizer.step()
         off_core = time.perf_counter() - called - waiting - (time.thread_time() - on_core)
+        queued = _queued_seconds() - queued
         if not self._batch.is_cpu:
             torch.accelerator.current_stream().synchronize()
-        seconds = time.perf_counter() - began, called - began, waiting, off_core
+        seconds = time.perf_counter() - began, called - began, waiting, off_core, queued, call_cpu
         figures = torch.tensor([*seconds, _faults() - faults, bool(way and not way.is_over())], dtype=torch.float64)
         dist.all_reduce(figures, dist.ReduceOp.MAX)
         return _Step(*figures.tolist())
@@ -92,6 +98,10 @@ class Trainer:
 
 def _faults() -> int:
     return resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
+
+
+def _queued_seconds() -> float:
+    return int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
 
 
 def _time_calls(_: object, settings: Settings, store: str) -> Cost:
@@ -110,11 +120,12 @@ def _time_calls(_: object, settings: Settings, store: str) -> Cost:
             costs.append((*list(more)[:-1], after.whole))
             before = after
         dist.barrier()
-    whole, in_call, waiting, off_core, faults, steps_after = zip(*costs[_SETTLING_CALLS:], strict=True)
+    whole, in_call, waiting, off_core, *causes, faults, steps_after = zip(*costs[_SETTLING_CALLS:], strict=True)
     settling = sum(each[1] + each[2] for each in costs[:_SETTLING_CALLS])
     seconds = mean(whole), stdev(whole) / len(whole) ** 0.5, mean(in_call), max(in_call), mean(waiting), mean(off_core)
     steps_ms = 1e3 * median(first_steps), 1e3 * median(steps_after), 1e3 * settling
-    return Cost(*(round(1e3 * each, 1) for each in seconds), round(mean(faults)), *map(round, steps_ms))
+    causes_ms = (round(1e3 * mean(each), 1) for each in causes)
+    return Cost(*(round(1e3 * each, 1) for each in seconds), round(mean(faults)), *map(round, steps_ms), *causes_ms)
 
 
 def measure(settings: Settings, folder: Path) -> Cost:

@@ -87,6 +87,9 @@ class Cost(NamedTuple):
     """One without a call, once the calls have settled."""
     settling: int
     """For how long the first calls have blocked, in all."""
+    queued: float = math.nan
+    call_cpu: float = math.nan
+    """These two explain the others, as calls.py says."""
 
 
 class Loss(NamedTuple):
