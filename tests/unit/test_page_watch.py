@@ -1,12 +1,15 @@
 """Neighbouring boxes share a range and its huge pages, and yet each is judged by its own pages alone."""
 
 import mmap
+import os
 import random
+from ctypes import c_int64, c_void_p
 
 import numpy as np
 import pytest
 from overlapping import needs_watched_pages
 
+from shardline.native.library import kernels, pointer_to
 from shardline.native.pages import collapse_each
 from shardline.worker.save import written
 from shardline.worker.save.written import HUGE_PAGE_BYTES, PageWatch
@@ -98,3 +101,21 @@ def test_a_second_watch_does_not_mark_a_written_page_again():
         assert memory.watch([0, middle + PAGE], [middle, SIZE]) == ([False, False], None)
 
     assert memory.watch([middle], [middle + PAGE], write_and_watch_around_it) == ([True], 0)
+
+
+@pytest.mark.parametrize("is_old_kernel", [False, True])
+def test_only_private_memory_of_no_file_is_watched(is_old_kernel, monkeypatch):
+    """Three mappings that touch are private, and a page of a shared file lies in the last."""
+    if is_old_kernel:
+        monkeypatch.setattr(written, "private_mappings", lambda *_: None)
+    memory = Memory()
+    memory.mapping.madvise(mmap.MADV_DONTDUMP, memory.offset + 2 * PAGE, PAGE)
+    with open(os.memfd_create("shared"), "wb", 0) as file:
+        file.truncate(PAGE)
+        assert not kernels.map_over(c_void_p(memory.bytes.ctypes.data + 8 * PAGE), c_int64(PAGE), file.fileno())
+        others = [mmap.mmap(-1, PAGE), mmap.mmap(file.fileno(), PAGE, mmap.MAP_PRIVATE)]
+    ranges = memory.bytes.ctypes.data + PAGE * np.array([(9, 12), (0, 5), (6, 10), (8, 9), (3, 8)])
+    elsewhere = [(pointer_to(each), pointer_to(each) + PAGE) for each in others]
+    starts, stops = np.array([*ranges, *elsewhere, (PAGE, 2 * PAGE), (1 << 60, 2 << 60)]).T
+    runs = written._run_around(starts, stops, *written._private_mappings(starts, stops))
+    assert np.flatnonzero(runs >= 0).tolist() == [0, 1, 4] and runs[0] != runs[1] == runs[4]

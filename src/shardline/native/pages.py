@@ -10,6 +10,7 @@ from shardline.native.copy import Ints
 from shardline.native.library import kernels, pointer_to
 
 HUGE_PAGE_BYTES = mmap.PAGESIZE**2 // 8
+_SPARE_MAPPINGS = 1024
 
 
 def control_each(descriptor: int, request: int, *fields: Ints | int) -> Ints:
@@ -23,6 +24,14 @@ def control_each(descriptor: int, request: int, *fields: Ints | int) -> Ints:
         c_int(descriptor), c_ulong(request), c_void_p(table.ctypes.data), *sizes, c_void_p(results.ctypes.data)
     )
     return results
+
+
+def private_mappings(maps: int, starts: Ints, stops: Ints) -> Ints | None:
+    """Ask `/proc/self/maps` for the private mappings of no file around these ranges. Return None before Linux 6.11."""
+    ranges = np.column_stack([starts, stops])[np.argsort(starts)]
+    found = np.empty((2 * len(ranges) + _SPARE_MAPPINGS, 2), np.int64)  # Any more count as not private.
+    count = kernels.private_mappings(maps, ranges.tobytes(), len(ranges), c_void_p(found.ctypes.data), len(found))
+    return found[:count] if count >= 0 else None
 
 
 def collapse_each(starts: Ints, size: int) -> None:

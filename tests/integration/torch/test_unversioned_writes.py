@@ -179,7 +179,7 @@ def test_watching_runs_no_python_for_each_range(monkeypatch: pytest.MonkeyPatch)
     """To win the GIL back after each of thousands of system calls took half a minute."""
     (memory := mmap.mmap(-1, 20_000 * mmap.PAGESIZE, mmap.MAP_PRIVATE)).write(bytes(len(memory)))
     start = np.frombuffer(memory, np.uint8).ctypes.data
-    monkeypatch.setattr(written, "_private_mappings", lambda: (np.array([start]), np.array([start + len(memory)])))
+    monkeypatch.setattr(written, "_private_mappings", lambda *_: (np.array([start]), np.array([start + len(memory)])))
 
     def lines_run(ranges: int) -> int:
         def trace(frame: Any, *_: object) -> Any:

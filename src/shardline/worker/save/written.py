@@ -21,7 +21,7 @@ from functools import cache, partial
 import numpy as np
 
 from shardline.limits import KIB
-from shardline.native.pages import HUGE_PAGE_BYTES, collapse_each, control_each
+from shardline.native.pages import HUGE_PAGE_BYTES, collapse_each, control_each, private_mappings
 from shardline.plan.boxes import Ints, Mask, expand, product
 from shardline.runtime.threads import start_daemon
 from shardline.worker.logs import log
@@ -75,8 +75,10 @@ class PageWatch:
         found = np.zeros((2, len(pointers)), np.int64)
         if sizes.any() and self._open():
             starts, stops = np.stack([pointers + mmap.PAGESIZE - 1, pointers + sizes]) & -mmap.PAGESIZE
-            mappings = _run_around(starts, stops, *_private_mappings())
-            numbers = np.flatnonzero((mappings >= 0) & (starts < stops))
+            has_pages = starts < stops
+            private = _private_mappings(starts[has_pages], stops[has_pages] + _GAP_BYTES_MAX)
+            mappings = _run_around(starts, stops, *private)
+            numbers = np.flatnonzero((mappings >= 0) & has_pages)
             marked = self._mark(*_joined(starts[numbers], stops[numbers], mappings[numbers]))
             numbers = numbers[_run_around(starts[numbers], stops[numbers], *marked) >= 0]
             self._watched = np.stack([numbers, starts[numbers], stops[numbers]])
@@ -159,18 +161,25 @@ def _huge_pages_within(starts: Ints, stops: Ints) -> Ints:
     return expand(firsts, counts)[1] * HUGE_PAGE_BYTES
 
 
-def _private_mappings() -> tuple[Ints, Ints]:
+def _private_mappings(starts: Ints, stops: Ints) -> tuple[Ints, Ints]:
     """Return the runs of the process's own memory. A write to any other, through another mapping, leaves no sign."""
     descriptor = _libc.open(b"/proc/self/maps", os.O_RDONLY | os.O_CLOEXEC)
+    if (found := private_mappings(descriptor, starts, stops)) is None:
+        found = _listed_mappings(descriptor)
+    _libc.close(descriptor)
+    edges = set[int]()
+    for pair in found.tolist():
+        edges ^= set(pair)  # Mappings that touch are joined.
+    ordered = np.array(sorted(edges), np.int64)
+    return ordered[::2], ordered[1::2]
+
+
+def _listed_mappings(descriptor: int) -> Ints:
+    """This takes over a millisecond, since the kernel spells out the path of every library."""
     text, buffer = bytearray(b"\n"), ctypes.create_string_buffer(64 * KIB)
     while (size := _libc.read(descriptor, buffer, len(buffer))) > 0:
         text += ctypes.string_at(buffer, size)
-    _libc.close(descriptor)
-    edges = set[int]()
-    for pair in _PRIVATE_MAPPING.findall(text):
-        edges ^= {int(each, 16) for each in pair}  # Mappings that touch are joined.
-    ordered = np.array(sorted(edges), np.int64)
-    return ordered[::2], ordered[1::2]
+    return np.array([[int(each, 16) for each in pair] for pair in _PRIVATE_MAPPING.findall(text)], np.int64)
 
 
 @cache
