@@ -1,6 +1,7 @@
 """Answers a worker's blocking calls. The agent keeps trying, and the worker decides when a call has timed out."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -134,8 +135,11 @@ async def unless_pinned_anew(
     if not SaveId(launch.id.run, request.serial).is_held:
         return await reading
     tasks = asyncio.create_task(reading), asyncio.create_task(watch())
+    # Any other restore ends with the rescue, and would only lose by holding that up.
+    goes_first = any(pin.want == "held" for pin in _pins(launch, request.number))
     try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        with launch.context.link.taken() if goes_first else contextlib.nullcontext():
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     finally:
         await cancel_all(tasks)
     if tasks[0] in done:

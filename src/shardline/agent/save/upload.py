@@ -1,6 +1,7 @@
 """Seals a host's part of a save, and writes a sealed part to the store's tier, whoever has sealed it."""
 
 import asyncio
+import math
 from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -9,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardline.agent.context import AgentContext
+from shardline.agent.link import WAIT_SECONDS_MAX
 from shardline.agent.save.sealed import InMemory, SealedPart, require_not_overwritten
 from shardline.agent.save.state import HostSaveState
 from shardline.errors import CatalogLostError, DataLossError, UnavailableError
@@ -109,15 +111,17 @@ class Uploader:
 
     async def _behind_restores(self, write: Callable[[], Coroutine[None, None, T]], stats: NodeStats) -> T:
         """A rescue pauses between sections. One that has stored nothing yet loses less by beginning anew."""
-        before, writing = stats.total_bytes, asyncio.create_task(write())
-        taken = asyncio.create_task(self._context.link.until_taken())
-        try:
-            await asyncio.wait([writing, taken], return_when=asyncio.FIRST_COMPLETED)
-            if writing.done() or stats.total_bytes > before or not self._standing.is_rescue():
-                return await writing
-        finally:
-            await cancel_all([writing, taken])
-        await self._context.link.give_way()
+        link, before, give_up = self._context.link, stats.total_bytes, math.inf
+        while clock.now() < give_up:
+            writing, taken = asyncio.create_task(write()), asyncio.create_task(link.until_taken())
+            try:
+                await asyncio.wait([writing, taken], return_when=asyncio.FIRST_COMPLETED)
+                goes_on = stats.total_bytes > before or clock.now() >= give_up or not self._standing.is_rescue()
+                if writing.done() or goes_on:
+                    return await writing
+            finally:
+                await cancel_all([writing, taken])
+            await link.give_way(give_up := min(give_up, clock.now() + WAIT_SECONDS_MAX))
         return await write()
 
     async def _write(self, save: SaveId, sealed: SealedPart, first_segment: int, stats: NodeStats) -> list[Written]:
