@@ -1,10 +1,12 @@
 """Restores that read a held snapshot from the hosts' memory, while its commit is slow or never comes."""
 
 import asyncio
+import contextlib
 import math
 
 import pytest
 
+from shardline.agent.link import HostLink
 from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.lending import Lending
@@ -321,6 +323,40 @@ def test_a_rescue_gives_way_to_a_restore_and_a_live_job_does_not(is_dead, serves
         await asyncio.sleep(9)
         assert commits(history) == [1]
         assert (min(puts) < 9, max(puts) > 9) == (bool(serves_from) or not is_dead, is_dead)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("replies", [3, 30])
+def test_a_rescue_gives_way_again_after_a_gap_but_not_for_ever(replies):
+    async def script(cluster, history):
+        job = start(cluster, history, OLD, [Action("snapshot"), FOR_GOOD], mirror=False)
+        await outcomes(job, 1)
+        for machine in cluster.nodes.values():
+            slow_down(cluster, machine, "receiving", 1.2)
+        job.kill()
+        for _ in range(replies):
+            await asyncio.sleep(0.3)
+            with cluster.living_agents()["host0"]._context.link.serving_a_restore(MIB):
+                await asyncio.sleep(2.7)
+        assert commits(history) == ([] if replies == 3 else [1])
+        await asyncio.sleep(9)
+        assert commits(history) == [1]
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("is_held", [True, False])
+def test_a_host_s_own_restore_goes_first_unless_it_waits_for_the_rescue(upload_seconds, monkeypatch, is_held):
+    monkeypatch.setattr(HostLink, "serving_a_restore", lambda *_: contextlib.nullcontext())
+
+    async def script(cluster, history):
+        await crash_after_step_3(cluster, history)
+        taken = asyncio.create_task(cluster.living_agents()["host0"]._context.link.until_taken())
+        job = start(cluster, history, OLD, [Action("restore", is_held=is_held), FOR_GOOD])
+        assert await restored(job, history, 120) == [3] * len(OLD)
+        assert taken.done() == is_held
+        taken.cancel()
 
     play(script, SHAPE)
 
