@@ -14,6 +14,7 @@ from torch.utils.data import DataLoader, DistributedSampler
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 from shardline.lightning import ShardlineDDPStrategy, ShardlineStrategy
+from shardline.torch import Checkpointer
 
 RANK, RANKS = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
 BATCH, BATCHES, END = 12, 4, 10
@@ -51,8 +52,10 @@ class Model(lightning.LightningModule):
 
 def fit(run, seed, stop, is_sharded=False, snapshot_every=None, loader=DataLoader, path="shardline", **more):
     torch.manual_seed(seed)
-    own = {"snapshot_every": snapshot_every, "options": {"keep_last": 2}}
-    if is_sharded:
+    own = {"snapshot_every": snapshot_every, "options": {"keep_last": 2}, "resume_from_held": run == "held"}
+    if isinstance(run, Checkpointer):
+        strategy = ShardlineDDPStrategy(run, **own)
+    elif is_sharded:
         strategy = ShardlineStrategy(sys.argv[1], run, data_parallel_size=RANKS, tensor_parallel_size=1, **own)
     else:
         strategy = ShardlineDDPStrategy(sys.argv[1], run, **own) if run else "ddp"
@@ -74,6 +77,13 @@ def begin():
         Path(f"{run}-{RANK}.json").write_text(json.dumps(rest := unbroken[len(first) :]))
     assert Path("side.ckpt").is_file()  # As a step it would hide the snapshots.
     assert fit("from-a-file", 1, **case | {"stop": END, "path": "side.ckpt"}) == pytest.approx(rest, rel=1e-5)
+
+    # While the first launch is open, nothing commits its snapshot. It ends as a crashed job does.
+    with pytest.raises(InterruptedError), Checkpointer(sys.argv[1], "held") as ckpt:
+        first = fit(ckpt, 0, 3, snapshot_every=3)
+        assert ckpt.wait().status == "held" and not ckpt.steps()
+        assert first + fit("held", 1, END, snapshot_every=END) == pytest.approx(fit(None, 0, END), rel=1e-5)
+        raise InterruptedError
 
 
 def resume():

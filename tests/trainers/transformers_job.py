@@ -3,6 +3,7 @@
 The recipe for Accelerate runs here too, since starting the ranks takes most of the time.
 """
 
+import contextlib
 import json
 import runpy
 import sys
@@ -42,6 +43,12 @@ class Stop(transformers.TrainerCallback):
         control.should_training_stop = state.global_step == STOP
 
 
+class Crash(transformers.TrainerCallback):
+    def on_step_begin(self, args, state, control, **_):
+        if state.global_step == STOP:
+            raise ChildProcessError
+
+
 def build(run, seed, callbacks=(), dropout=0.0, is_sharded=False, snapshot_every=None, **more):
     AcceleratorState._reset_state(reset_partial_state=True)
     quiet = {"report_to": [], "disable_tqdm": True, "use_cpu": True, "logging_steps": 1}
@@ -53,7 +60,7 @@ def build(run, seed, callbacks=(), dropout=0.0, is_sharded=False, snapshot_every
     config = transformers.LlamaConfig(vocab_size=31, attention_dropout=dropout, tie_word_embeddings=True, **sizes)
     usual = {"model": transformers.LlamaForCausalLM(config), "args": args, "callbacks": list(callbacks)}
     usual |= {"train_dataset": DATA, "eval_dataset": DATA[:BATCH]}
-    own = {"store": STORE, "run": f"{RUN}-{run}", "snapshot_every": snapshot_every}
+    own = {"store": STORE, "run": f"{RUN}-{run}", "snapshot_every": snapshot_every, "resume_from_held": run == "held"}
     trainer = Trainer(**usual, **own) if run else transformers.Trainer(**usual)
     if is_sharded:  # On the CPU, Accelerate would silently train without FSDP.
         state, trainer.is_fsdp_enabled = trainer.accelerator.state, True
@@ -91,6 +98,15 @@ def begin():
         expected[run] = losses(build(None, 0, **case | {"save_strategy": "no"}), None)
         assert losses(build(run, 0, [Stop], **case)) == expected[run][:STOP]
     Path(f"expected-{RANK}.json").write_text(json.dumps(expected))
+
+    # While the first launch is open, nothing commits its snapshot. It ends as a crashed job does.
+    with pytest.raises(InterruptedError), (first := build("held", 0, [Crash], snapshot_every=STOP))._open() as ckpt:
+        first._open = lambda: contextlib.nullcontext(ckpt)
+        with pytest.raises(ChildProcessError):
+            first.train()
+        assert ckpt.wait().status == "held" and not ckpt.steps()
+        assert losses(build("held", 1)) == expected["ddp"]
+        raise InterruptedError
 
 
 def resume():

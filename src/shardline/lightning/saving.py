@@ -12,7 +12,7 @@ from typing import Any
 import lightning
 from lightning.pytorch.strategies import Strategy
 
-from shardline import InvalidInputError, PerRank, Save
+from shardline import InvalidInputError, PerRank, Save, UnavailableError
 from shardline.adapter import StoreAddress, check_if_named, check_run_name, check_store
 from shardline.lightning.batches import on_another_world_size, skip_trained_batches
 from shardline.lightning.finetuning import add_thawed_groups
@@ -38,6 +38,7 @@ class SavesToShardline(Strategy):
         Checkpointer that the program opens and closes. `options` must then repeat its `keep_last`, if it has one.
     options: the Checkpointer's options. All other keywords go to Lightning's strategy.
     snapshot_every: take a snapshot whenever `global_step` has passed a multiple of this, and at an epoch's last batch.
+    resume_from_held: resume from the snapshot in the hosts' memory without waiting for its commit.
     skip_batches: whether `fit` skips the batches that the resumed epoch has trained on.
     """
 
@@ -50,13 +51,16 @@ class SavesToShardline(Strategy):
         # With this, a failure loses a step or two. It is off because snapshots take the hosts' memory. Turn it on if a
         # job fails often. See journal/three-more-trainers.md.
         snapshot_every: int | None = None,
+        # A restart then trains again in seconds, and not only after its last snapshot's commit. It is off because that
+        # step can still be lost. Turn it on with `snapshot_every`. See journal/restoring-from-memory.md.
+        resume_from_held: bool = False,
         skip_batches: bool = True,
         **strategy_options: Any,
     ) -> None:
         super().__init__(**strategy_options)
         self.options = dict(options or {})
         self.snapshot_every = check_if_named("snapshot_every", snapshot_every, range(1, sys.maxsize))
-        self.skip_batches = skip_batches
+        self.resume_from_held, self.skip_batches = resume_from_held, skip_batches
         self.keep_last: int = self.options.get("keep_last") or 0
         self.highest_step = 0
         self._last_snapshot: Save | None = None
@@ -173,8 +177,9 @@ class SavesToShardline(Strategy):
     def _load(self, checkpoint_path: object, weights_only: bool | None) -> Any:
         """Load the step to resume from, or the step that was saved under the path, as for "best", or a real file."""
         self.ckpt.wait()  # A restore does not wait for its own job's save.
+        is_held = self.resume_from_held and self._is_fitting and str(checkpoint_path) == LATEST
         if str(checkpoint_path) == LATEST:
-            if (latest := self.learn_from_latest()) is None:
+            if (latest := self.learn_from_latest(is_held)) is None:
                 if self._is_fitting:
                     return _NoCheckpoint({"pytorch-lightning_version": lightning.__version__})
                 raise FileNotFoundError(f"Run {self.ckpt.run!r} has no checkpoint.")
@@ -182,6 +187,7 @@ class SavesToShardline(Strategy):
             if (step := self.resume) is None:
                 raise FileNotFoundError(f"Run {self.ckpt.run!r} has only saves that were made on the side. {advice}")
             if step != latest:
+                is_held = False
                 warnings.warn(f"Loading step {step}, since later ones were saved on the side. {advice}", stacklevel=1)
         else:
             path = self.agreed_path(checkpoint_path)
@@ -192,16 +198,16 @@ class SavesToShardline(Strategy):
             step = self.step_of_path[path] if path in self.step_of_path else self.find_in_older_steps(path)
             if step is None:
                 return self.load_file(path, weights_only)
-        return self.load_step(step)
+        return self.load_step(step, is_held)
 
-    def load_step(self, step: int) -> Any:
+    def load_step(self, step: int, is_held: bool = False) -> Any:
         """No rank is a stage of a pipeline, so `fit` must have a place for all that was saved."""
         is_strict = self.optimizers and self.lightning_module.strict_loading
-        checkpoint, loaders = self.rest_of(step), PerRank(None, merge=on_another_world_size)
+        checkpoint, loaders = self.rest_of(step, is_held), PerRank(None, merge=on_another_world_size)
         if self.optimizers:
             add_thawed_groups(self.lightning_module, checkpoint)
         state = self.state_with(None) | ({"loaders": loaders} if "has_loaders" in checkpoint else {})
-        self.ckpt.restore(state, step, unexpected="raise" if is_strict else "ignore")
+        self._restore(state, step, is_held, unexpected="raise" if is_strict else "ignore")
         if loaders.value:
             checkpoint["loops"]["fit_loop"]["state_dict"]["combined_loader"] = loaders.value
         if "current_model_state" in checkpoint:  # `WeightAveraging` has moved the model's own weights there.
@@ -209,11 +215,16 @@ class SavesToShardline(Strategy):
             self.lightning_module.load_state_dict(checkpoint["state_dict"])
         return checkpoint
 
-    def rest_of(self, step: int) -> dict[str, Any]:
+    def rest_of(self, step: int, is_held: bool = False) -> dict[str, Any]:
         """Return Lightning's checkpoint without the weights and the optimizers."""
         state: dict[str, tuple[dict[str, Any]]] = {"rest": ({},)}
-        self.ckpt.restore(state, step)
+        self._restore(state, step, is_held)
         return {"step_of_path": {}} | state["rest"][0]
+
+    def _restore(self, state: dict[str, Any], step: int, is_held: bool, **options: Any) -> None:
+        """To name a snapshot's step would wait for its commit."""
+        if self.ckpt.restore(state, "held" if is_held else step, **options) != step:
+            raise UnavailableError(f"Step {step} was lost or replaced while the job resumed. Start it again.")
 
     def next_step(self) -> int:
         """Lightning never asks whether a save was skipped. It is not, once all ranks have waited for the last."""
@@ -226,10 +237,10 @@ class SavesToShardline(Strategy):
         """As in the base class, rank 0 says where a path leads. Other hosts may have other links."""
         return real_path(self.broadcast(real_path(path)))
 
-    def learn_from_latest(self) -> int | None:
+    def learn_from_latest(self, is_held: bool = False) -> int | None:
         """Return the run's latest step. It knows best, but for the paths that this process has saved."""
         state: dict[str, Any] = {"rest": ({},)}
-        if (step := self.ckpt.restore(state)) is not None:
+        if (step := self.ckpt.restore(state, "held" if is_held else None)) is not None:
             (rest,) = state["rest"]
             self.highest_step = max(self.highest_step, step)
             self.step_of_path |= {path: each for path, each in paths_in(rest).items() if path not in self.saved_paths}

@@ -8,13 +8,13 @@ import sys
 import tempfile
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import transformers
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState
 
-from shardline import InvalidInputError, PerRank
+from shardline import InvalidInputError, PerRank, UnavailableError
 from shardline.adapter import StoreAddress, check_if_named, check_run_name, check_store
 from shardline.torch import Checkpointer
 from shardline.transformers.generators import generator_states, set_generator_states
@@ -33,6 +33,7 @@ class Trainer(transformers.Trainer):
     store, run: as for a Checkpointer, which is open during each `train`.
     options: the Checkpointer's options. `keep_last` is by default the arguments' `save_total_limit`.
     snapshot_every: also take a snapshot at each multiple of this, and commit the last step.
+    resume_from_held: resume from the snapshot in the hosts' memory without waiting for its commit.
     """
 
     def __init__(
@@ -44,10 +45,14 @@ class Trainer(transformers.Trainer):
         # With this, a failure loses a step or two. It is off because snapshots take the hosts' memory. Turn it on if a
         # job fails often. See journal/three-more-trainers.md.
         snapshot_every: int | None = None,
+        # A restart then trains again in seconds, and not only after its last snapshot's commit. It is off because that
+        # step can still be lost. Turn it on with `snapshot_every`. See journal/restoring-from-memory.md.
+        resume_from_held: bool = False,
         **keywords: Any,
     ) -> None:
         self._place, self._options = (check_store(store), check_run_name(run)), dict(options or {})
         self._snapshot_every = check_if_named("snapshot_every", snapshot_every, range(1, sys.maxsize))
+        self._latest: Literal["held"] | None = "held" if resume_from_held else None
         self._resumed: int | None = None
         self._saved: int | None = None
         self._snapped: int | None = None
@@ -65,9 +70,9 @@ class Trainer(transformers.Trainer):
         with self._open() as self._ckpt, contextlib.ExitStack() as stack:
             self._resumed = self._saved = self._snapped = None
             if isinstance(source, int) and source is not False:
-                state = {"trainer_state": ""}
-                self._resumed = self._saved = self._ckpt.restore(state, None if source is True else source)
-                source = None
+                state, self._asked = {"trainer_state": ""}, self._latest if source is True else source
+                self._resumed = self._saved = self._ckpt.restore(state, self._asked)
+                source, self._resumed_state = None, state["trainer_state"]
                 if self._resumed is not None:  # The base class reads this one file by itself.
                     source = stack.enter_context(tempfile.TemporaryDirectory(prefix="shardline-trainer-"))
                     Path(source, TRAINER_STATE_NAME).write_text(state["trainer_state"])
@@ -133,7 +138,10 @@ class Trainer(transformers.Trainer):
             return super()._prepare_for_training(max_steps, train_dataloader, resume_from_checkpoint)
         prepared = super()._prepare_for_training(max_steps, train_dataloader, None)
         generators = PerRank(None, merge=lambda _: None)  # On another world size, each rank keeps its own.
-        self._ckpt.restore(state := self._objects() | {"generators": generators, "batch_size": 0}, self._resumed)
+        state = self._objects() | {"generators": generators, "batch_size": 0, "trainer_state": ""}
+        self._ckpt.restore(state, self._resumed if self._asked is None else self._asked)
+        if state["trainer_state"] != self._resumed_state:
+            raise UnavailableError(f"Step {self._resumed} was lost or replaced while the job resumed. Start it again.")
         self._generators = generators.value
         before, now = state["batch_size"], self.get_total_train_batch_size(self.args)
         if before != now and not self.args.ignore_data_skip:
