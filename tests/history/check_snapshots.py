@@ -219,21 +219,38 @@ class _Snapshots:
         earlier = [each for each in own if each.order < snapshot.order and each.whole < inf]
         if earlier and snapshot.launch.mirror and "staged" in earlier[-1].statuses:
             return allow("skip beside a held snapshot and a staged one", True)
-        if any(self._may_be_adopted(each, snapshot) for each in earlier[:-2]):
+        if any(self._may_keep_an_arena(each, earlier, snapshot) for each in self.model.restores.values()):
             return allow("skip while another launch may adopt an older snapshot", True)
         stops = (each for each in self.events if isinstance(each, record.AgentStopped) and each.at < snapshot.answered)
         stops = (each for each in stops if snapshot.failed_for(f"'{each.host}{SNAP}' is about to stop"))
         return allow("skip by an agent that was told to stop", any(self._may_drain(each, snapshot) for each in stops))
 
-    def _may_be_adopted(self, lent: Save, skipped: Save) -> bool:
-        """Whether another writer has restored it from memory. It then keeps its arena until the job's next commit."""
-        own = self.of_launch[lent.launch.number]
-        if any(lent.order <= each.order and each.known < skipped.began for each in own):
+    def _may_keep_an_arena(self, restore: Restore, earlier: list[Save], skipped: Save) -> bool:
+        """Whether this is another writer's restore from the job's memory. The job never takes that snapshot back.
+
+        It keeps the arena while that writer reads, and then until its own next commit.
+        """
+        job, heir = skipped.launch, restore.launch
+        is_of_heir = heir.run == job.run and heir is not job and not heir.is_read_only
+        if not (is_of_heir and restore.is_held and restore.began < skipped.began and len(earlier) > 2):
             return False
-        restores = (each for each in self.model.restores.values() if each.is_held and each.began < skipped.began)
-        of_writers = (each for each in restores if each.launch is not lent.launch and not each.launch.is_read_only)
-        stamps = (stamp for each in of_writers for answer in each.answers for stamp in answer.stamps)
-        return any(self.model.saves.get(stamp) is lent for stamp in stamps)
+        ended = restore.answers[-1].at if len(restore.answers) == len(heir.hosts) else self._last_heard_of(heir)
+        # The last snapshot has the second arena. If the one before it is lent, only a commit can need the third.
+        may_commit = job.commit_every < record.SELDOM or any(each.known < inf for each in earlier[:-2])
+        lent = [each for each in earlier[: -1 if may_commit else -2] if each.began < ended]
+        if restore.answers:
+            gots = [self.model.saves.get(stamp) for each in restore.answers for stamp in each.stamps]
+            lent = [each for each in lent if each in gots]
+        elif self.model.is_older(heir, job):
+            return False
+        # A rank hears of a commit just before it gets the arena back, so one call may fall between the two.
+        own = self.of_launch[job.number]
+        last_call = max((each.began for each in own if 0 < each.answered < skipped.began), default=-inf)
+        commits = [each for each in own if ended < each.began and each.known < last_call]
+        return bool(lent) and not any(lent[-1].order <= each.order for each in commits)
+
+    def _last_heard_of(self, launch: Launch) -> float:
+        return max(each.at for each in self.events if each.launch == launch.number)
 
     def _may_drain(self, stop: record.AgentStopped, skipped: Save) -> bool:
         """One snapshot may overtake the signal. A second that is whole shows that a new agent has the host."""
@@ -375,15 +392,17 @@ def may_raise_on_all_ranks(model: Model, restore: Restore, event: record.Raised)
     if not restore.is_held or restore.answers:
         return False
     if event.error == "FallBackError":  # the job may take it back, or a newer one may fence that job
-        return model.excuses.allow("described snapshot that went before its restore", restore.described < event.at)
+        return model.excuses.allow("described snapshot that went before its restore", restore.describes)
     since = [each for each in model.history if restore.launch.at < each.at < event.at]
     if "without its bytes" in event.text:
         is_ended = any(
-            (isinstance(each, record.Raised) and each.launch == event.launch and "without its bytes" not in each.text)
-            or (isinstance(each, record.Fault) and each.kind in ("kill", "kill all"))
-            or isinstance(each, record.HostLost)
+            (isinstance(each, record.Fault) and each.kind in ("kill", "kill all")) or isinstance(each, record.HostLost)
             for each in since
         )
+        # A rank tells the store of its error before it can tell the record, so the refusal may come first there.
+        errors = (each for each in model.history if isinstance(each, record.Raised) and each.launch == event.launch)
+        errors = (each for each in errors if each.at < event.at or each.restore == event.restore)
+        is_ended |= any("without its bytes" not in each.text for each in errors)
         return model.excuses.allow("restore from memory that lost a rank", is_ended or _lacks_a_rank(model, restore))
     has_commit = any(each.known < restore.began for each in model.saves_of[restore.launch.run])
     is_bare = "has no commit" in event.text and not has_commit

@@ -131,6 +131,7 @@ class Restore:
     launch: Launch
     number: int
     began: float
+    describes: bool
     answers: list[record.Restored] = field(default_factory=list)
     described: float = inf
     """When `describe` first told a rank which step this restore would read."""
@@ -195,7 +196,7 @@ class Model:
                     self.saves[stamp].known = min(self.saves[stamp].known, event.at)
             case record.Restoring() if (event.launch, event.number) not in self.restores:
                 launch = self.launches[event.launch]
-                self.restores[event.launch, event.number] = Restore(launch, event.number, event.at)
+                self.restores[event.launch, event.number] = Restore(launch, event.number, event.at, event.describes)
                 if event.number == launch.rewind and (step := launch.restores[event.number]) is not None:
                     order = event.number, -1
                     rewind = Rewind(launch.run, launch, step, launch.overwrite, event.at, order, launch.is_read_only)
@@ -224,6 +225,9 @@ class Model:
 
     def save_of(self, event: record.Saving | record.Refused | record.Returned | record.Staged | record.Decided) -> Save:
         return self.saves[self.launches[event.launch].stamp(event.step, event.rollbacks)]
+
+    def runs_with_a_commit(self) -> set[str]:
+        return {save.launch.run for save in self.saves.values() if save.known < inf}
 
     def changes_of(self, run: str) -> list[Change]:
         return [*self.saves_of[run], *self.rewinds_of[run]]

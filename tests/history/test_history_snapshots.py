@@ -6,6 +6,7 @@ import pytest
 
 from history import record
 from history.check import check, idleness
+from history.model import Model
 from history.record import SNAP, Launch
 from history.test_history import RANKS, Story
 
@@ -70,10 +71,27 @@ class Snapshots(Story):
         self.launch(writes=to_a_writer, run=RUN, held=[0]).add(record.Restoring(2, 0, 0)).get(2, launch=1)
         return self.snapshot(1, 3).snapshot(1, 4).snapshot(1, 5, "skipped")
 
+    def lend(self, commit_every: float = record.SELDOM) -> Self:
+        """Launch 2, which may save, asks for "held"."""
+        self.launches[1].commit_every = commit_every
+        return self.launch(run=RUN, held=[0]).add(record.Restoring(2, 0, 0))
+
+    def commit(self, step: int) -> Self:
+        return self.snapshot(1, step).add(record.Committed(1, 0, step))
+
+    def skip_after(self, *steps: int) -> Self:
+        for step in steps:
+            self.snapshot(1, step)
+        return self.snapshot(1, steps[-1] + 1, "skipped")
+
     def recall_in_vain(self, *callers: int) -> Self:
         """Rank 0 of a reader hears that rank 1 has ended without its bytes."""
         self.launch(writes=False, run=RUN, held=[0]).add(*(record.Restoring(2, rank, 0) for rank in callers))
         return self.add(record.Raised(2, 0, 0, "RefusedError", "without its bytes"), record.Gone(2, 1))
+
+    def lose_in_restore(self, describes: bool) -> Self:
+        self.launch(writes=False, run=RUN, held=[0]).add(record.Restoring(2, 0, 0, describes))
+        return self.add(record.Raised(2, 0, 0, "FallBackError"))
 
     def adopt(self, step: int) -> Self:
         """Launch 2 restores that step from memory, and both of its ranks take a snapshot that has no outcome yet."""
@@ -103,6 +121,17 @@ def pause(victim: str) -> record.Fault:
     return record.Fault("pause", victim, (victim,))
 
 
+def repaid() -> Snapshots:
+    return Snapshots().lend().get(2, launch=1).snapshot(1, 3).commit(4)
+
+
+def expired(restore: int) -> Snapshots:
+    """The error of rank 1 is recorded after the refusal that rank 0 gets."""
+    story = Snapshots().recall_in_vain(0, 1).add(record.Restoring(2, 1, restore))
+    story.launches[2].restores = [None, None]
+    return story.add(record.Raised(2, 1, restore, "PinExpiredError"), after=record.PIN_SECONDS + 1)
+
+
 BOTH, NODES = ("host-0", "host-1"), ("node-0", "node-1")
 STORIES = {
     "a rescue": ("", Snapshots().die().restart(2)),
@@ -118,8 +147,26 @@ STORIES = {
     ),
     "a refusal for a rank that ended before the restore": ("", Snapshots().recall_in_vain(0)),
     "a refusal though every rank restores": ("errors", Snapshots().recall_in_vain(0, 1)),
+    "a refusal for an error that is recorded later": ("", expired(0)),
+    "a refusal before an error in the next restore": ("errors", expired(1)),
+    "a loss for which describe raises": ("", Snapshots().lose_in_restore(describes=True)),
+    "a loss for which a restore does not fall back": ("errors", Snapshots().lose_in_restore(describes=False)),
+    "a loss for which only one rank raises": ("errors", Snapshots().lose_in_restore(True).get(2, 1, ranks=(1,))),
     "a skip while a writer may adopt an older one": ("", Snapshots().lend_and_skip(to_a_writer=True)),
     "a skip for a reader's sake": ("skip", Snapshots().lend_and_skip(to_a_writer=False)),
+    "a skip while a writer still reads": ("", Snapshots().lend().commit(3).skip_after(4, 5).get(2, launch=1)),
+    "a skip after it has read, and a commit": ("skip", Snapshots().lend().get(2, launch=1).commit(3).skip_after(4, 5)),
+    "a skip before a writer dies in its restore": ("", Snapshots().lend().skip_after(3, 4).add(record.Gone(2, 0))),
+    "a skip after that, and a commit": ("skip", Snapshots().lend().add(record.Gone(2, 0)).commit(3).skip_after(4, 5)),
+    "a skip beside a loan and a commit": ("", Snapshots().snapshot(1, 3).lend(0.3).get(3, launch=1).skip_after(4)),
+    "a skip just after the commit that ends a loan": ("", repaid().snapshot(1, 5, "skipped")),
+    "a second skip after it": ("skip", repaid().snapshot(1, 5, "skipped").snapshot(1, 6, "skipped")),
+    "a skip beside a loan alone": ("skip", Snapshots().snapshot(1, 3).lend().get(3, launch=1).skip_after(4)),
+    "a skip with two snapshots, of which one is lent": ("skip", Snapshots().lend(0.3).get(2, launch=1).skip_after(3)),
+    "a skip while the last one is lent": (
+        "skip",
+        Snapshots().snapshot(1, 3).snapshot(1, 4).lend(0.3).get(4, launch=1).snapshot(1, 5, "skipped"),
+    ),
     "an adopted one that is found again": ("", Snapshots().die().adopt(2).restart(2)),
     "an adopted one that is lost to the fence": ("rescue", Snapshots().die().adopt(2).restart(1)),
     "no rescue": ("rescue", Snapshots().die().restart(1)),
@@ -210,3 +257,10 @@ def test_a_run_that_met_no_rescue_by_a_partner_fails() -> None:
 
 def test_snapshots_make_up_for_no_other_run() -> None:
     assert "only 2 saves committed" in {each.detail for each in idleness(Snapshots().save(1, 3).history)}
+
+
+def test_a_rescue_shows_that_a_run_commits_and_a_restore_from_memory_does_not() -> None:
+    story = Snapshots()
+    story.history = [each for each in story.history if (getattr(each, "launch", 0), getattr(each, "step", 0)) != (1, 1)]
+    assert RUN not in Model(story.recall(2).history).runs_with_a_commit()
+    assert RUN in Model(story.die().restart(2).history).runs_with_a_commit()
