@@ -140,28 +140,27 @@ def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, now: floa
     The newest held snapshot stays until a newer one is held or committed, so that the loss of a host cannot lose it. A
     newer one that is only staged stays beside it. One that has no outcome yet stays too, as its mirror is still being
     made. So does the newest that needs no silent host, since an earlier leader may have told a rank that it is held.
+    All stay while some host has yet to report the newest: that host may know better, and no rank can go on without it.
     """
     useful = [each for each in snapshots if each.outcome and each.sequence > committed_sequence and each.is_sound]
     held = [each for each in useful if each.outcome == "held"]
     at_hand = [each for each in useful if is_at_hand(each, now)] if len(useful) > 2 else []
     kept = [*held[-1:], *at_hand[-1:], *useful[-1:]]
+    if useful and not useful[-1].is_reported:
+        kept = useful
     return [each for each in snapshots if not each.is_sound or (each.outcome and each not in kept)]
 
 
 def parts_for_partners(snapshot: LeaderSave, membership: Membership, now: float) -> list[bytes]:
     """Return the digests of the parts that a partner uploads too: their own host is slow, silent or has failed."""
     barrier, upload = snapshot.barrier, snapshot.upload
-    return [
+    unfit = membership.slow_agents | barrier.silent_agents(now, FALLBACK_SECONDS)
+    stranded = {
         digest
-        for digest, part in barrier.unreported(upload).items()
-        if snapshot.is_late(digest, now)
-        or all(
-            each.is_mirror
-            or each.agent in membership.slow_agents
-            or membership.silence(each.agent, now) > FALLBACK_SECONDS
-            for each in barrier.able_holders(part, upload)
-        )
-    ]
+        for digest, part in barrier.in_doubt(unfit, upload).items()
+        if all(each.is_mirror or each.agent in unfit for each in barrier.able_holders(part, upload))
+    }
+    return [each for each in barrier.unreported(upload) if each in stranded or snapshot.is_late(each, now)]
 
 
 def has_lost_a_mirror(snapshot: LeaderSave) -> bool:
