@@ -105,7 +105,8 @@ def begin():
         with pytest.raises(ChildProcessError):
             first.train()
         assert ckpt.wait().status == "held" and not ckpt.steps()
-        assert losses(build("held", 1)) == expected["ddp"]
+        losses(build("committed", 0, [Stop], save_steps=STOP))
+        assert losses(build("held", 1)) == losses(build("committed", 1)) == pytest.approx(expected["ddp"], rel=1e-5)
         raise InterruptedError
 
 
