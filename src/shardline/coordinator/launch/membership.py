@@ -26,14 +26,11 @@ class _Agent:
     address: str = ""
     heard_until: float = -math.inf
     """It is in the future while the leader holds the agent's call."""
-    is_cut_off_from_nodes: bool = False
     told_until: float = -math.inf
     """The leader has heard of all that happened on its host before this."""
     alive_at: float = -math.inf
     """When it last got an answer after which it has called again."""
     last_status: int = 0
-    is_replaced: bool = False
-    """Another agent has taken its workers over."""
 
 
 class Membership:
@@ -63,8 +60,12 @@ class Membership:
         """Whether an agent has given one since they were last compared with the record."""
         self._agents: dict[int, _Agent] = {}
         self._all_heard_until = math.inf
-        """No agent's `heard_until` is earlier."""
-        self._has_replaced = self._has_forgotten = False
+        """No agent's `heard_until` is earlier, unless it is among the `_quiet`."""
+        self._quiet: set[int] = set()
+        self._has_forgotten = False
+        self._replaced: set[int] = set()
+        """The agents whose workers another has taken over."""
+        self._cut_off_from_nodes: set[int] = set()
         self._agent_of: dict[int, int] = {}
         """By rank."""
         self._combiners: dict[int, str] = {}
@@ -117,17 +118,21 @@ class Membership:
         return ""
 
     def hear_agent(self, agent: int, until: float, address: str | None = None) -> None:
-        if (known := self._agents.get(agent)) is None:
-            if len(self._agents) > 2 * max(len(self.members), self._ranks_due) + 64:  # agents that were replaced
-                del self._agents[min(self._agents, key=lambda each: self._agents[each].heard_until)]
-                self._has_forgotten = True
-            self._agents[agent] = known = _Agent()
+        known = self._agents.get(agent) or self._meet(agent)
         if address is None:
             known.heard_until = until
         else:
             self.has_new_address |= address != known.address
             known.address, known.heard_until = address, max(known.heard_until, until)
         self._all_heard_until = min(self._all_heard_until, until)
+
+    def _meet(self, agent: int) -> _Agent:
+        if len(self._agents) > 2 * max(len(self.members), self._ranks_due) + 64:  # agents that were replaced
+            del self._agents[oldest := min(self._agents, key=lambda each: self._agents[each].heard_until)]
+            self._replaced.discard(oldest)
+            self._cut_off_from_nodes.discard(oldest)
+            self._has_forgotten = True
+        return self._agents.setdefault(agent, _Agent())
 
     def find_combiner(self, request: FindCombiner, now: float) -> str:
         self.hear_agent(request.agent, now, request.address)
@@ -148,22 +153,18 @@ class Membership:
         """Note that this agent speaks for those of these workers that have been added."""
         for rank in (each.rank for each in members if self.members.get(each.rank) is each):
             for each in {self._agent_of.get(rank, agent), agent} & self._agents.keys():
-                self._agents[each].is_replaced = each != agent
-                self._has_replaced |= each != agent
+                (self._replaced.discard if each == agent else self._replaced.add)(each)
             self._agent_of[rank] = agent
 
     def is_replaced(self, agent: int) -> bool:
-        return agent not in self._agents or self._agents[agent].is_replaced
+        return agent not in self._agents or agent in self._replaced
 
     def speaks_for_its_ranks(self, agent: int) -> bool:
         """Whether the members are still as this agent has last told of them."""
         return not self.is_replaced(agent) and self._agents[agent].last_status > 0
 
-    def hear_of_nodes(self, watch: Watch) -> None:
-        self._agents[watch.agent].is_cut_off_from_nodes = watch.is_cut_off_from_nodes
-
     def is_cut_off_from_nodes(self, now: float) -> bool:
-        return any(each.is_cut_off_from_nodes and self._is_in_touch(agent, now) for agent, each in self._agents.items())
+        return any(self._is_in_touch(each, now) for each in self._cut_off_from_nodes)
 
     def reaches_the_store(self, now: float) -> bool:
         """Whether the launch is whole and has workers left, whose hosts all reach both the leader and the nodes."""
@@ -177,17 +178,29 @@ class Membership:
     def _is_in_touch(self, agent: int, now: float) -> bool:
         return self.silence(agent, now) < CONTROL_SECONDS
 
-    def hear_workers(self, watch: Watch, hold_seconds: float) -> None:
-        """The request may have waited for long, in the network or for a paused leader.
+    def hear_watches(self, watches: Iterable[Watch], session: int, now: float, hold_seconds: float) -> None:
+        """A request may have waited for long, in the network or for a paused leader.
 
         So the silences count from the earliest time at which it can have been sent. Otherwise a hung job would look as
         if it had just been heard, and a restart would not wait for its snapshot.
         """
-        self._hold_seconds = hold_seconds
-        self._agents[watch.agent].alive_at = watch.last_answered_at
-        self._agents[watch.agent].told_until = watch.last_answered_at - watch.untold_seconds
-        for rank in watch.worker_silence.keys() & self._workers_heard.keys():
-            self._workers_heard[rank] = watch.last_answered_at - watch.worker_silence[rank]
+        until, workers_heard, cut_off = now + hold_seconds, self._workers_heard, self._cut_off_from_nodes
+        for watch in watches:
+            known = self._agents.get(watch.agent) or self._meet(watch.agent)
+            known.heard_until = until
+            (cut_off.add if watch.is_cut_off_from_nodes else cut_off.discard)(watch.agent)
+            if watch.session == session:  # otherwise its time is from another leader's clock
+                self._hold_seconds, answered_at = hold_seconds, watch.last_answered_at
+                known.alive_at, known.told_until = answered_at, answered_at - watch.untold_seconds
+                for rank, seconds in watch.worker_silence.items():
+                    if rank in workers_heard:
+                        workers_heard[rank] = answered_at - seconds
+        self._all_heard_until = min(self._all_heard_until, until)
+
+    def note_answers(self, watches: Iterable[Watch], now: float) -> None:
+        for watch in watches:
+            (self._agents.get(watch.agent) or self._meet(watch.agent)).heard_until = now
+        self._all_heard_until = min(self._all_heard_until, now)
 
     def stalled_seconds(self, now: float) -> float:
         """Return how long the leader has been stalled in all. That time must not count as the hosts' silence.
@@ -213,17 +226,20 @@ class Membership:
         self.stalled_seconds(now)
         return now - self._agents[agent].heard_until if agent in self._agents else math.inf
 
-    def silent_among(self, agents: Iterable[int], now: float, seconds: float) -> set[int]:
-        """Those whose `silence` is longer. Rules ask this of all hosts in every round, and mostly there are none."""
+    def silent_among(self, agents: Collection[int], now: float, seconds: float) -> set[int]:
+        """Those whose `silence` is longer. Rules ask this of all hosts in every round, and mostly there are few."""
         self.stalled_seconds(now)
-        if now - self._all_heard_until <= seconds and not self._has_forgotten:
-            return set()
         known = self._agents
-        self._all_heard_until = min((each.heard_until for each in known.values()), default=math.inf)
-        return {each for each in agents if each not in known or now - known[each].heard_until > seconds}
+        if now - self._all_heard_until > seconds:
+            self._quiet = {agent for agent, each in known.items() if now - each.heard_until > seconds}
+            others = (each.heard_until for agent, each in known.items() if agent not in self._quiet)
+            self._all_heard_until = min(others, default=math.inf)
+        doubted = agents if self._has_forgotten else filter(agents.__contains__, self._quiet)
+        return {each for each in doubted if each not in known or now - known[each].heard_until > seconds}
 
-    def replaced_among(self, agents: Iterable[int]) -> set[int]:
-        return set(filter(self.is_replaced, agents)) if self._has_replaced or self._has_forgotten else set()
+    def replaced_among(self, agents: Collection[int]) -> set[int]:
+        forgotten = set(agents) - self._agents.keys() if self._has_forgotten else set()
+        return forgotten | {each for each in self._replaced if each in agents}
 
     def has_called(self, agent: int, since: float) -> bool:
         """Unlike a short `silence`, this proves that the agent was alive then."""

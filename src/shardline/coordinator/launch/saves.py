@@ -75,7 +75,7 @@ class Saves:
                 each.attempt,
                 each.sequence,
                 None if self._keeps_all_snapshots else each.outcome,
-                each.plan.digest if each.plan else b"",
+                each.plan_digest,
             )
             for each in self.ledger.snapshots()
         ]
@@ -170,18 +170,18 @@ class Saves:
         elif save.state is StateOnLeader.UPLOADING:
             return await self.uploads.follow(save)
         elif save.state is StateOnLeader.STAGED and save.barrier.is_complete and not save.outcome:
-            await self.planner.plan(
-                save, self.ledger.live.values()
-            )  # under a new leader, hosts may have yet to seal it
+            await self.planner.plan_or_catch_up(save, self.ledger.live.values(), self._context.background)
         return None
 
     async def _collect(self, save: LeaderSave) -> SaveOutcome | None:
         barrier, now = save.barrier, clock.now()
         if outcome := save.refusal or barrier.failure:
             return outcome
-        if not (plan := await self.planner.plan(save, self.ledger.live.values())):
+        if self.planner.passes_by_earlier_plan(save):
+            pass
+        elif not (plan := await self.planner.plan(save, self.ledger.live.values())):
             return self.intake.why_never_whole(save, now)
-        if save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
+        elif save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # or an earlier leader has compared them
             if plan.digest != barrier.plan_digest() or barrier.failure:  # a host has spoken during the planning
                 return None
             found = [barrier.parts[digest].fingerprints or (b"", {}) for digest in plan.assignments]
@@ -231,8 +231,8 @@ class Saves:
             self.ledger.figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         self._keeps_all_snapshots = self.missing.awaits_hosts(now)
-        committed = self.ledger.record.committed_sequence
-        needless = [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, now)
+        committed, mirrored = self.ledger.record.committed_sequence, self.membership.wants_mirror
+        needless = [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, mirrored, now)
         idle = [each for each in needless if not (each is opened or each is self._advancing or each.committing)]
         for snapshot in self.lending.spare(idle):
             self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))
