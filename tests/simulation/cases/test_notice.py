@@ -9,7 +9,9 @@ from shardline.agent.save.upload import Uploader
 from shardline.tiers.stats import STORAGE
 from simulation.cases.test_outages import restart, step_of
 from simulation.cases.test_slow_hosts import SHAPE, SICK, newest, train
+from simulation.cases.test_snapshots import MODEL
 from simulation.faults import slow_down
+from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 
 COMMIT_SECONDS, LINK_SECONDS, TICK = 30, 6, 0.25
@@ -75,5 +77,26 @@ def test_the_snapshot_whose_mirror_the_notice_has_cut_short_is_committed_next_if
         assert (newest(history, job, "staged"), newest(history, job, "held")) == (3, 2)
         await preempt(cluster, job, 2 * COMMIT_SECONDS)
         assert [each.attempt.step for each in history.commits] == [2, 3]
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize(("is_left_out", "step", "commits"), [(True, 2, 1), (False, 3, 2)])
+def test_a_restart_waits_for_that_second_commit_only_if_it_keeps_the_hosts_that_stop(links, is_left_out, step, commits):
+    async def script(cluster, history):
+        job = await train(cluster, history)
+        slow_down(cluster, SICK, "receiving", 1.5)
+        await asyncio.sleep(10.5)
+        job.kill()
+        for host in (hosts := cluster.hosts)[2:]:
+            cluster.stop_agent(host)
+        await asyncio.sleep(1)
+        slow_down(cluster, SICK, "receiving", 0)
+        cluster.hosts = hosts[:2] if is_left_out else hosts
+        new = Job(
+            cluster, history, MODEL, Program([Action("restore")], len(cluster.hosts), uses_all_hosts=True, timeout=600)
+        )
+        cluster.hosts = hosts
+        assert await step_of(new, history, commits * COMMIT_SECONDS + 5) == step
 
     play(script, SHAPE)

@@ -98,6 +98,9 @@ class Choice:
         barrier, membership = snapshot.barrier, saves.membership
         if snapshot.may_be_held:
             return False
+        restart_hosts = () if self._own.ledger.record.read_only else self._own.membership.hosts.values()
+        if snapshot.needs_a_spent_notice(membership, restart_hosts):
+            return True
         if snapshot.outcome:
             return bool(snapshot.parts_on_slow_hosts(membership) or barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
         needed = {

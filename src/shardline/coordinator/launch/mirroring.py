@@ -109,6 +109,8 @@ class Mirroring:
         last = (each for each in snapshots if each.upload and each.sequence == self.newest_held)
         if any(self._has_mirrors(each) and each.needs_stopping_agents for each in last):
             decided = snapshots[-1].sequence + 1
+            for snapshot in pending:
+                snapshot.is_cut_short = not (self.has_failed or snapshot.is_inherited)
         for snapshot in pending:
             if snapshot.attempt == self.attempt:
                 self._follow(snapshot, now)

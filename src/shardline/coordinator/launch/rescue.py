@@ -238,10 +238,13 @@ class _Wait:
             saves.schedule.request(newest.sequence, True, now)
             saves.timekeeper.pass_time(now)
         is_in_doubt = all(each.lost_ranks(now, DOUBT_SECONDS) for each in wanted)
+        is_held_safe = saves.mirroring.newest_held <= saves.ledger.record.committed_sequence
         if is_gone := is_in_doubt and self._has_waited(now) and all(is_lost(each, now) for each in wanted):
             why = saves.search.why_given_up(now) or _SILENT
         elif why := saves.why_too_slow(wanted, hosts):
             is_gone = True
+        elif is_held_safe and all(each.needs_a_spent_notice(membership, hosts) for each in wanted):
+            is_gone, why = True, "It is not held, and needs a host that must stop and is not among the restart's hosts."
         elif hosts and is_heard and self._has_the_held_one(wanted, now):
             why = "It is not held, and needs a host that is silent."
         elif not is_heard or not (why := saves.timekeeper.why_hopeless("reader" if self.is_read_only else "writer")):

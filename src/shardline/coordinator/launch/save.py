@@ -8,7 +8,7 @@ Its outcome, "held" or "staged", is separate from its state, so that a slow mirr
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import starmap
@@ -113,6 +113,8 @@ class LeaderSave:
     """An earlier leader has found it whole."""
     is_overtaken: bool = False
     """The job has skipped a later snapshot while this one had no outcome."""
+    is_cut_short: bool = False
+    """A notice has ended its mirror in favour of a recent held snapshot, and no leader has called it held."""
     stopping_agents: set[int] = field(default_factory=set)
     """The agents that hold a part of it, and have been told to stop."""
     holds_up_since: float = math.inf
@@ -231,6 +233,13 @@ class LeaderSave:
         holders = ({each.agent for each in self.barrier.able_holders(part)} for part in self.barrier.parts.values())
         stopping = self.stopping_agents
         return bool(stopping) and self.outcome == "held" and any(each <= stopping for each in holders)
+
+    def needs_a_spent_notice(self, membership: Membership, hosts: Collection[str]) -> bool:
+        """Whether it was cut short, and needs a host that must stop and that a restart on `hosts` leaves out."""
+        is_in_doubt = hosts and self.is_cut_short and self.outcome == "staged"
+        parts = self.barrier.unreported(self.upload).values() if is_in_doubt else ()
+        stopping = (part for part in parts if self.stopping_agents.intersection(part.owners))
+        return bool({membership.hosts.get(part.ranks[0]) for part in stopping}.difference(hosts))
 
     def why_not_to_wait(self, membership: Membership, now: float) -> SaveOutcome | None:
         """Fail what holds up a stop. A whole snapshot stays, since it may yet commit without the agents that stop."""
