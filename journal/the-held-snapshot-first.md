@@ -29,7 +29,15 @@ These are the seconds until the restart had its state, and the steps that it los
 | late in a mirror | 86 s, **4 steps, all since the last commit** | 53 s, 1 step |
 | between mirrors | 40 s, none | 40 s, none |
 
-It has a price when a notice hits two partners during a mirror, and is shorter than two commits. The snapshot that was not yet held is then lost even on sound links, and the restart waits until the leader finds those hosts silent.
+**It has a price on sound links,** when a notice hits two partners during a mirror. The row `sigterm` had taken 31 to 44 s and lost no step. Now three restarts of five lost the one step that was not yet held. This is what each further rule gained in one of them, in one run each:
+
+| | Seconds |
+|---|---|
+| The restart waits for the second commit, until the leader finds the hosts silent | 65 |
+| It does not wait, if it leaves out a host that must stop | 49 |
+| Nor does it read that snapshot in advance, but the held one | 33 |
+
+With only the first of these, three jobs side by side on two overloaded cores gained nothing, and one lost its held snapshot. Mirrors took up to 11.5 s there. Its logs were not kept, and alone that case gave the 49 s above.
 
 ## What remains
 
