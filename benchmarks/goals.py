@@ -20,8 +20,11 @@ class Benchmark:
 
 
 def _failure(name: str, title: str) -> Goal:
+    def figure(output: str) -> list[float]:
+        return after(f"{name}: worst ")(output) + [math.inf] * output.splitlines().count(f"{name}: BROKE DOWN")
+
     row = ROWS[name]
-    return Goal(title, after(f"{name}: worst "), most=row.steps_max or row.seconds_max or SICK_RATIO_MAX)
+    return Goal(title, figure, most=row.steps_max or row.seconds_max or SICK_RATIO_MAX)
 
 
 def _speed(row: str, rival: str) -> Figure:
