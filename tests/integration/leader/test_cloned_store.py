@@ -122,7 +122,14 @@ def test_a_copy_s_disk_in_a_real_node_is_refused_until_it_is_emptied(real: Clust
 def test_a_node_that_heard_of_a_lost_leader_but_of_no_commit_rejoins_under_a_later_one(real: Cluster) -> None:
     """A catalog that is rolled back just after a change of leader can leave such a disk too."""
     put_in_place(real, "node-0", rehearse(real, []))
-    real.restart("coordinator-0")
+    # A leader that began before it had heard the node might give its term the lost leader's number, and be no later.
+    for name in ("coordinator-0", "node-1", "node-2"):
+        real.local.kill(name)
+    logged = len(real.log("coordinator-0"))
+    real.local.start("coordinator-0")
+    eventually(lambda: "node-0 is up" in real.log("coordinator-0")[logged:])
+    for name in ("node-1", "node-2"):
+        real.local.start(name)
     shardline(real, "recover", "--timeout", PATIENCE)
     commit(real, [3])
     real.until_nodes_are_up()
@@ -140,9 +147,10 @@ def test_a_node_from_a_copy_does_not_outvote_the_others_in_a_recovery(
     steps = real.steps("run")
     for each in ("coordinator-0", "node-0"):
         real.local.kill(each)
+    logged = len(real.log("coordinator-0"))
     real.restart("coordinator-0", emptied=True)
     with stray_node(real, disk, name) as address:
-        eventually(lambda: f"{name} is up" in real.log("coordinator-0").rpartition("Standing by")[2])
+        eventually(lambda: f"{name} is up" in real.log("coordinator-0")[logged:])
         real.local.start("node-0")  # after the stray node, which may have taken its name
         assert f"Ignoring {name} at {address}" in shardline(real, "recover", "--timeout", PATIENCE)
         assert real.steps("run") == steps

@@ -131,6 +131,8 @@ def test_with_one_healthy_disk_a_save_fails_with_the_cause_and_restores_go_on(
     with cluster.launch("run", 4, hosts=4, save_deadline=OUTAGE_SECONDS) as job:
         job.commit(1)
         disks.sicken()
+        # A disk counts as hung after 20 s. With the recovery and the writers' patience, that is the whole deadline.
+        eventually(lambda: any(each.code == "too_few_witnesses" for each in cluster.status().problems))
         waiting = job.begin(2)
         cluster.give_up_lost_voters()
         for step in (2, 3):
