@@ -43,6 +43,13 @@ It is still a violation without `describe`, or if any rank returns. Three storie
 To make a copy overrun, the checker sleeps inside it for 2.05 s, and `wait_staged` must return within 2.5 s of the call. Once a call took 0.5 s, so that sleep alone lasted until 2.55 s. The store gave the copy up 0.2 s later.
 The sleep is as it was. The part of it that lies past the limit is now left out of the time. A copy that the store begins late or gives up late still fails, as `test_only_the_checker_s_own_halt_is_left_out_of_a_wait` shows.
 
+## A planted bug that was caught by luck
+
+The test of `snapshot-overwrites-the-last` asked for a missed rescue. That needs a job to die in the middle of a copy, with no fault or newer launch to excuse the loss. One run met it for one of its 18 jobs, after 198 faults where 150 were planned. A run that had ended on time would have failed.
+
+Two tests take its place. That bug must now be caught as a needless skip, which both records show in their first job. And the new bug `no-rescue` must be caught as a missed rescue, which any death of a job shows.
+CI no longer shows that the history checker finds the loss that the first bug causes. The simulator has it as `only-whole-snapshot-overwritten`.
+
 ## Second reader
 
 The first four are accepted, after two were sent back. The wait had counted unheard commits in every run, though only one run has rescues. And the excuse for a loan had never ended if no snapshot was whole after the commit, which is how a leaked arena looks.

@@ -111,8 +111,15 @@ BUGS = {
         "told", "worker/closing.py", {"error := self.close(waits=True):": "self.close(True) and False:"}
     ),
     "unread-failure": Bug("told", "worker/link/protocol.py", {"len(self._faults) == _FAULTS_MAX": "False"}),
-    "snapshot-overwrites-the-last": Bug(
+    "no-rescue": Bug(
         "rescue",
+        "coordinator/launch/snapshots.py",
+        {"is_ending = has_died or ": "is_ending = "},
+        {"coordinator/launch/rescue.py": {"or not wanted or (len(": "or True or (len("}},
+    ),
+    # This loses a snapshot only if the job dies at the wrong moment, but the agent notices every overwritten one.
+    "snapshot-overwrites-the-last": Bug(
+        "skip",
         "worker/save/flights.py",
         {"        self._committed.pop(flight.slot": "        flight.slot = 0\n        self._committed.pop(flight.slot"},
     ),

@@ -471,7 +471,7 @@ def test_the_promises_hold_when_whole_domains_fail(tmp_path: Path) -> None:
     [
         *("no-fencing", "no-pin", "no-checksum", "latest-alone", "staged-early", "overwritten-memory"),
         *("blend-after-rollback", "fence-at-joining", "no-fresh-start-guard", "rewind-not-durable"),
-        "snapshot-overwrites-the-last",
+        *("snapshot-overwrites-the-last", "no-rescue"),
     ],
 )
 def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
