@@ -530,7 +530,7 @@ class Checkpointer:
         self._saver.called_at = started = time.monotonic()
         note_exceptions_in_progress(self._saver.called_at)
         self._require_writer("save")
-        self._chooser.forget_description()
+        self._chooser.forget_description_at_once()
         step, generation = (
             check_integer("step", step, INT64),
             check_integer("generation", generation, range(INT64.stop)),

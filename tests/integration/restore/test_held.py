@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import threading
 
 import numpy as np
 import pytest
@@ -10,7 +11,7 @@ from harness import Cluster, as_in_a_new_process, eventually, in_background, spl
 from proxy import PUT, before_nodes, holding
 
 from integration.save.test_snapshots import crashing, snapshot
-from shardline import InvalidInputError, RefusedError, UnavailableError
+from shardline import Checkpointer, InvalidInputError, RefusedError, UnavailableError
 
 
 def assert_gets(job, step, asked="held"):
@@ -43,6 +44,23 @@ def test_a_restore_reads_the_snapshot_that_was_described(healthy: Cluster):
         assert_gets(readers, 5)
         assert [each.step for each in job.each(lambda ckpt: ckpt.describe("held"))] == [5, 5]
         assert_gets(job, 5)
+
+
+def test_a_snapshot_does_not_wait_for_the_launch_that_has_described_to_close(healthy: Cluster, monkeypatch):
+    may_close, closed, close = threading.Event(), [], Checkpointer.close
+
+    def close_slowly(ckpt):
+        if ckpt not in job.ranks:
+            closed.append(may_close.wait(60))
+        close(ckpt)
+
+    monkeypatch.setattr(Checkpointer, "close", close_slowly)
+    with healthy.launch("describing", 1) as job:
+        job.commit(1)
+        assert snapshot(job, 2) == {"held"} and job.ranks[0].describe().step == 1
+        assert snapshot(job, 3) == {"held"}
+        may_close.set()
+    assert closed == [True]
 
 
 def test_a_launch_adopts_the_snapshot_that_it_restored_and_no_other(healthy: Cluster):

@@ -16,6 +16,8 @@ from shardline.format.following import Cursor
 from shardline.format.records import Pin, Want
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
+from shardline.runtime.threads import start_daemon
+from shardline.worker.copy_thread import Latch
 from shardline.worker.link.agent_client import AgentClient
 from shardline.worker.restore.pinned import Description, FallBackError, Pinned
 from shardline.worker.restore.tries import settle_other_saves
@@ -42,6 +44,7 @@ class Chooser:
     def __init__(self, run: str, link: AgentClient, timeout: float) -> None:
         self._run, self._link, self._timeout = run, link, timeout
         self._described: _Described | None = None
+        self._released: Latch | None = None
         self.cursor: Cursor | None = None
         """It is set during a restore that `follow` makes."""
 
@@ -93,6 +96,30 @@ class Chooser:
             self._link.locked(self._link.protocol.end_description)
         elif described:
             described.release()
+        if self._released:
+            self._released.wait()
+
+    def forget_description_at_once(self) -> None:
+        """A save waits for no other process, but closing the launch that has described does."""
+        if self._described:
+            self._link.aside(self._begin_forgetting)
+
+    def _begin_forgetting(self) -> None:
+        def release(close: Callable[[], None], released: Latch) -> None:
+            try:
+                close()
+            finally:
+                released.set()
+
+        if (described := self._described) and described.pin:
+            self.forget_description()
+        elif described:
+            job = partial(release, described.release, released := Latch())
+            self._described, self._released = None, released
+            try:
+                start_daemon(job, "shardline-release")
+            except RuntimeError:  # the process can start no thread
+                job()
 
     def is_described(self, step: Asked) -> bool:
         """Whether a restore of this step reads what the last `describe` has found."""
