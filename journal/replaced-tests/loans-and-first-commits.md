@@ -58,3 +58,5 @@ The checker now allows more than before, but only what docs/limits.md allows, or
 The part on `describe` came later, and is accepted too, since the call's contract has changed. As before, the checker asks for no cause of that error. So only `tests/integration/restore/test_held.py` would notice a `describe("held")` that always raises.
 
 The part on the halt is accepted. It leaves out only the checker's own sleep, and only past the limit, so the store still gets the same 0.5 s.
+
+The planted bug's old test was wrong, since it depended on chance. Its replacement is not as strict in one respect, which the page names: a rescue that never happens is easier to find than one that is a step behind. No rule of the checker has changed, both bugs must be caught, and the simulator keeps the subtler loss. It is accepted on those terms.
