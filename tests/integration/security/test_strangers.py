@@ -199,8 +199,9 @@ def test_a_standby_without_etcd_does_not_found_a_second_store_on_new_nodes(pair:
         pair.local.kill(process.name)
         if process.dir.exists():  # The first coordinator may have been killed before it made one.
             shutil.rmtree(process.dir)
+    logged = len(pair.log("coordinator-1"))
     pair.local.start("coordinator-1")  # its etcd is slower to start than the stranger's SQLite
-    eventually(lambda: "catalog is unavailable" in pair.log("coordinator-1").rpartition("Standing by")[2])
+    eventually(lambda: "catalog is unavailable" in pair.log("coordinator-1")[logged:])
     terms = count_terms(pair)
     restart_with(pair, "coordinator-0", etcd=None)
     for node in pair.processes("node"):

@@ -145,6 +145,22 @@ def test_one_node_of_a_clone_stops_no_leader_that_serves_and_costs_the_next_at_m
     tell(script, Shape(domains=6))
 
 
+def test_a_term_that_is_slow_to_begin_is_not_ended_by_a_clone_s_node_with_a_voter_s_name() -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        story.kill("node0")
+        story.put_back({})
+        start_stray(story, COPY, "node0", rehearsed(story.image("node0"), story.cluster.random))
+        story.start("coordinator0")
+        await asyncio.sleep(10)
+        story.cluster.etcd.write_seconds = 2
+        assert "node0 at stray:7100" in (await story.recover()).left_out
+        story.cluster.etcd.write_seconds = 0
+        await story.commit()
+
+    tell(script, Shape(domains=5))
+
+
 @pytest.mark.parametrize("force", [False, True])
 @pytest.mark.parametrize(("address", "others"), [("stray:7100", [1]), ("server0:7100", [1]), ("server0:7100", [1, 2])])
 @pytest.mark.parametrize("has_moved_on", [False, True])

@@ -109,9 +109,7 @@ class Voters:
 
     def lacking_for_recovery(self) -> list[str]:
         """Name the voters that cannot catch up, if the others will not make a majority and a recovery quorum."""
-        replicas = self.replicas.of(self.names)
-        able = (each for each in replicas if each.node.can_store_records)
-        coming = {each.node.name for each in able if each.may_catch_up or each.origin.caught_up_in}
+        coming = self._coming()
         holders = coming | {each.node.name for each in self._caught_up()}
         will_do = self._is_majority(coming | self._able()) and majority.has_recovery_quorum(self.names, holders)
         return [] if will_do else sorted({*self.names, *self._next_names} - coming)
@@ -149,9 +147,9 @@ class Voters:
         return any(each != term and each.number >= term.number for each in theirs)
 
     def is_superseded(self) -> bool:
-        return (
-            not set(self.names).isdisjoint(self._registry.admission.with_another_leader()) and not self.has_majority()
-        )
+        """Whether a voter has another leader, and the rest make no majority even once they have caught up."""
+        has_lost_one = not set(self.names).isdisjoint(self._registry.admission.with_another_leader())
+        return has_lost_one and not self._is_majority(self._coming() | self._able())
 
     async def _require_roll(self) -> None:
         if not await self._roll_call((node for node in self._nodes() if node.up), self._are_enough):
@@ -176,6 +174,10 @@ class Voters:
 
     def _able(self) -> set[str]:
         return {each.node.name for each in self._caught_up() if each.node.can_store_records}
+
+    def _coming(self) -> set[str]:
+        able = (each for each in self.replicas.of(self.names) if each.node.can_store_records)
+        return {each.node.name for each in able if each.may_catch_up or each.origin.caught_up_in}
 
     def _lacking(self) -> list[NodeState]:
         able = self._able()
