@@ -1,7 +1,6 @@
 """Answers a worker's blocking calls. The agent keeps trying, and the worker decides when a call has timed out."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -21,7 +20,7 @@ from shardline.errors import (
     UnavailableError,
 )
 from shardline.format.records import Pin, SaveId
-from shardline.limits import CONTROL_SECONDS, LEAVING_SECONDS, RETRY_SECONDS
+from shardline.limits import CONTROL_SECONDS, LEAVING_SECONDS, RETRY_SECONDS, SILENT_PEER_SECONDS_MIN
 from shardline.protocol.agent_api import Admitted, AskContents, Contents, Read, Resolve, Resolved, Settle
 from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, OperationId, PutTrace, RestoreId, StartFrom
 from shardline.protocol.messages import Done
@@ -135,11 +134,12 @@ async def unless_pinned_anew(
     if not SaveId(launch.id.run, request.serial).is_held:
         return await reading
     tasks = asyncio.create_task(reading), asyncio.create_task(watch())
-    # Any other restore ends with the rescue, and would only lose by holding that up.
-    goes_first = any(pin.want == "held" for pin in _pins(launch, request.number))
     try:
-        with launch.context.link.taken() if goes_first else contextlib.nullcontext():
-            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        # Any other restore ends with the rescue. So does one that reaches no holder, so only a start goes first.
+        if any(pin.want == "held" for pin in _pins(launch, request.number)):
+            with launch.context.link.taken():
+                await asyncio.wait(tasks, timeout=SILENT_PEER_SECONDS_MIN, return_when=asyncio.FIRST_COMPLETED)
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     finally:
         await cancel_all(tasks)
     if tasks[0] in done:

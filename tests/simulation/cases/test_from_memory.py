@@ -20,7 +20,7 @@ from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Shape
 from simulation.faults import rot_snapshot, slow_down
 from simulation.history import Rewind
-from simulation.programs import Action, Job, Program
+from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
 from simulation.snapshot_checks import launches_on
 
@@ -359,6 +359,23 @@ def test_a_host_s_own_restore_goes_first_unless_it_waits_for_the_rescue(upload_s
         taken.cancel()
 
     play(script, SHAPE)
+
+
+def test_a_restore_that_reaches_no_holder_does_not_starve_the_rescue_that_it_needs():
+    async def script(cluster, history):
+        model, others = Model("main", (1200, 1200)), {"host1", "host2"}
+        actions = [Action("save"), Action("snapshot"), FOR_GOOD]
+        job = Job(cluster, history, model, Program(actions, 3, uses_all_hosts=True, axes=(0, 0), mirror=False))
+        await outcomes(job, 2)
+        cluster.network.cuts += [({"host0"}, others), (others, {"host0"})]
+        cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.05))
+        job.kill()
+        job = Job(cluster, history, model, Program([HELD, FOR_GOOD], 3, uses_all_hosts=True, axes=(1, 1)))
+        await asyncio.sleep(15)
+        assert commits(history) == [1, 2]
+        assert await restored(job, history, 60) == [2] * 3
+
+    play(script, Shape(domains=3, hosts=3, section_blocks=1))
 
 
 def test_no_host_s_rescue_gives_way_while_another_host_must_stop(upload_seconds):
