@@ -123,6 +123,8 @@ class Trainer(transformers.Trainer):
 
     def _finalize_training(self, *arguments: Any, **keywords: Any) -> Any:
         """The base class may load the best weights here, which must not be saved with the last step's optimizer."""
+        if self.state.global_step == self._resumed and self._asked == "held":  # This waits for that step's rescue.
+            self._saved = self._ckpt.restore({"trainer_state": ""})
         if self._snapshot_every and self.state.global_step != self._saved:
             self._ckpt.commit(self.state.global_step, self._to_save())
         self.accelerator.wait_for_everyone()
