@@ -14,3 +14,11 @@
 **Second reader: these six are accepted,** by reading. Each keeps its assertions, and the spare's test still compares every byte. One limit is wider after all: the reader's join in the voters' test has the usual patience in place of 3 s. That join comes before the fault, and nothing is promised of its time.
 
 The wait in `test_a_slow_follower_gets_every_step_and_keeps_the_best` is accepted too. A step is now spared until the leader knows that every rank has left it, so it may have the reason `follower` a moment longer. The same list is still required, and a step that was retired too soon could never come back into it.
+
+## Tests of clones, strangers and sick disks
+
+| Test | The race | The change |
+|---|---|---|
+| `test_a_node_from_a_copy_does_not_outvote_the_others_in_a_recovery` and `test_a_standby_without_etcd_does_not_found_a_second_store_on_new_nodes` | Each waited for a line after the log's last "Standing by". Until the new coordinator had written its own, the old one's lines passed for that, and the wait ended at once. | They read only what was logged since the kill. |
+| `test_a_node_that_heard_of_a_lost_leader_but_of_no_commit_rejoins_under_a_later_one` | The node and the leader started together. A leader that began first gave its term the same number as the lost one's. It was then not a later leader, and rightly refused the node. | Two other voters are down until the leader has heard the node. |
+| `test_with_one_healthy_disk_a_save_fails_with_the_cause_and_restores_go_on` | The save had 30 s to fail with its cause. A disk counts as hung after 20 s, the forced recovery takes about 3 s, and the writers then wait 5 s for nodes. | The save begins once `status` names the lack of a majority. It still waits through the recovery, and has the same deadline. Nothing here bounds the time to notice a hung disk by 30 s any more. |
