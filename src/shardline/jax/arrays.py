@@ -30,7 +30,12 @@ def is_array(leaf: object) -> bool:
 
 
 def is_key(leaf: Any) -> bool:
-    return bool(jax.dtypes.issubdtype(leaf.dtype, jax.dtypes.prng_key))
+    return _is_of_keys(leaf.dtype)
+
+
+@lru_cache(maxsize=64)
+def _is_of_keys(dtype: Any) -> bool:
+    return bool(jax.dtypes.issubdtype(dtype, jax.dtypes.prng_key))
 
 
 def stored_type(leaf: Any) -> tuple[tuple[int, ...], Any]:

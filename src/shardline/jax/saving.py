@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable, Hashable, Iterable
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import jax
@@ -30,7 +30,7 @@ class OnDevice(DeviceArray):
     def __init__(
         self, name: str, leaf: Any, device: jax.Device, shape: tuple[int, ...], dtype: np.dtype[Any], overlap: bool
     ) -> None:
-        self.dtype, self.shape, self.itemsize = dtype.name, shape, dtype.itemsize
+        self.dtype, self.shape, self.itemsize = _name_of(dtype), shape, dtype.itemsize
         self.name, self.leaf, self.device, self.overlap = name, leaf, device, overlap
 
     @staticmethod
@@ -65,6 +65,11 @@ class OnDevice(DeviceArray):
 
     def write(self, part: Any, host: NDArray[np.uint8]) -> None:
         raise TypeError("A JAX array cannot be filled in place.")
+
+
+@cache  # NumPy works a name out anew each time, in Python.
+def _name_of(dtype: np.dtype[Any]) -> str:
+    return dtype.name
 
 
 def _readable(name: str, leaf: Any) -> jax.Array:
