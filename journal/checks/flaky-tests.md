@@ -21,6 +21,34 @@ The likely cause is that readers often coordinate themselves, and so do not know
 
 Every integration test ran once with four to nine at a time on seven cores. For about four fifths of them, each server and agent also slept at random after 8% of its event loop's wake-ups, for 40 ms on average and sometimes for 0.6 s. None failed.
 
+## A second search, with five kinds of disturbance
+
+Delays inside the servers had found nothing, and CI then failed again. So the test itself was delayed too, and so were requests and disks.
+
+- **Holds:** each process, or some of its threads, stood still for 20 to 200 ms about once a second.
+- **Pauses:** the test slept for up to 2.5 s before a fifth to a third of its own lines.
+- **Slow syncs:** one `fsync` in seven took up to 60 ms longer, and one in a hundred up to 0.9 s.
+- **Late requests:** a third of all requests to servers and storage waited up to 0.2 s.
+- **Quick timers:** hosted coordinators and their followers looked 7 to 20 times as often, on slow storage.
+
+All ran on ten cores, which were mostly full.
+
+| Tests | Disturbance | At once | Passed | Failed |
+|---|---|---|---|---|
+| The files that are new since 2346c71 | Holds | 7 | 600 | 0 |
+| Folders, buckets, readers, voters, restores from memory | Pauses | 20 | 178 | 2 |
+| Folders, buckets, readers | Quick timers | 10 | 86 | 1 |
+| All of the trainers | Holds | 5 | 154 | 0 |
+| Saves, restores, folders, status | Pauses | 24 | 723 | 1 |
+| Unit and contract | Holds, slow syncs | 3 | 757 | 0 |
+| Integration, stopped after 1,267 of about 2,220 | Holds, slow syncs, late requests | 16 | 1,262 | 3 |
+
+[Another page](../replaced-tests/races-with-the-background.md) has the cause and the mend of six of these seven failures, and of four races that only reading found.
+
+**One of the six also showed a fault in the leader.** It ended its term if a refused node had a voter's name while no majority had caught up. That is also true of every term whose first record is on its way. So a clone's node under a dead voter's name ended any term that took over 0.5 s to begin, again and again. Now the voters that are about to catch up count too. `test_a_term_that_is_slow_to_begin_is_not_ended_by_a_clone_s_node_with_a_voter_s_name` failed before the change. No answer was wrong.
+
+**The seventh is not mended.** In `test_an_ailing_peer_does_not_send_its_readers_to_storage`, pauses put 2.6 s between one rank's restore and the others'. The leader waits 2 s for them, by design. The tests that count shared bytes, or a hosted run's terms, likewise need every process to answer within 2 to 3 s, and those of `close` need the storage to.
+
 ## What made the suite long
 
 | Change | Gain by itself |
