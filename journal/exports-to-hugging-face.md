@@ -35,7 +35,33 @@ The page cache cost 6 to 7 s of system time. Each batch costs about 60 ms beyond
 | Batches of 256 MiB; to bfloat16 | 15.4, 12.1, 10.1; 7.6, 4.6, 9.2 |
 | `import`; `verify` (nine runs) | 4.6 to 7.1; 2.3 to 3.3 |
 
-The export reached 86%, 40% and 65% of the rate of the same run's `dd` copy, against a target of 70%, and its median is worse than before. That disk's writes varied sevenfold, and the export was not profiled there.
-Two things remain to try: several writers at once, and a window that the agent keeps between batches.
+The export reached 86%, 40% and 65% of the rate of the same run's `dd` copy, against a target of 70%, and its median is worse than before. That disk's writes varied sevenfold.
 
 With under 1 MB each command takes 1 to 1.8 s. Of that, `import` spends 0.6 s and `verify` 0.4 s in polls that the leader holds for 0.2 s each. That was left as it is.
+
+## The profile
+
+On such a machine with a steady disk, timers were put around the stages of a safetensors export of that benchmark's model, with 4 GB. These are seconds in six exports of 8459bb38. `dd` read the file in 1.1 to 1.4 s, and copied it in 2.0 to 2.5 s.
+
+| Stage | Seconds |
+|---|---|
+| Python starts | 0.4 to 0.5 |
+| Joining: with an agent to start; with one that runs | 0.6; 0.06 |
+| In 15 batches, before the first read of the disk: planning, and a fresh window | 0.3 to 0.4 |
+| From a batch's first read of the disk to the end of its last | 2.0 to 2.2 |
+| After that: checking and copying | 0.1 to 0.2 |
+| The last write, and closing | 0.1 |
+| All writes, which run beside the reads | 0.8 to 1.0 |
+
+**The reads are the limit, and the start is a third of so short a command.** The whole has 54 to 63% of the rate of `dd` if it starts an agent, and 69 to 76% if not. The stream alone has 83 to 88%.
+
+| Tried, three runs each | The stream, in seconds |
+|---|---|
+| As it is | 2.5 to 2.8 |
+| No writes at all, as a bound | 2.2 to 2.4 |
+| `fallocate` before each write | 2.5 to 2.9 |
+| That, and four writers | 2.5 to 2.8 |
+| Batches of 1 GiB | 2.1 to 2.2 |
+
+So the guess that one writer is too few was wrong. Larger batches gain a fifth, but take 3 GiB of buffers, or 6 if they convert. Nothing was changed.
+A window that lasts from one batch to the next could gain at most 0.4 s. Why the agent's eight reads at once take half as long again as the one of `dd` is not known. They wait for their slots of the window, but larger batches, which reuse those, took 1.8 s too.

@@ -32,3 +32,8 @@ To `keep` each best step would fill the store, since a job cannot release one. S
 
 `snapshot_every` is off in both Trainers, because snapshots take the hosts' memory. [What they gain](lost-time.md) was not measured again for these trainers.
 Both copy before the call returns. A callback may change the weights at any time, as an average does for validation, and that would fail an overlapped copy. A DeepSpeed loop is the program's own, and can overlap.
+
+## A partition of thawed weights
+
+With a small `sub_group_size`, a ZeRO-3 partition can hold only weights that were frozen at the save. It got its group's step count and no moments, so Adam raised `KeyError` at the first step. It now gets zeros for the moments that its group has.
+A fresh state for that partition would also run, but the thawed weights' step count would then depend on the layout.
