@@ -21,7 +21,7 @@ The wait in `test_a_slow_follower_gets_every_step_and_keeps_the_best` is accepte
 |---|---|---|
 | `test_a_node_from_a_copy_does_not_outvote_the_others_in_a_recovery` and `test_a_standby_without_etcd_does_not_found_a_second_store_on_new_nodes` | Each waited for a line after the log's last "Standing by". Until the new coordinator had written its own, the old one's lines passed for that, and the wait ended at once. | They read only what was logged since the kill. |
 | `test_a_node_that_heard_of_a_lost_leader_but_of_no_commit_rejoins_under_a_later_one` | The node and the leader started together. A leader that began first gave its term the same number as the lost one's. It was then not a later leader, and rightly refused the node. | Two other voters are down until the leader has heard the node. |
-| `test_with_one_healthy_disk_a_save_fails_with_the_cause_and_restores_go_on` | The save had 30 s to fail with its cause. A disk counts as hung after 20 s, the forced recovery takes about 3 s, and the writers then wait 5 s for nodes. | The save begins once `status` names the lack of a majority. It still waits through the recovery, and has the same deadline. Nothing here bounds the time to notice a hung disk by 30 s any more. |
+| `test_with_one_healthy_disk_a_save_fails_with_the_cause_and_restores_go_on` | The save had 30 s to fail with its cause. A disk counts as hung after 20 s, the forced recovery takes about 3 s, and the writers then wait 5 s for nodes. | The save begins once `status` names the lack of a majority. It still waits through the recovery, and has the same deadline. The old story is now `test_a_save_under_which_five_of_six_disks_hang_fails_with_that_cause_before_its_deadline`, on virtual time, where it takes over 28 of the 30 s. |
 
 **Second reader: the first two rows are accepted,** by reading. The first is stricter, and the second only makes sure of what the test's name assumes.
 

@@ -11,6 +11,7 @@ import pytest
 from shardline.errors import RefusedError, UnavailableError
 from shardline.format.records import STORE_KEY
 from shardline.format.store import Store
+from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import PutRecordCopies, TakeTerm
 from shardline.protocol.operator_api import Drain
@@ -19,6 +20,7 @@ from simulation.copies import COPY, rehearsed
 from simulation.disk import Drive, Folder, Mount
 from simulation.etcd import MEMBERS
 from simulation.majorities import note_in
+from simulation.programs import Action
 from simulation.stories import Story, nodes, tell
 
 
@@ -38,6 +40,23 @@ def test_the_last_of_three_domains_is_read_after_it_and_the_store_saves_again_on
         assert await story.voters() == nodes(0, 1, 2) and await story.restore(1) == 1
 
     tell(script, Shape(domains=3, coordinators=2))
+
+
+def test_a_save_under_which_five_of_six_disks_hang_fails_with_that_cause_before_its_deadline() -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        job = story.job(Action("restore"), Action("save"), ranks=4, save_deadline=30)
+        await story.until_sent(
+            lambda _, message: isinstance(message, HostStatus) and bool(message.saves),
+            lambda: story.set_disks(nodes(*range(5)), is_hung=True),
+        )
+        while "too_few_witnesses" not in await story.problems():
+            await asyncio.sleep(0.05)
+        assert (await story.recover(force=True)).is_done
+        outcomes = await story.finish(job)
+        assert [each.startswith("failed") and "node0 has finished no write" in each for each in outcomes] == [True] * 4
+
+    tell(script, Shape(domains=6, hosts=4))
 
 
 @pytest.mark.parametrize("coordinators", [1, 2])
