@@ -67,3 +67,5 @@ We did not run 4,096 ranks on one machine. All runs on many together took 213 co
 ## The same question, after the cures
 
 Do 16,384 ranks resume, now that a group's segments are located once, and silent hosts are found without a scan? One machine cannot say, since it has no memory for 4,096 agents, and without bytes nobody fetches or goes around a peer. A quarter of the count goes first.
+
+On 32 cores without bytes, the restore on 12,288 ranks took 153 s, and the join of 100,000 took 273 s with all cores busy. Is that the product or the crowding? One machine with a profiler can say where the time goes. If it is the crowding, only many machines can say whether 100,000 ranks snapshot, commit and restore.
