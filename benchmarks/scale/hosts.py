@@ -13,6 +13,7 @@ import time
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from functools import partial
+from ipaddress import IPv4Address
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
@@ -28,7 +29,7 @@ from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Failure, Message
 from shardline.rpc.auth.tokens import job_token
-from shardline.rpc.config import token_from_environment
+from shardline.rpc.config import parse_address, parse_store, token_from_environment
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.rpc.server import listen
 from shardline.runtime import clock
@@ -37,7 +38,7 @@ from shardline.worker.link.protocol import WorkerProtocol
 from shardline.worker.save.outcome import Save
 
 PATIENCE = 3600.0
-_STATE_BYTES_MAX = 1 << 46
+_STATE_BYTES_MAX, _ARENA_BYTES_MIN = 1 << 46, 1 << 32
 
 
 @dataclass(frozen=True)
@@ -210,7 +211,9 @@ class Host:
 
     def _connect(self) -> None:
         if self._tasks.is_idle:
-            self._listener = listen("127.0.0.1:0")
+            # Each has its own address. With a port for each, a machine would have none left for their connections.
+            _, port = parse_address(parse_store(self._site.store)[0])
+            self._listener = listen(f"{IPv4Address('127.1.0.0') + self.number}:{port}")
             token = job_token(token_from_environment())
             self._agent = Agent(self._site.store, token, self._listener, True, self._name)
             self._agent.rack = f"rack-{self.number // self._site.hosts_per_rack}"
@@ -240,7 +243,8 @@ def _share_a_process() -> None:
 
 def _play(pipe: Connection, site: Site, numbers: range) -> None:
     async def main() -> None:
-        arena, turn = Arena.create("arena", _STATE_BYTES_MAX // max(site.model.writers, 256)), asyncio.Lock()
+        size = max(_STATE_BYTES_MAX // max(site.model.writers, 256), _ARENA_BYTES_MIN)
+        arena, turn = Arena.create("arena", size), asyncio.Lock()
         hosts = [Host(site, number, arena, turn) for number in numbers]
         while True:
             count, name, *arguments = await asyncio.to_thread(pipe.recv)
