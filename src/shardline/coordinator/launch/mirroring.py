@@ -109,6 +109,8 @@ class Mirroring:
         last = (each for each in snapshots if each.upload and each.sequence == self.newest_held)
         if any(self._has_mirrors(each) and each.needs_stopping_agents for each in last):
             decided = snapshots[-1].sequence + 1
+            for snapshot in pending:
+                snapshot.is_cut_short = not (self.has_failed or snapshot.is_inherited)
         for snapshot in pending:
             if snapshot.attempt == self.attempt:
                 self._follow(snapshot, now)
@@ -130,7 +132,7 @@ class Mirroring:
         return [each for each in pending if each.outcome]
 
     def _to_mirror(self, snapshots: Sequence[LeaderSave]) -> Iterator[LeaderSave]:
-        return (each for each in snapshots if not each.outcome and _is_reported(each) and self._has_mirrors(each))
+        return (each for each in snapshots if not each.outcome and each.is_reported and self._has_mirrors(each))
 
     def _has_mirrors(self, snapshot: LeaderSave) -> bool:
         return self._membership.wants_mirror and len(snapshot.barrier.parts) > 1
@@ -139,7 +141,7 @@ class Mirroring:
         barrier, membership = snapshot.barrier, self._membership
         if barrier.why_withdrawn:
             return "staged"
-        if not _is_reported(snapshot):
+        if not snapshot.is_reported:
             return "staged" if barrier.seconds_awaited(now) > LOST_HOST_SECONDS else None
         if barrier.is_sealed(self._has_mirrors(snapshot)):
             return "held" if membership.wants_mirror else "staged"
@@ -238,10 +240,6 @@ def _in_order(transfers: Collection[_Transfer]) -> list[_Transfer]:
 
 def _addresses(hosts: list[_Host]) -> list[str]:
     return [each.address for each in hosts]
-
-
-def _is_reported(snapshot: LeaderSave) -> bool:
-    return snapshot.barrier.is_complete and snapshot.barrier.is_owned
 
 
 def _blame(transfers: Collection[_Transfer], known: Collection[str]) -> dict[str, str]:

@@ -8,7 +8,7 @@ Its outcome, "held" or "staged", is separate from its state, so that a slow mirr
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import starmap
@@ -113,6 +113,8 @@ class LeaderSave:
     """An earlier leader has found it whole."""
     is_overtaken: bool = False
     """The job has skipped a later snapshot while this one had no outcome."""
+    is_cut_short: bool = False
+    """A notice has ended its mirror in favour of a recent held snapshot, and no leader has called it held."""
     stopping_agents: set[int] = field(default_factory=set)
     """The agents that hold a part of it, and have been told to stop."""
     holds_up_since: float = math.inf
@@ -139,6 +141,16 @@ class LeaderSave:
     @property
     def is_whole(self) -> bool:
         return self.state is not StateOnLeader.COLLECTING or self.barrier.is_complete
+
+    @property
+    def is_reported(self) -> bool:
+        """Whether every host has told this leader of its own part."""
+        return self.barrier.is_complete and self.barrier.is_owned
+
+    @property
+    def may_be_held(self) -> bool:
+        """An earlier leader may have said so only to a host that is now lost, and whose part has a mirror."""
+        return self.outcome == "held" or (self.barrier.is_complete and not self.barrier.is_owned)
 
     @property
     def is_sound(self) -> bool:
@@ -195,7 +207,7 @@ class LeaderSave:
     def parts_on_slow_hosts(self, membership: Membership) -> list[Part]:
         """Those that have yet to be uploaded, and that only a host which has fallen behind the others can supply."""
         slow, barrier = membership.slow_agents, self.barrier
-        parts = barrier.unreported(self.upload).values() if slow and self.outcome != "held" else ()
+        parts = barrier.unreported(self.upload).values() if slow and not self.may_be_held else ()
         return [part for part in parts if all(each.agent in slow for each in barrier.able_holders(part))]
 
     def lost_ranks(self, now: float, seconds: float = LOST_HOST_SECONDS) -> set[int]:
@@ -221,6 +233,13 @@ class LeaderSave:
         holders = ({each.agent for each in self.barrier.able_holders(part)} for part in self.barrier.parts.values())
         stopping = self.stopping_agents
         return bool(stopping) and self.outcome == "held" and any(each <= stopping for each in holders)
+
+    def needs_a_spent_notice(self, membership: Membership, hosts: Collection[str]) -> bool:
+        """Whether it was cut short, and needs a host that must stop and that a restart on `hosts` leaves out."""
+        is_in_doubt = hosts and self.is_cut_short and self.outcome == "staged"
+        parts = self.barrier.unreported(self.upload).values() if is_in_doubt else ()
+        stopping = (part for part in parts if self.stopping_agents.intersection(part.owners))
+        return bool({membership.hosts.get(part.ranks[0]) for part in stopping}.difference(hosts))
 
     def why_not_to_wait(self, membership: Membership, now: float) -> SaveOutcome | None:
         """Fail what holds up a stop. A whole snapshot stays, since it may yet commit without the agents that stop."""
