@@ -9,7 +9,7 @@
 
 The first needs all 4,096 agents, and a sixteenth and a quarter of them go first, since they find faults at less cost. The second needs only a machine for each host.
 
-**Both answers are no.** 4,096 ranks resume with every byte right. 16,384 hold their snapshots, but had not resumed after 160 s. The dense restore filled 62 to 84% of the links.
+**The first answer is yes, in 70 s,** after [three cures](#the-cures). Before them, 16,384 ranks had not resumed after 160 s. **The second is no:** the dense restore filled 62 to 84% of the links.
 
 ## Losing a rack and the leader
 
@@ -39,14 +39,52 @@ Owners got no answer from it within 3 s, and readers went around a peer 51,000 t
 **The held snapshot was not given up.** The leader logged no such warning. In the profile's last seconds it was still telling readers where a sound snapshot was, and still waiting for its rescue. An aborted upload leaves the snapshot in memory.
 To give it up, the leader must hear every host of the restart for 10 s on end, and must have asked the silent hosts in vain. We also delayed all of the leader's messages by up to 4 s for 90 s in the simulator, after the loss of a host and the leader. All 48 such runs of 12 hosts restored the held step.
 
-| In the leader's profile | Its part | State |
-|---|---|---|
-| `Loan.locate` works out each segment's holders anew for each host. | The largest at first, about a fifth | Open |
-| `silent_ranks` goes through all parts, several times a round, while any host is silent. | 14% later on | Open |
-| Once any holder has failed, each request for the manifest goes through all parts, to see whether the snapshot is sound. | About half at the end | Cured |
+| In the leader's profile | Its part |
+|---|---|
+| `Loan.locate` works out each segment's holders anew for each host. | The largest at first, about a fifth |
+| `silent_ranks` goes through all parts, several times a round, while any host is silent. | 14% later on |
+| Once any holder has failed, each request for the manifest goes through all parts, to see whether the snapshot is sound. | About half at the end |
 
-The barrier now remembers that it is sound, until a part or a failure is new. In the simulator, a restore on four hosts then visits 4 parts and not 84. That cost came only after the first abort, so it is not the first cause, and the cure has not run at the full count.
-`python -m benchmarks.scale` cannot show any of this, since it loses no rack before its restores. Teaching it that is the cheap next step.
+The barrier now remembers that it is sound, until a part or a failure is new. In the simulator, a restore on four hosts then visits 4 parts and not 84. That cost came only after the first abort, so it is not the first cause.
+
+## The cures
+
+The hosts' machines had been nine tenths idle in that run, so they were waiting for the leader. It took one `Locate` of each batch in a pass of its loop, so a group's batch needed up to 64 passes. At 50 ms a pass that is longer than a combiner waits.
+An owner without an answer fails its readers, and each of those then has all of its segments located. We read that chain from the code and the logs, and did not trace it.
+
+- **A combiner joins its group's `Locate` requests into one,** and picks each host's part of the answer. We chose that over a cache in the leader, whose answers would age, and which would still encode them for each host.
+- **Silent hosts are found without a scan.** The leader keeps the few quiet agents apart, and knows the parts that each agent holds. `tests/unit/test_snapshot_rules.py` compares that with a scan.
+- **A restart gets its pin only once a new leader has planned.** Planning takes over 10 s, and a combiner that waits 2.5 s for the manifest hands its group to another host.
+
+The question for many machines was then the same as before, since without bytes nobody fetches or goes around a peer. Each column is one run with all three cures, and with [the leader's lighter bookkeeping](combiners.md#the-leaders-bookkeeping).
+We did not time the cures apart, since a run at the full count costs about 70 core-hours. The machines differ too: the store had 24 nodes of 4 cores in place of 12 of 8, and each rack had 2 cores in place of 4.
+
+| The slowest rank's seconds | 4,096 onto 3,072 | 16,384 onto 12,288 |
+|---|--:|--:|
+| Machines for the hosts; for the store | 32; 29 | 128; 29 |
+| Starting the agents and joining | 8.3 | 14.9 |
+| The first commit | 9.6 | 45.8 |
+| From a snapshot's call until it is held | 0.7 to 1.3 | 1.6 to 2.4 |
+| From the loss of the leader until a later snapshot is held (aim: 15) | 10.7 | 9.7 |
+| From the loss of a rack and the leader until all have resumed | 38.7 | 70.2 |
+| Steps lost | 1, which was not yet held | 0 |
+| Restored and found right (GB) | 40.5 | 251 |
+| Times that a reader went around a peer | 57 | 1,092 |
+| The restart's first snapshot, which needs a new plan | 5.4 | 25.4 |
+
+No upload was aborted. The machines' load shows where the 70 s went:
+
+| Until (s) | What the job waits for |
+|--:|---|
+| 4 | The standby takes over. |
+| 15 | Both launches find it, and the restart joins. The leader accepts about 10,000 connections. |
+| 26 | The leader plans 660,000 names, while the hosts are idle. |
+| 55 | The hosts plan, fetch and upload the rescue. Their machines are full, with 32 hosts on 4 cores. |
+| 70 | The two hosts' machines that we looked at are mostly idle, and wait for the slowest. The rescue commits at 66 s. |
+
+So the first 26 s are the product's fixed cost, against an aim of 20 s for the whole restore. A standby that kept the plan would spare 11 s of them, and is not built. The rest depends on the hosts' cores, of which each had an eighth of one.
+
+One load still grows with the hosts: while a restart waits, each of them pings eight nodes with 10 kB every 2 s. That took about 70% of a core on the node that we looked at. We left it, since those pings decide whether a snapshot may be given up.
 
 ## The dense restore
 
@@ -62,10 +100,4 @@ But on the two hosts that we looked at, the intake swung between 130 and 400 Mbi
 
 Two earlier tries gave fewer figures than planned. In the first, both shapes met at one port at once, and neither began. In the second, our limit of 220 s for both cut the 11 hosts' restores short.
 
-We did not run 4,096 ranks on one machine. All runs on many together took 213 core-hours, of which the full count took 175.
-
-## The same question, after the cures
-
-Do 16,384 ranks resume, now that a group's segments are located once, and silent hosts are found without a scan? One machine cannot say, since it has no memory for 4,096 agents, and without bytes nobody fetches or goes around a peer. A quarter of the count goes first.
-
-On 32 cores without bytes, the restore on 12,288 ranks took 153 s, and the join of 100,000 took 273 s with all cores busy. Is that the product or the crowding? One machine with a profiler can say where the time goes. If it is the crowding, only many machines can say whether 100,000 ranks snapshot, commit and restore.
+The runs on many machines took 213 core-hours before the cures, and 86 after them.
