@@ -130,7 +130,7 @@ class BlockFetcher:
             on_waiting()
         partitions = await self._learn(restore)
         rng = np.random.default_rng(clock.new_id())
-        fetches = plan_fetches(self._demands, partitions, rng, self._seat)
+        fetches = plan_fetches(self._demands, partitions, rng, restore.world_size, self._seat)
         self._wanted_of.clear()
         for fetch in fetches:
             self._wanted_of[fetch.partition] += size_of(fetch.runs)

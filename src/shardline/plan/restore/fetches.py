@@ -26,8 +26,10 @@ BlockRun = tuple[int, int]
 NO_PARTITION = -1
 FEW_READERS = 3
 """Up to this many hosts may each read the same blocks from a warm cache. If there are more, they ask the owner."""
-_FETCHES_MIN = 32
-"""Large extents keep the disks busy. But a restore that is a few of them would be all start-up and tail."""
+_FETCHES_MIN, _FETCHES_MIN_IN_A_CROWD = 100, 32
+"""Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
+_CROWD_RANKS = 256
+"""From this many ranks on, hosts outnumber nodes, so the nodes' work for each request limits the restore."""
 _STRIPS_BYTES = EXTENT_BYTES * 3 // 4
 """What a fetch's strips are meant to come to. It is an estimate, and a fetch that does not fit is split later."""
 
@@ -71,7 +73,7 @@ class _Wanted(NamedTuple):
 
 
 def plan_fetches(
-    demands: DemandedRuns, partitions: Partitions, rng: np.random.Generator, seat: Seat = _ALONE
+    demands: DemandedRuns, partitions: Partitions, rng: np.random.Generator, world_size: int = 1, seat: Seat = _ALONE
 ) -> list[Fetch]:
     """Return the fetches in the order in which to make them.
 
@@ -79,7 +81,8 @@ def plan_fetches(
     They go round the owners in laps, each beginning with itself, so that an owner has one reader at a time.
     """
     most, total = EXTENT_BYTES, (demands.stop - demands.start).sum()
-    while most * _FETCHES_MIN > total and most > SMALL_EXTENT_BYTES:
+    fewest = _FETCHES_MIN_IN_A_CROWD if world_size >= _CROWD_RANKS else _FETCHES_MIN
+    while most * fewest > total and most > SMALL_EXTENT_BYTES:
         most //= 2
     readers, due_from, due_until = (
         partitions.readers.tolist(),
