@@ -63,12 +63,33 @@ A trainer that computes on an accelerator does not use that bandwidth, so the mo
 **Many names.** With torchtitan's 14,400 names and tensors of 64 KiB, `benchmarks/many_names_call.py` gave 38, 38 and 44 ms, against 66, 72 and 63 on 2346c71. The limit is 30. In a profile of 50 ms on a busy machine,
 the walk and the reading of tensors took 12 each, the stored tree 4.4, the watch 3.6, and the copies at the call 11, most of which are of the weights in a detached `state_dict()`.
 
+## Asking only for the mappings that matter
+
+This is one rank's call, in ms of CPU time: the median of ten, just after the optimizer's step. It took 11.1 ms in all, of which 1.3 were not on a core.
+
+| The walk, of which `state_dict()` is 0.8 | Reading 768 tensors | Scalars and the stored tree | Planning | `/proc/self/maps` | Marking | The rest of the watch | Small tensors and ends |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2.1 | 1.8 | 1.0 | 0.6 | 1.6 | 0.8 | 0.6 | 1.0 |
+
+The kernel spelled out 519 mappings, most of them libraries. `PROCMAP_QUERY` now asks only for those around the boxes. Linux before 6.11 still gets the list.
+Nothing else stands out. Each of the nine things that are read of a tensor costs 0.1 to 0.35 ms for all of them, and about half of that or less with warm caches. To read them in native code would tie the wheel to one version of torch.
+
+The two commits ran in turn with `calls --ways snapshot --count 8`. Each cell is the slowest of four ranks' mean in ms.
+
+| | In the call | Its CPU time | Waiting for a core | Off its core afterwards | The VM's cores waited for their host (s) |
+|---|--:|--:|--:|--:|--:|
+| Before (45f4b8e5) | 19.3, 19.8, 31.3 | 14.8, 15.8, 16.0 | 3.4, 3.2, 14.8 | 45, 119, 424 | 95, 145, 449 |
+| After (ff50ab08) | 14.2, 27.8, 15.3 | 12.2, 13.3, 11.7 | 4.0, 9.6, 4.2 | 34, 276, 20 | 83, 417, 73 |
+
+The change saves about 3 ms of CPU time. **The VM's host was busy, and the time off the core follows what that took away.** Little of it is a wait for a core within the VM.
+In the calmer runs the call lasts 2 to 4.5 ms longer than its CPU time, which fits the four times that it wakes a thread. Those keep signal handlers out of the protocol and the watch.
+
 ## What stays in the call
 
 | Work | Why it cannot move |
 |---|---|
 | Marking | A write between the call and a later mark would go unseen. To mark before the call would need a promise that the optimizer has finished. |
-| Reading `/proc/self/maps`, 1.5 ms | An older answer may be of a mapping that has been replaced by a shared one, whose writes leave no sign. `PROCMAP_QUERY` would be quicker, but needs Linux 6.11. |
+| Asking for the mappings | An older answer may be of a mapping that has been replaced by a shared one, whose writes leave no sign. |
 | Registering | It could last from call to call, but for two ranges it takes microseconds, and a lasting one would lock other Checkpointers out. |
 | The walk of the state | The program may change its dicts as soon as the call returns. With the reading of the tensors, it is now the largest part. |
 

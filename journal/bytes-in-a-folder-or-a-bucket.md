@@ -73,6 +73,17 @@ We guessed that eight streams a host were too few, and cut each read into four r
 More streams gain nothing on loopback, and larger chunks gain up to 21%, although they cost more CPU on three cores. That points to a limit within the agent's process, such as the GIL around each chunk, but no profile has shown it.
 The next things to try are chunks of 4 MiB, and `readinto` on a signed URL, as the raw client does. The four ranges remain for clouds whose single streams are slow, which is unmeasured. They end once the provider throttles.
 
+With [whole answers](disks-at-their-speed.md#a-buckets-answers), these are the CPU seconds to restore 1 GiB to one rank, in three runs on busy cores:
+
+| | Receiving | Collecting, copying and checking | The agent's loop | The worker, which also gets its arena ready | MinIO |
+|---|--:|--:|--:|--:|--:|
+| Shardline | 0.36 to 0.41 | 0.50 to 0.51 | 0.16 to 0.18 | 0.6 to 1.1 | 0.8 to 1.0 |
+| The raw client | 0.27 to 0.34 | | | | 0.65 to 0.83 |
+
+So we spend about seven times the raw client's CPU. It receives each byte where it belongs. Ours is copied four more times: into obstore's answer, our buffer, the window and the tensor. obstore has no call that reads into given memory.
+
+**The capped dense restore** is bound by the link for both libraries. DCP reads 2.37 times the unique bytes with six replicas, so no reader can be 3 times faster there. With 24 replicas the target is met.
+
 **A commit to a folder** reaches 88% of plain writes with fsync: 1.13 s against 1.00 s. Our time includes the local copy, which takes about 0.1 s, and about 25 ms for the records and the manifest. The upload cannot begin before the copy ends.
 
 **A restore on 3,072 ranks from a folder** read 1.12, 1.13 and 1.19 times the unique bytes in three runs, where S3 gave 1.04 in one. All 32 cores were busy. In the third run the agents' logs showed no warning of going around a peer, so the cause is not known.

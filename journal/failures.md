@@ -92,6 +92,25 @@ The two slow runs of `folder-host` were not traced. Losing the coordinator's who
 `sick` still misses its target. In `traffic.txt`, the partner serves the spare while it sends its own mirror again to a second host, which takes 7 s of its link.
 It now begins no such mirror once the restart waits, but one that has begun goes on. That change, and that no host gives way under notice, came after bf282827 and were not timed on an idle machine. With the second, one `sigterm` on busy cores took 33.6 s.
 
+## What is still missed, and why
+
+`benchmarks/results/failures.txt` has the runs of 9e1c6875. The profiles are from the events and `traffic.txt` of single failures on three busy cores, so their fixed costs are longer than on a quiet machine.
+
+| Row | Worst | Where the time goes |
+|---|--:|---|
+| `host-default`, `rack-default` | 40.6 s | The nodes' links are full from 2 s to 33 s. The partner has spent 7 s on the spare, and so uploads alone until 40 s. The restore returns 3.1 s after the commit. |
+| `sick` | 1.6 times | The host that mirrors to the sick one also holds its part. It sends its own mirror again to a second host, which takes a quarter to a half of its link from the spare, or more. To call that off needs a new word from the leader. |
+| `columns-workers` | 15.1 s | The links are full throughout. The restore needs them for 6.6 s, and the mirror that was under way for up to 7 s more. Between mirrors the row takes 10.1 to 10.6 s. A mirror does not give way, since it is what makes that step safe. |
+| `columns-rack` | 19.5 s | Racks mirror each other in pairs. So four hosts have the only copies of two parts each, which take 13.2 s on their links. **The target of 12 s is below what the links allow.** |
+| `folder-host` | 12.7 s | Joining takes 3.7 s, since the dead coordinator gets 3 s to answer. The new one gives that host 2 s to call, if a newer snapshot needs it. The spare's part then takes 7.1 s. |
+| `folder-rack` | 21.1 s | That one failure took the coordinator's rack during a mirror, so the 2 s above are 10. The other four took at most 8.5 s. |
+
+**The last 3.1 s of a default restore are new.** Since [late hosts are asked](asking-late-hosts.md), the newer snapshot is given up only when a question to its lost host has timed out. That question is put only once the held snapshot is committed.
+Commit 63f4e506 asks during that commit. It is not in the product, since it changes when a snapshot is given up and has not been through `make faults`.
+
+**One `rack-default` took 101 s,** and lost no step. The rack went just as a mirror ended. Its logs were not kept, and the same moment gave 40 s and one lost step when it was repeated.
+The time fits three uploads: of the newest snapshot, of the held one when a mirror to the lost rack looked slow, and of the newest again. That is a guess.
+
 ## What the scaling distorts
 
 - A part is one section, so nodes cannot share their links out section by section. With eight times the bytes and the speed, the one run of a lost host took 33.5 s.

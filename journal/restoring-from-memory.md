@@ -49,6 +49,27 @@ Each figure is one run on four cores of a busy machine, so they only show what e
 **What failed.** Pausing an upload in the middle of a payload keeps a node's permit, and makes the node look slow, so the rescue gives way between sections.
 Waiting for a sign of life from every host before the rescue begins saves those 4 s, but a host that is only late then costs a second commit.
 
+## Giving way sooner, and more than once
+
+`traffic.txt` of `benchmarks.failures` showed two holes in the rule that a restore goes first.
+
+1. A restore begins with small reads, each on a new connection, and those made no rescue pause. On busy cores they waited in its queues for 2 to 9 s.
+2. An upload began anew only once. With rows as columns it did so in a gap between two replies, and then took up to half of the links for the last 13 s.
+
+Now a host's rescue also pauses for the first 2 s of each read of its own restore of `"held"`. And an upload that has stored nothing begins anew as often as it is asked, for 10 s.
+The two commits ran in turn on 32 quiet cores, with the same nine failures. Each cell has the median and the range in seconds. The two changes were not timed apart.
+
+| Row | b8d8a106 | 9e1c6875 |
+|---|--:|--:|
+| `columns-workers` | 14.2 (12.7 to 19.4) | 10.6 (10.1 to 15.1) |
+| `columns-rack` | 19.7 (17.0 to 22.1) | 16.2 (14.8 to 19.5) |
+| `host` | 8.3 (8.2 to 9.6) | 8.0 (7.9 to 8.9) |
+| `sick` | 10.6 (9.7 to 15.5) | 10.3 (9.7 to 14.2) |
+
+The price is a later commit, by the pause and by the first section's bytes that are sent again. A default restore ends with that commit, so its own reads cause no pause.
+
+**What failed.** The first version paused for the whole read. A restore that reaches no holder waits for the rescue, and so starved what it needed: in the simulator that commit took 288 s in place of 9. It now takes 11 s.
+
 ## The mechanism in the code
 
 With a *memory folder*, the agent hands its workers empty files for their arenas (`blanks.py`). A sealed part is then a folder with links to its arenas, and a description that has all that the leader must be told (`files.py`).
@@ -80,4 +101,4 @@ An arena may be overwritten by a later save. A worker therefore raises a counter
 - A snapshot whose mirror is not done is chosen only if the restart has all the hosts that it still needs. The held one before it stays until one of them is committed.
 - Readers share a snapshot that is new enough for them. Otherwise they wait for the readers of the older one, and after 60 s have it taken from those. A `describe` counts as reading until its restore ends.
 - A job that crashes again and again keeps the snapshots of up to three dead launches: the oldest, whose commit has got furthest, the newest that is held, and the newest. A host that lacks the memory moves them to disk, and serves them from there.
-- While a host serves a restore, its part of a rescue sends only one section in 10 s for each segment. Mirrors, a live job's commits and a rescue for which some agent must stop do not give way.
+- While a host serves a restore, or begins its own of `"held"`, its part of a rescue sends only one section in 10 s for each segment. Mirrors, a live job's commits and a rescue for which some agent must stop do not give way.
