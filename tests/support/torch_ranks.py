@@ -13,9 +13,12 @@ import torch
 import torch.distributed as dist
 from harness import PATIENCE, Cluster
 from one_gloo_thread import use_one_gloo_thread
+from torch.distributed.checkpoint import _async_process_executor
 from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.tensor import DTensor, distribute_tensor
 from torch.utils._pytree import tree_map_only
+
+from shardline.local.ports import Ports
 
 T = TypeVar("T")
 
@@ -33,6 +36,8 @@ def _rank(rank: int, count: int, folder: Path, env: dict[str, str], work: Callab
     os.environ.update(env, GLOO_SOCKET_IFNAME="lo", MASTER_ADDR="127.0.0.1")
     torch.set_num_threads(1)
     use_one_gloo_thread()
+    # DCP would free an ephemeral port, which another test can take in the seconds before DCP's process listens on it.
+    _async_process_executor.get_free_port = Ports().claim_any
     dist.init_process_group("gloo", f"file://{folder}/group", timedelta(seconds=PATIENCE), count, rank)
     try:
         result = work(*arguments)

@@ -13,13 +13,14 @@ from commands import argv, serving
 from harness import PATIENCE, Cluster, eventually, tensor_of
 
 from shardline import Checkpointer
+from shardline.local.ports import Ports
 from shardline.rpc.host_channel import agent_pid
 
 
 def test_an_agent_that_cannot_listen_for_peers_at_first_mirrors_once_it_can(healthy: Cluster) -> None:
     """A port that is taken stands in for a store whose name does not resolve yet."""
     site, steps = secrets.token_hex(4), iter(range(2, 1 << 30))
-    host, taken = healthy.host(f"{site}-0"), socket.create_server(("127.0.0.1", 0))
+    host, taken = healthy.host(f"{site}-0"), socket.create_server(("127.0.0.1", healthy.closing(Ports()).claim_any()))
     with taken, serving(healthy, "agent", "--host", host, "--peer-ports", taken.getsockname()[1]) as agent:
         eventually(lambda: agent_pid(healthy.store, host) == agent.pid)
         with healthy.launch(site, 2, 2, site=site) as job:

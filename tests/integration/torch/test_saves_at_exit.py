@@ -36,6 +36,8 @@ ROADS = {
     "async_save": "dcp.async_save(state, storage_writer=writer())",
     "async_save in a process": (
         "torch.distributed.init_process_group('gloo', store=torch.distributed.HashStore(), rank=0, world_size=1)\n"
+        "import shardline.local.ports\n"  # Another test could take the port that DCP would choose.
+        "dcp._async_process_executor.get_free_port = shardline.local.ports.Ports().claim_any\n"
         "kind = dcp.state_dict_saver.AsyncCheckpointerType.PROCESS\n"
         "usual = shardline.torch.StorageWriter(store, run, 1, host=host)\n"
         "dcp.async_save(state, storage_writer=usual, async_checkpointer_type=kind)"
