@@ -358,10 +358,23 @@ class SnapshotChecks:
         return (
             cluster.excuses("staged snapshot needs a slow host that is left out", needs_slow_host)
             or cluster.excuses("a live job took its snapshot back from a reader", is_taken_back)
+            or cluster.excuses("adopted snapshot had been replaced", self._was_replaced_before_adoption(version))
             or cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
             or cluster.excuses("snapshot would replace a kept step", is_kept)
             or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
         )
+
+    def _was_replaced_before_adoption(self, version: Version) -> bool:
+        """A job keeps a snapshot for a launch that may save, but not for a reader whose processes save later."""
+        old = version.launch
+        if not any(each is version for each in self._adoptions.values()):
+            return False
+        best = ("held",) if any(call.status == "held" for call in version.calls) else _WHOLE
+        calls = (call for each in self._history.versions.values() if each.launch is old for call in each.calls)
+        own = {call.rank: call.began for call in version.calls}
+        later = (call for call in calls if call.began > own.get(call.rank, math.inf))
+        is_replaced = any(call.status in best and call.heard < self._fenced[old] for call in later)
+        return is_replaced and all(each.launch.read_only for each in self._history.restores if each.version is version)
 
     def _was_taken_back(self, restore: Restore) -> bool:
         said = (text for time, _, text in self._cluster.trace if restore.began <= time <= restore.ended)

@@ -75,9 +75,10 @@ def keep_the_outcome_from(cluster: Cluster, host: str, step: int) -> None:
 
     async def call_in_vain(*arguments, **options):
         view = getattr(reply := await call(*arguments, **options), "view", None)
-        told = view.snapshots if view and view.session == session else []
-        if any(each.attempt.step == step and each.outcome for each in told):
-            raise UnavailableError("The connection was lost.")
+        if view and view.session == session:
+            decided = [*view.outcomes, *(each for each in view.snapshots if each.outcome)]
+            if any(each.attempt.step == step for each in decided):
+                raise UnavailableError("The connection was lost.")
         return reply
 
     launch = launches_on(cluster, host)[-1]
@@ -131,3 +132,17 @@ def test_a_later_snapshot_that_lacks_the_lost_host_does_not_take_the_place_of_th
         assert await restored_step(cluster, history) == 2
 
     play(script, Shape(domains=3, hosts=3))
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="No record has a snapshot's failure, and hosts forget it.")
+def test_a_rank_soon_hears_of_a_failure_that_a_dead_leader_has_told_only_the_others() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("snapshot"), Action("snapshot", after_seconds=3, spoilt_by=0), FOR_GOOD]
+        await outcomes(job := start(cluster, history, cluster.hosts, actions), 1)
+        keep_the_outcome_from(cluster, "host1", 2)
+        assert await job.on_outcome.until(lambda: len(job.outcomes) == 3, 5)
+        cluster.power_off("coordinator0"), cluster.power_on("coordinator0")
+        async with asyncio.timeout(60):
+            await job.on_outcome.until(lambda: len(job.outcomes) == 4, None)
+
+    play(script, SHAPE)
