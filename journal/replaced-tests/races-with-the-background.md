@@ -25,4 +25,4 @@ The wait in `test_a_slow_follower_gets_every_step_and_keeps_the_best` is accepte
 
 **Second reader: the first two rows are accepted,** by reading. The first is stricter, and the second only makes sure of what the test's name assumes.
 
-**The last is weaker.** The old test was wrong, since it left a busy machine 2 s. But it showed that a save which is already under way when five of six disks hang fails with that cause within 30 s, and the new one does not. `test_disk_monitor.py` still bounds the time to notice a hang, and the test before this one has saves meet hung disks that are a minority. A case in the simulator would make up the rest.
+**The last was weaker at first.** The old test was wrong, since it left a busy machine 2 s. But nothing else had a save under way as five of six disks hang. With the simulator's case, which has the same deadline, it is accepted.
