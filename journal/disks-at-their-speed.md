@@ -67,9 +67,9 @@ Two other ways were dropped. `readinto` on a signed URL took about a third less 
 | With extents of 32 MiB, in place of 8 and 16 | 2.14, 1.83, 1.72 |
 
 So on that disk the huge pages gain nothing. In an earlier run, where they came second and had a store of their own, they were even 12 to 48% slower. Neither a read-only launch, which prepares no arena, nor four extents in flight in place of eight made a difference.
-Planning takes 0.07 s. The median extent takes 93 ms, as it waits for the slowest of four nodes and is then decoded. The median request spends 22 ms at the disk and 23 ms on its way. No one of these is the limit, and we have not found one.
+Planning takes 0.07 s. The median extent takes 93 ms, as it waits for the slowest of four nodes and is then decoded. The median request spends 22 ms at the disk and 23 ms on its way. [A later timeline](where-a-restore-waits.md) shows the limits.
 
-**Larger extents gain a fifth, and are the next thing to take** (`_FETCHES_MIN` of 32). They were left out because their cost on slow links is not known. At 800 Mbit/s, one busy run took 6.2 s against 4.9 and 4.7, with a slower commit too, and a second passed its limit of 50 s.
+**Larger extents gain a fifth** (`_FETCHES_MIN` of 32), but [cost too much memory](where-a-restore-waits.md#what-each-change-gains). At first we feared their cost on slow links. At 800 Mbit/s, one busy run took 6.2 s against 4.9 and 4.7, with a slower commit too, and a second passed its limit of 50 s.
 
 **A commit** had 59 to 68% of plain writes on the quiet machine before these changes. On nodes it now has [67 to 69%](#against-the-release). It has not been measured again in a folder.
 
@@ -90,7 +90,7 @@ Our store was running throughout, and our times leave out 0.6 to 0.8 s of joinin
 | d0e33309 | 2.25 / 2.43 | 0.93 | 2.33 / 2.31 | 1.01 | 0.94 |
 | 2346c71, cut short | 2.30 / 2.32 | 0.99 | | | |
 
-**The cold restore has gained nothing.** On each layout, both restores of d0e33309 were slower than all of the release's, by a mean of 11% on 12 ranks and 7% on 24. Two runs do not settle that, since DCP's own times vary by a fifth, and we have not looked for a cause.
+**The cold restore has gained nothing.** On each layout, both restores of d0e33309 were slower than all of the release's, by a mean of 11% on 12 ranks and 7% on 24. Two runs do not settle that, since DCP's own times vary by a fifth, and [it did not repeat](where-a-restore-waits.md#was-it-slower-than-the-release).
 
 Each run ended with the `commit` of `hardware.py`, with two saves of 4 GiB in place of four. It times plain writes with fsync just before each save, and counts our parity as bytes written.
 

@@ -5,7 +5,7 @@ A restore from the host's own memory copied every byte twice, and new shared mem
 
 ## What was built
 
-- **A pump** moves a payload in one native call, through a socket or TLS, and tags and checksums each slice of 256 KiB in the cache. It keeps its thread only while 4 MiB move every 20 ms or it need not wait. The event loop does all other waiting.
+- **A pump** moves a payload in one native call, through a socket or TLS, and checksums each slice of 256 KiB in the cache. At first it also [made the tag](#our-own-hash-is-gone-again). It keeps its thread only while 4 MiB move every 20 ms or it need not wait. The event loop does all other waiting.
 - **Loans.** A worker reads blocks from its own host's arena with `pread`, checks its private copy, and only then uses it. If it declines, as a worker with a device does, the window brings the same blocks.
 - **Huge pages** for arenas, mirrors and the window, by `MADV_COLLAPSE`.
 
@@ -36,12 +36,20 @@ The figures in this section are single runs on six cores of a busy machine, with
 
 **Slices in Python.** The first pump (9d276e5a) left the tag to `cryptography`, and so took the GIL three times a slice. We guessed that this was cheap. Slices of 0.5, 2, 8 and 32 MiB gave 2.1, 3.6, 4.7 and 5.5 GB/s, and at 2 MiB the cores idled a third of the time. One native call gave 6.7.
 
-**The tag.** C cannot call the OpenSSL inside `cryptography`, and the system's 3.0 takes 0.24 s a GB against 0.07. So `native/gmac.c` computes GMAC's hash where the processor has 512-bit carry-less multiplies, and a test holds it to the library's tags.
-AES stays in the library, which also makes all tags on other processors. The gain showed on six cores, and not on 32.
+**The tag.** C cannot call the OpenSSL inside `cryptography`, and the system's 3.0 takes 0.24 s a GB against 0.07. So `native/gmac.c` computed GMAC's hash where the processor has 512-bit carry-less multiplies, and a test held it to the library's tags.
+AES stayed in the library, which also made all tags on other processors. The gain showed on six cores, and not on 32.
 
 **The checksum.** A fold of our own (9b9973bd) took 0.02 s a GB in the cache against 0.04. ISA-L has an equally fast one that it does not choose on this processor, so we call that. It does not show in a whole restore.
 
 **The cost of a fetch.** With fetches of one block, an agent made 550 a second from a peer and now makes 990. From its own memory it made 1,130, and now makes 5,700. The remaining profile is flat. Keeping the GIL over brief native calls (76ada1f8) gained nothing.
+
+## Our own hash is gone again
+
+It gained nothing on 32 cores: 5.4 GB/s against 5.3, for the same CPU. Some processors never used it, and cryptography of our own needs a better reason than that. So `cryptography` makes every tag.
+The thread that has moved a payload tags it at once. The sender does so after sending, so that both ends tag at the same time. [Tags on threads of their own](where-a-restore-waits.md#what-each-change-gains) were no slower beyond the noise.
+We did not repeat the run on six cores, where our own hash had seemed to gain a fifth.
+
+Releases 46, 47 and 49 of the library held the GIL for the whole of a tag, 0.07 s a GB, and 50 and 51 did not. So we require 50.
 
 ## TLS
 
@@ -51,7 +59,7 @@ Those two are worth building, but the trial's flush blocks, and it keeps 512 KiB
 ## What is missed
 
 A restore from a peer reaches 0.34 of raw TCP with CUBIC and 0.60 with BBR, where the targets are 0.6 and 0.8. On the six cores it reached 0.46 and 0.80.
-On 32 cores only about three of each side's eight threads are busy, and a stream's time is about the sum of both ends' CPU time, as if they took turns. The cause was not found.
+On 32 cores only about three of each side's eight threads are busy, and a stream's time is about the sum of both ends' CPU time, as if they took turns. [Raw TCP does that too](where-a-restore-waits.md#from-a-peer).
 A larger receive buffer, `SO_RCVLOWAT` and no clamp on the window made no difference beyond the noise of the busy machine.
 
 A restore from nodes did not gain, and costs 2.1 CPU seconds a GB as before. Coding is not part of the pump.
