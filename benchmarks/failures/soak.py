@@ -130,11 +130,17 @@ class Job:
             return self.save(step)
 
     def depose_leader(self, step: int) -> str:
-        leader = Admin(self._local.store, self._local.env["SHARDLINE_TOKEN"], PATIENCE).status().leader
+        leader = self._admin().status().leader
         with frozen(next(each.pid for each in self._local.processes if leader.endswith(f":{each.port}"))):
             return self.save(step)
 
     def kill_agent(self, step: int) -> str:
+        """It must first have told of the readers that have closed, or their pin would rightly last ten minutes."""
+        admin, deadline = self._admin(), time.monotonic() + PATIENCE
+        while admin.status().pins:
+            if time.monotonic() > deadline:
+                sys.exit("Every reader has closed, and yet a checkpoint is still pinned.")
+            time.sleep(0.01)
         return self.save(step, lambda: stop_agent(self._local.store, HOSTS[1]))
 
     def pause_agent(self, step: int) -> str:
@@ -160,6 +166,9 @@ class Job:
         self.close()
         self._ranks = self._launch()
         return status
+
+    def _admin(self) -> Admin:
+        return Admin(self._local.store, self._local.env["SHARDLINE_TOKEN"], PATIENCE)
 
     def _launch(self, read_only: bool = False) -> list[Checkpointer]:
         token = secrets.token_hex(8)
