@@ -7,3 +7,5 @@ The catalog of that run shows which. A read-only launch still pinned step 560. I
 The soak now waits until `status` lists no pin before it kills an agent, and fails if that takes two minutes. Its limits on growth are unchanged.
 
 The other cure would have `close` wait until the leader has heard of it, as it does in a folder. That would make every `close` wait during an outage of the servers, to save a checkpoint's room for ten minutes.
+
+**Second reader: accepted,** by reading. The old soak could fail on what the promises allow. The new one no longer kills an agent that owes the leader a reader's end, but it never ran long enough to judge that pin. It is stricter about a pin that stays for no reason.

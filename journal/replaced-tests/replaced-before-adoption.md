@@ -8,3 +8,5 @@ The check was wrong to count step 9 as adopted, since a job keeps a snapshot onl
 
 The new excuse holds only for an adopted snapshot that none but read-only launches have restored, and only if a rank had heard a later one to be held before the fence. For a snapshot that was only staged, a later staged one counts too.
 `test_replaced_before_adoption.py` tells the story with and without the later snapshot. The old check fails the first, and the second must still get the adopted step.
+
+**Second reader: accepted,** from the trace and the limits. Step 11 was held two seconds before the fence, and the excuse is no wider than that story.
