@@ -7,6 +7,13 @@ The reader's processes opened a second Checkpointer and saved step 10, which fen
 The check was wrong to count step 9 as adopted, since a job keeps a snapshot only for a launch that may save.
 
 The new excuse holds only for an adopted snapshot that none but read-only launches have restored, and only if a rank had heard a later one to be held before the fence. For a snapshot that was only staged, a later staged one counts too.
-`test_replaced_before_adoption.py` tells the story with and without the later snapshot. The old check fails the first, and the second must still get the adopted step.
+`test_ended_adoptions.py` tells the story with and without the later snapshot. The old check fails the first, and the second must still get the adopted step.
 
 **Second reader: accepted,** from the trace and the limits. Step 11 was held two seconds before the fence, and the excuse is no wider than that story.
+
+## An import ends an adoption too
+
+In seed 56002834 a job had adopted a snapshot, whose commit waited on full disks. An import then took the run over, and was interrupted. The restart got the last commit.
+
+An import is a newer launch that saves without having restored, so that is within the limits. The check ended adoptions for such a job, but passed over imports, whose tokens it does not know. It now ends them when an import becomes the run's writer.
+`test_an_import_ends_an_adopted_snapshot_even_if_it_fails` fails with the old check, and without the import it must still get the adopted step. The manual now advises a `flush` before an import.

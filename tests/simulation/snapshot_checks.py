@@ -147,6 +147,9 @@ class SnapshotChecks:
         now, launches = self._cluster.loop.now, {each.name: each for each in self._history.launches}
         for kept, until in (before, now), (run, math.inf):
             self._kept_until |= {(run.name, step): until for step in set(kept.kept_steps) - set(kept.periodic_steps)}
+        imports = {record.epoch for record in run.launches if record.token not in launches}
+        if run.writer_epoch != before.writer_epoch and run.writer_epoch in imports:  # it has restored nothing
+            self._adopted = {old: each for old, each in self._adopted.items() if old.run != run.name}
         for record in run.launches:
             if (launch := launches.get(record.token)) is None:
                 continue
