@@ -17,3 +17,5 @@ In seed 56002834 a job had adopted a snapshot, whose commit waited on full disks
 
 An import is a newer launch that saves without having restored, so that is within the limits. The check ended adoptions for such a job, but passed over imports, whose tokens it does not know. It now ends them when an import becomes the run's writer.
 `test_an_import_ends_an_adopted_snapshot_even_if_it_fails` fails with the old check, and without the import it must still get the adopted step. The manual now advises a `flush` before an import.
+
+**Second reader: accepted.** The check now treats an import as it already treated any newer launch that saves. The price is real, though: an import that fails still costs the run its held snapshot.
