@@ -148,6 +148,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [One agent of each group calls the leader](combiners.md)
 - [Real agents and real bytes at the full count](real-bytes-at-the-full-count.md)
 - [The pump, loans and huge pages](the-pump.md)
+- [Where a restore and a commit wait](where-a-restore-waits.md)
 
 ## Testing and the tree
 

@@ -3,7 +3,7 @@
 **Problem.** After [the pump](the-pump.md) and [the work on disks](disks-at-their-speed.md), a cold restore from nodes still had about DCP's speed, and seemed to be 7 to 11% slower than in 2346c71. Nobody had found what limits it.
 
 The trials ran on machines with 32 quiet cores, and each sitting had another machine. They use the layout of `benchmarks/peers.py` in NumPy, 4.26 GB from 16 ranks to 12 on two hosts, and compare every byte.
-The scripts are in `trial/` of d07fb59a, c2db33a0 and TRIAL3.
+The scripts are in `trial/` of d07fb59a and c2db33a0.
 
 ## The timeline of a cold restore
 
@@ -30,7 +30,7 @@ The disk read 4.4 GB in requests of 660 kB. Plain reads of as many bytes of the 
 **The first limit is the bytes that a host has under way.** It fetches eight extents at once, and each goes through its stages one after the other. Eight of 16 MiB in a tenth of a second are 1.3 GB/s, and the larger host wants 3 GB.
 
 **The second is the CPU.** The restore costs 15 to 18 s of it, and keeps only seven to nine cores busy. Threads wait for a core for another 10 to 12 s, although most cores are idle.
-This kernel boots with an option that packs threads onto few cores, which we took for the cause. But placing the threads by hand gained under a tenth, so that is at most a part of it.
+This kernel boots with an option that packs threads onto few cores, which we took for the cause. But placing the threads by hand gained only 6 to 14%, and left most of the waiting.
 
 ## What each change gains
 
@@ -53,7 +53,7 @@ These are seconds, in one sitting. The first five took turns in the same workers
 
 Writing short rows past the cache was slower in a loop of C: 0.14 to 0.17 s a GB for rows of 1,920 bytes, against 0.12 to 0.14 with `memcpy`.
 
-**Only larger extents gain beyond the noise, and we took them out again.** d50001c7 has them. They cost little on links of 800 Mbit/s, which they filled to 83.5, 85.7 and 82.7%, against 84.9, 84.6 and 85.3%.
+A library cannot claim cores of the trainer's. **Of the rest, only larger extents gain beyond the noise, and we took them out again.** d50001c7 has them. They cost little on links of 800 Mbit/s, which they filled to 83.5, 85.7 and 82.7%, against 84.9, 84.6 and 85.3%.
 But an agent holds about twenty extents. For a restore of 1 GiB it peaked at 714 MiB, where a test holds it to 256. And the gain is only for small jobs, since a host that wants over 3.4 GB has extents of 32 MiB anyway.
 Half a second in a small job is not worth three times the memory.
 
@@ -61,7 +61,7 @@ What would gain without memory is to decode and deliver an extent's blocks as th
 
 ## Was it slower than the release?
 
-We suspected what had been added since. With the small extents, a restore took 2.39 to 3.20 s in six tries, and these switches all gave about the lower end of that:
+We suspected what had been added since. With the small extents, a restore took 2.16 to 3.20 s in eight tries, and no switch took it out of that range:
 
 | Without | Restores (s) |
 |---|---|
@@ -82,14 +82,13 @@ Then 2346c71 and e3d11e79 took turns three times in `peers.py`. On 12 ranks the 
 | 12 ranks | 0.92 | 3.0 / 3.6 | 348 / 259 / 98 | 64 |
 | 24 ranks, with a new host | 1.53 | 5.7 / 3.8 | 513 / 432 / 289 | 68 |
 
-On another layout, only a quarter of the batches or fewer can be lent. The others pass through the window, and those from a peer take ten times as long as a copy, with eight at once.
+On another layout, only a quarter of the batches or fewer can be lent. The others pass through the window, and those from a peer take five times as long as the workers' copy, with eight at once.
 Planning takes 0.1 s before the first byte. On 12 ranks, a third of the workers' CPU is the copy itself, and a fifth clears their arenas. Leaving the arenas alone gave 0.90 s, and more turns among the peers the same.
-MEMORY
 
 ## From a peer
 
 It had looked as if our two ends took turns. **Raw TCP does the same here.** With BBR, its eight streams moved 9.0 GB/s for 0.92 CPU seconds a GB, so its sixteen threads kept 8.3 cores busy, or about one for each stream.
-Our eight moved 4.8 GB/s in that run, for 1.22 s a GB in the two agents and 0.19 in the workers. So the rate is about the number of streams over the CPU for a byte, and tags and checksums alone would leave us 0.75 of raw TCP.
+Our eight moved 4.8 GB/s in that run, for 1.22 s a GB in the two agents and 0.19 in the workers. So the rate is about the number of streams over the CPU for a byte, and our tags, checksums and requests alone would leave us 0.75 of raw TCP.
 We reach 0.53, since the agents keep only 5.8 cores busy: a stream rests between two requests. CUBIC makes TCP cheaper and not our part, so the ratio falls further.
 
 Binding each thread to a core gave 5.4 GB/s against 5.5. No clamp on the window gave 4.1 against 4.8, and eight turns from the start 4.3. Only [more streams](the-pump.md#what-each-gains-by-itself) gain, and they collide on a real link.
@@ -107,7 +106,7 @@ Plain writes reach about 4 GB/s. We guessed that our way of writing costs the di
 | 120 files, from buffers that were just overwritten | 3.88 |
 | 120 files, with `fallocate` first | 3.87 |
 
-None of these explains it. Appends that end within a page, as ours do, were not tried. DISK
+None of these explains it. Appends that end within a page, as ours do, were not tried.
 
 On one machine, each store's second commit took 6 to 12 s, with over 140 requests in the disk's queue and no more CPU than the first. We take that for the machine's disk, since the other machines did not show it.
 
