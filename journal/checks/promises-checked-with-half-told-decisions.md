@@ -30,11 +30,12 @@ The simulator's excuse for a second writer's arena outlasts that writer, which [
 5. **`wait` can last until `save_deadline`** if a dead leader has told only the other hosts that a snapshot failed. Run 7004 met this, and it loses nothing. It has an expected failure in `test_half_told.py`.
 
 The simulator's checks were wrong three times: [for seed 295](../replaced-tests/timer-after-a-lost-mirror.md), and [for seeds 56001343 and 56002834](../replaced-tests/replaced-before-adoption.md).
+Those two were the only failures among 3,600 fresh seeds on 10074afd. Both pass with the mended checks, and the others were not run again.
 Two old seeds had a needless skip, and no longer replay. From their descriptions, 90b04311 mends that of 11489. In 11224 a commit turned to another snapshot while voters were missing, and so two arenas waited. That is still so, and has no test.
 
 ## The runs
 
-All were on 25622ab3, with four training hosts and three cores of a busy machine. Faults include the killing of jobs. Runs *as if large* had the same eleven limits lowered as before, and the others had the source unchanged.
+Seed 7010 ran on 54ce7dca, whose source is that of e3d11e79, and the others on 25622ab3. Each had four training hosts, and three or four cores of a busy machine. Faults include the killing of jobs. Runs *as if large* had the same eleven limits lowered as before, and the others had the source unchanged.
 Every run ended with `verify` and a restore of each listed step, but for those of branches.
 
 | Seed | Store, and what was special | Seconds | Faults | Commits | Held | Restores | The judge's objections |
@@ -47,8 +48,9 @@ Every run ended with `verify` and a restore of each listed step, but for those o
 | 7006 | Servers on ext4, with 100 MB: power cuts, rot, full and old disks, racing jobs | 283 | 50 | 473 | 0 | 211 | One outage |
 | 7007 | Folder with an archive, as if large, with followers and branches: agents restart | 257 | 97 | 44 | 119 | 66 | None |
 | 7008 | Servers, as if large, with up to 20 ranks: crash loops, planning processes | 253 | 111 | 21 | 29 | 104 | One outage |
+| 7010 | Servers, with 48 MB: leaders, hosts, old and empty disks | 221 | 102 | 81 | 151 | 150 | None |
 
-There were 156 restores on over eight ranks, 62 through JAX and 113 by followers. None of 98 calls with differing copies succeeded.
+The first eight had 156 restores on over eight ranks, 62 through JAX and 113 by followers. None of 98 calls with differing copies succeeded.
 Snapshots were lost with an excuse 69 times: 42 with the hosts of all copies gone, 16 fenced and 11 rewound.
 
 In seed 7009 a follower of three ranks lived through a `recover --force` that lost commits which it had read. In all three rounds it warned, and got every new commit with the right bytes.
@@ -60,9 +62,13 @@ In seed 7009 a follower of three ranks lived through a `recover --force` that lo
 
 Two trials of the lab on 7d102861 had no objection, and nor had a first round of the forced recovery. Nor had 350 ordinary simulated seeds, some 120 with slow uploads (judged only for safety), or 420 random scripts of a half-told decision, all on earlier commits.
 
+## The judge can fail
+
+Seed 7011 planted two bugs in 54ce7dca. With tallies that always cancel, the judge found five calls whose copies differed, and a wrong item in a restore. With a follower that jumps to the newest commit, it found three silent skips.
+
 ## Not checked
 
-Nine faults cut a leader off from all hosts but one, and then killed both. Nothing shows that any of them hit the few milliseconds in which findings 1 and 2 lie, and the random scripts missed both too. So only the scripted cases guard those.
+In the first eight runs, nine faults cut a leader off from all hosts but one, and then killed both. Nothing shows that any of them hit the few milliseconds in which findings 1 and 2 lie, and the random scripts missed both too. So only the scripted cases guard those.
 The simulator's uploads take no time in most seeds, so they seldom have a restart that overtakes its rescue.
 
-No bug was planted in the product this time. Jobs of over 20 ranks, the trainers' adapters, NCCL, wrong clocks and hostile programs were not tried.
+Promise 32 was not aimed at. Jobs of over 20 ranks, the trainers' adapters, NCCL, wrong clocks and hostile programs were not tried.
