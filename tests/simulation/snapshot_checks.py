@@ -221,7 +221,8 @@ class SnapshotChecks:
         harmed |= {agent.machine for agent in cluster.told_to_stop if agent.is_alive}
         others = (each for each in history.restores if each.launch.run == launch.run and each.launch is not launch)
         is_flushed = self._flushed.get(launch.run, -math.inf) >= min(began, last_saved)
-        is_awaited = is_flushed or any(each.stopped >= began for each in others)
+        # Another launch's restore may have asked for the rescue of that held snapshot, or of a later one.
+        is_awaited = is_flushed or any(each.stopped >= since for each in others)
         self.checked["committed after a restore"] += 1
         if min(launch.failed, launch.leaving) == math.inf and not (harmed & launch.hosts or is_awaited):
             self._violate("timer", f"{attempt} of {launch} commits after a restore, while its job is well")

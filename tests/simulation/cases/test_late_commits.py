@@ -1,0 +1,75 @@
+"""Commits that come long after the decision to make them."""
+
+import asyncio
+
+import pytest
+
+from shardline.agent.save.upload import Uploader
+from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.planner import Planner
+from simulation.cases.test_from_memory import HELD, start
+from simulation.cases.test_outages import step_of
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes
+from simulation.cluster import Shape
+from simulation.programs import Action
+from simulation.scenario import play
+
+SHAPE = Shape(domains=3, hosts=3, is_warm=False)
+
+
+def delay_uploads(monkeypatch, seconds_by_step):
+    async def upload_late(self, grant, part):
+        await asyncio.sleep(seconds_by_step.get(grant.attempt.step, 0))
+        return await upload(self, grant, part)
+
+    upload = Uploader.upload
+    monkeypatch.setattr(Uploader, "upload", upload_late)
+
+
+def test_a_rescue_that_a_reader_has_asked_for_commits_a_later_snapshot_too(monkeypatch):
+    async def script(cluster, history):
+        delay_uploads(monkeypatch, {2: 100})
+        actions = [Action("save"), Action("snapshot"), Action("snapshot", 10), Action("restore"), FOR_GOOD]
+        await outcomes(start(cluster, history, ["host0", "host1"], actions, commit_every=1), 2)
+        await asyncio.sleep(2)
+        with monkeypatch.context() as patch:  # as it seems to a new leader
+            patch.setattr(Membership, "are_workers_failing", lambda *_: True)
+            assert await step_of(start(cluster, history, ["host2"], [HELD], read_only=True), history, 5) == 2
+        await asyncio.sleep(15)
+        assert [(each.attempt.step, each.is_rescue) for each in history.commits] == [(1, False), (3, True)]
+
+    play(script, SHAPE)
+
+
+class _CommitBehindTheFenceError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=_CommitBehindTheFenceError, reason="The fence takes it for a stand-in.")
+def test_only_the_adopted_snapshot_commits_though_an_earlier_one_was_being_opened(monkeypatch):
+    """The timer has chosen step 2 and its upload has begun. A new leader opens it again just behind the fence."""
+
+    async def script(cluster, history):
+        async def plan_until_the_fence(self, save, *others):
+            if (found := await plan(self, save, *others)) and save.attempt.step == 2:
+                await asyncio.sleep(2)
+            return found
+
+        delay_uploads(monkeypatch, delays := {2: 100})
+        actions = [Action("save"), Action("snapshot"), Action("snapshot", 2), FOR_GOOD]
+        await outcomes(start(cluster, history, ["host0", "host1"], actions, commit_every=1), 3)
+        heir = start(cluster, history, ["host2"], [HELD, Action("snapshot", 3.5), FOR_GOOD])
+        await asyncio.sleep(2)
+        assert history.restores[-1].version.step == 3
+        monkeypatch.setattr(Planner, "plan_or_catch_up", plan_until_the_fence)
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        delays[2] = 1
+        await outcomes(heir, 1)
+        await asyncio.sleep(10)
+        if (steps := [each.attempt.step for each in history.commits]) == [1, 2, 3]:
+            raise _CommitBehindTheFenceError
+        assert steps == [1, 3]
+
+    plan = Planner.plan_or_catch_up
+    play(script, SHAPE)
