@@ -183,6 +183,8 @@ WITHOUT_A_FIGURE = {
     "A save of 5 TB has at most 5,000 objects": "full_count --model dense --store folder",
     "A restore from the host's own memory is 3 times as fast as in 2346c71": "speed.data_path --way own",
     "A save and a restore take at most 1.6 times the least possible CPU": "speed.data_path --way save --way nodes",
-    "100,000 ranks snapshot, commit and restore": "scale --writers 100000 --readers 100000 --model fsdp --names 30",
+    "100,000 ranks snapshot, commit and restore": (
+        "scale --writers 100000 --readers 100000 --model fsdp --names 30 --ranks-per-host 8"
+    ),
 }
 """No one run on one machine decides these. Each has the benchmark that comes nearest."""

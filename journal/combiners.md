@@ -70,12 +70,50 @@ I did not build combiners that merge equal reports. Hardly any are equal, since 
 
 ## What is left
 
-The leader's calls and connections grow with the groups, but its bookkeeping still grows with the hosts: two statuses and two watches of each for a snapshot. The profile of that is flat. To go further, a combiner would have to merge its hosts' parts into one, and the rules about holders, silence and slow mirrors would have to move into it.
+These are single runs of `python -m benchmarks.scale` on 32 cores. The first two shared their hardware with other tenants. The third ran under a profiler on a quicker machine, with no fault before its restores.
 
-At the full size a snapshot costs 0.18 ms a host, three times the aim. The code without groups was not run at that size. The other misses:
+| Seconds | ff86a7c0 | dad630b0 | ff86a7c0, profiled | Limit |
+|---|--:|--:|--:|--:|
+| The leader's CPU for a snapshot | 1.0 | 0.77 to 0.90 | 0.81 | 0.25 |
+| From the last copy until held | 1.07 to 1.27 | 0.88 to 1.11 | 0.92 | 1 |
+| The leader's CPU for a later commit | 1.5 | 1.2 to 1.4 | 1.1 | 1 |
+| ... for the first | 25 | 29 | 15 | 10 |
+| ... to join 12,288 ranks, and for their restore | 2.3 + 40 | 2.7 + 38 | 1.6 + 27 | 3 |
+| ... to join 24,576, and for their restore | 12 + cut short | 12 + 34 | 5.5 + 17 | 3 |
+| How long those two restores took | 153 | 152 and 89 | 93 and 50 | |
+| The slowest heartbeat | 0.56 | 0.65 | 0.66 | 0.3 |
+| The slowest answer to another job | 4.0 | 5.2 | 2.7 | 0.5 |
 
-- **A first start** keeps the leader busy for 12 s, since 4,096 hosts connect at once, and another job's new connection waits behind them. Spreading those calls would cure the wait, but would delay the spare hosts of every restart.
-- **The restore** had not ended when each of those runs was stopped. The benchmark let only two hosts of a process read the manifest at once, so each of their calls waited the whole 0.2 s for its group. With sixteen, a restore on 1,536 ranks fell from 50 s to 13.
+**A snapshot** costs 0.2 ms a host, three times the aim, and the wait until it is held is mostly that work. The leader's calls and connections grow with the groups, but it still books two statuses and two watches of each host.
+Of about 200 samples on separate machines, its rounds had 34, the booking 32 and the decoding 15. To go further, a combiner would have to merge its hosts' parts into one, and the rules about holders, silence and slow mirrors would have to move into it.
+
+**A later commit** has the same bookkeeping. Writing the manifest and its timeline added 7 of 24 samples.
+
+**A first commit** is mostly [the child process that plans](660000-names.md#series). The leader itself had about 2.4 of the 15 s. Earlier runs took 12.7 to 21.5 s. The planning has not changed since, but we did not run the two versions in turn.
+
+**A restore** keeps the leader a third busy for as long as it lasts, and it lasts so long because each host needs up to 0.8 s on one of 30 shared cores. The leader's cost at rest explains a quarter to two fifths of its CPU.
+The rest is flat. Of 488 samples, sending had 38, receiving 38, the watches 27, handshakes 27, the manifest 22, and the threads that assign owners 12. The benchmark's hosts plan sixteen at a time, so a combiner fetches the same pages for several batches.
+Real hosts plan at the same moment, which should cost less. But the join and the assignment alone take most of the 3 s.
+
+**Another job waits longest while thousands of hosts first connect,** since its new connection queues behind theirs. Handshakes had 92 of 515 samples, and the booking 40. Calls time out meanwhile, so the leader accepted 2.7 connections for each of 4,096 hosts, against 1.6 for each of 1,024.
+Spreading those calls would cure the wait, but would delay the spare hosts of every restart.
+
+**The heartbeat** is slow in those joins and in the restores. The timed collection of garbage had 0.3 to 0.4 s in the profile of each, and nothing is answered during one.
+
+## 100,000 ranks
+
+This is `python -m benchmarks.scale --writers 100000 --readers 100000 --model fsdp --names 30 --ranks-per-host 8 --commits 0 --snapshots 1 --no-faults`, which has 12,500 hosts and no bytes. One run on the quicker machine ended, with the source of ff86a7c0 and 1.2 GiB for the leader.
+
+| Seconds | In all | The leader's CPU | The slowest heartbeat | Another job's slowest answer |
+|---|--:|--:|--:|--:|
+| The first join | 38 | 37 | 0.91 | 6.9 |
+| The first commit | 12.8 | 10.8 | 0.39 | 0.62 |
+| A snapshot | 5.5 | 4.3 | 0.56 | 1.1 |
+| A restart's join | 24 | 18 | 0.59 | 4.9 |
+| Its restore | 25 | 12.8 | 0.32 | 0.88 |
+
+**On the slower machine the first join took 273 and 240 s,** with the leader and all cores busy, and our time limit then ended both runs. The second still committed, in 25 s. That machine is only half as fast, so most of that time is repeated work.
+We first blamed a lack of ports, which did stop a run on the quicker machine, and gave each host an address of its own. The second slow run had that already. So the likely cause is calls that time out and connect anew, but we have no profile of a slow run.
 
 ## A group at work
 

@@ -56,7 +56,7 @@ An owner without an answer fails its readers, and each of those then has all of 
 - **Silent hosts are found without a scan.** The leader keeps the few quiet agents apart, and knows the parts that each agent holds. `tests/unit/test_snapshot_rules.py` compares that with a scan.
 - **A restart gets its pin only once a new leader has planned.** Planning takes over 10 s, and a combiner that waits 2.5 s for the manifest hands its group to another host.
 
-The question for many machines was then the same as before, since without bytes nobody fetches or goes around a peer. Each column is one run with all three cures, and with [the leader's lighter bookkeeping](combiners.md#the-leaders-bookkeeping).
+The question for many machines was then the same as before, since without bytes nobody fetches or goes around a peer. Each column is one run of b083ac3d, with all three cures, and with [the leader's lighter bookkeeping](combiners.md#the-leaders-bookkeeping).
 We did not time the cures apart, since a run at the full count costs about 70 core-hours. The machines differ too: the store had 24 nodes of 4 cores in place of 12 of 8, and each rack had 2 cores in place of 4.
 
 | The slowest rank's seconds | 4,096 onto 3,072 | 16,384 onto 12,288 |
@@ -83,6 +83,8 @@ No upload was aborted. The machines' load shows where the 70 s went:
 | 70 | The two hosts' machines that we looked at are mostly idle, and wait for the slowest. The rescue commits at 66 s. |
 
 So the first 26 s are the product's fixed cost, against an aim of 20 s for the whole restore. A standby that kept the plan would spare 11 s of them, and is not built. The rest depends on the hosts' cores, of which each had an eighth of one.
+
+On one machine of 32 cores, 4,096 ranks on 512 agents in 64 racks resumed on 3,072 in 29.7 s, with no step lost and 10.5 GB found right. That is one run of dad630b0 with `--ranks-per-host 8 --hosts-per-rack 8 --snapshots 2`.
 
 One load still grows with the hosts: while a restart waits, each of them pings eight nodes with 10 kB every 2 s. That took about 70% of a core on the node that we looked at. We left it, since those pings decide whether a snapshot may be given up.
 

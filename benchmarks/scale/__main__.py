@@ -4,7 +4,7 @@
     python -m benchmarks.scale --writers 1024 --names 41250      # a sixteenth of it
     python -m benchmarks.scale --crash                           # the first restore reads the hosts' memory
     python -m benchmarks.scale --model fsdp --names 300          # few names
-    python -m benchmarks.scale --writers 100000 --readers 100000 --model fsdp --names 30
+    python -m benchmarks.scale --writers 100000 --readers 100000 --model fsdp --names 30 --ranks-per-host 8
 
 The leader, its standby, etcd, the nodes and the agents are the product's, and the tensors have their real sizes. But no
 byte of a tensor is touched (no_bytes.py), and most hosts share a process with hundreds of others (hosts.py). So a
