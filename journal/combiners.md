@@ -89,7 +89,7 @@ Of about 200 samples on separate machines, its rounds had 34, the booking 32 and
 
 **A later commit** has the same bookkeeping. Writing the manifest and its timeline added 7 of 24 samples.
 
-**A first commit** is mostly [the child process that plans](660000-names.md#series). The leader itself had about 2.4 of the 15 s. Earlier runs took 12.7 to 21.5 s. The planning has not changed since, but we did not run the two versions in turn.
+**A first commit** is mostly [the child process that plans](660000-names.md#series). The leader itself had about 2.4 of the 15 s. Earlier runs took 12.7 to 21.5 s. We did not run the two versions in turn, so we cannot say whether the machine explains that.
 
 **A restore** keeps the leader a third busy for as long as it lasts, and it lasts so long because each host needs up to 0.8 s on one of 30 shared cores. The leader's cost at rest explains a quarter to two fifths of its CPU.
 The rest is flat. Of 488 samples, sending had 38, receiving 38, the watches 27, handshakes 27, the manifest 22, and the threads that assign owners 12. The benchmark's hosts plan sixteen at a time, so a combiner fetches the same pages for several batches.
