@@ -73,3 +73,35 @@ def test_only_the_adopted_snapshot_commits_though_an_earlier_one_was_being_opene
 
     plan = Planner.plan_or_catch_up
     play(script, SHAPE)
+
+
+DROPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A snapshot that is fenced replaces it.")
+
+
+@pytest.mark.parametrize("pause", [0, pytest.param(2, marks=DROPPED)])
+def test_an_adopted_snapshot_outlasts_a_later_one_of_the_fenced_job(monkeypatch, pause):
+    """The heir restores step 3, and the old job holds step 4. With a pause, the fence comes in the leader's round."""
+
+    async def script(cluster, history):
+        async def plan_until_the_fence(self, save, *others):
+            if (found := await plan(self, save, *others)) and save.attempt.step == 2:
+                await asyncio.sleep(pause)
+            return found
+
+        delay_uploads(monkeypatch, delays := {2: 100, 3: 100})
+        actions = [Action("save"), Action("snapshot"), Action("snapshot", 2), Action("snapshot", 1), FOR_GOOD]
+        old = start(cluster, history, ["host0", "host1"], actions, commit_every=1)
+        await outcomes(old, 3)
+        heir = start(cluster, history, ["host2"], [HELD, Action("save", 3.5)], save_deadline=3)
+        await asyncio.sleep(2)
+        assert history.restores[-1].version.step == 3 and old.outcomes[-1] == "held"
+        monkeypatch.setattr(Planner, "plan_or_catch_up", plan_until_the_fence)
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        delays[4] = 1000
+        await asyncio.sleep(10)
+        last = start(cluster, history, ["host2"], [HELD], read_only=True)
+        assert await step_of(last, history, 130) == 3
+
+    plan = Planner.plan_or_catch_up
+    play(script, SHAPE)
