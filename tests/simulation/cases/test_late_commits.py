@@ -92,7 +92,7 @@ def test_an_adopted_snapshot_outlasts_a_later_one_of_the_fenced_job(monkeypatch,
         actions = [Action("save"), Action("snapshot"), Action("snapshot", 2), Action("snapshot", 1), FOR_GOOD]
         old = start(cluster, history, ["host0", "host1"], actions, commit_every=1)
         await outcomes(old, 3)
-        heir = start(cluster, history, ["host2"], [HELD, Action("save", 3.5)], save_deadline=3)
+        start(cluster, history, ["host2"], [HELD, Action("save", 3.5)], save_deadline=3)
         await asyncio.sleep(2)
         assert history.restores[-1].version.step == 3 and old.outcomes[-1] == "held"
         monkeypatch.setattr(Planner, "plan_or_catch_up", plan_until_the_fence)
