@@ -75,10 +75,7 @@ def test_only_the_adopted_snapshot_commits_though_an_earlier_one_was_being_opene
     play(script, SHAPE)
 
 
-DROPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A snapshot that is fenced replaces it.")
-
-
-@pytest.mark.parametrize("pause", [0, pytest.param(2, marks=DROPPED)])
+@pytest.mark.parametrize("pause", [0, 2])
 def test_an_adopted_snapshot_outlasts_a_later_one_of_the_fenced_job(monkeypatch, pause):
     """The heir restores step 3, and the old job holds step 4. With a pause, the fence comes in the leader's round."""
 

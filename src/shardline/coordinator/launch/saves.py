@@ -232,6 +232,8 @@ class Saves:
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         self._keeps_all_snapshots = self.missing.awaits_hosts(now)
         committed, mirrored = self.ledger.record.committed_sequence, self.membership.wants_mirror
+        if adopted := self.ledger.record.adopted:  # A fence may have come in this round, and later ones cannot commit.
+            whole = [each for each in whole if each.sequence <= adopted]
         needless = [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, mirrored, now)
         idle = [each for each in needless if not (each is opened or each is self._advancing or each.committing)]
         for snapshot in self.lending.spare(idle):
