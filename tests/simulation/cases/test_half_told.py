@@ -146,3 +146,17 @@ def test_a_rank_soon_hears_of_a_failure_that_a_dead_leader_has_told_only_the_oth
             await job.on_outcome.until(lambda: len(job.outcomes) == 4, None)
 
     play(script, SHAPE)
+
+
+def test_a_rank_that_has_heard_of_a_failure_and_rolled_back_gets_the_others_no_error() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        snapshots = [Action("snapshot"), Action("snapshot", 3, spoilt_by=0), Action("snapshot", waits=False)]
+        program = Program([*snapshots, Action("restore"), FOR_GOOD], 2, is_in_lockstep=False, uses_all_hosts=True)
+        await outcomes(job := Job(cluster, history, MODEL, program), 1)
+        keep_the_outcome_from(cluster, "host1", 2)
+        assert await job.on_outcome.until(lambda: len(job.outcomes) == 3, 5)
+        cluster.power_off("coordinator0"), cluster.power_on("coordinator0")
+        await asyncio.sleep(60)
+        assert not job.errors and job.action == 4
+
+    play(script, SHAPE)

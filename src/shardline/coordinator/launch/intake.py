@@ -90,7 +90,8 @@ class Intake:
             return None  # an earlier leader may have told those hosts that it is whole
         if outcome and (save.attempt.restores, save.attempt.step) <= self._forgotten_until:
             # The ranks that are missing may have skipped it in an outage, which is no fault of the program's.
-            return msgspec.structs.replace(outcome, is_invalid=False)
+            is_unequal = outcome.has_unequal_restores and save.attempt.restores < self._forgotten_until[0]
+            return msgspec.structs.replace(outcome, is_invalid=False, has_unequal_restores=is_unequal)
         return outcome
 
     def _note_skip(self, attempt: Attempt, now: float) -> None:
