@@ -39,3 +39,18 @@ CI used to start nine planted bugs at once while the long runs were still going.
 ## What found nothing
 
 The simulator ran for ten minutes on at most three cores with the checker's workload, short deadlines and mostly faults of the leader, after the first fix. It reported no violation. Its seeds were not counted, and it was not tried on the bug itself.
+
+## The whole CI and `make faults` afterwards
+
+In one whole CI run, all five long tests and all twelve planted bugs passed. With no fault in force, the long tests' slowest join took 5.8 s. Among the planted bugs, which now run together at the end, one took 13.8 s.
+
+`make faults FIRST=56000000` ran on 10074afd and 26 cores. **Two of its four history runs failed,** and neither was run again.
+
+| Run | Faults | Commits | Result |
+|---|--:|--:|---|
+| First seed | 1,134 | 3,571 | Passed |
+| With outages | 1,089 | 5,108 | Passed |
+| Domains | 594 | 2,243 | Failed, with 195 violations. All are timeouts, stores that gave up for them, or floors that those stores then missed. |
+| No servers | 1,105 | 8,398 | Failed: three ranks of one sound job got [a false error](../bugs/new-leader-blames-a-rollback.md). |
+
+During the run with domains, a second simulator took 60% of the machine. It had `nice -n 19`, but ran in another session, where that has no effect. Three stores gave up after nine faults. The other three had 189 faults each, most of them after that was put right.
