@@ -82,7 +82,8 @@ The two commits ran in turn with `calls --ways snapshot --count 8`. Each cell is
 | After (ff50ab08) | 14.2, 27.8, 15.3 | 12.2, 13.3, 11.7 | 4.0, 9.6, 4.2 | 34, 276, 20 | 83, 417, 73 |
 
 The change saves about 3 ms of CPU time. **The VM's host was busy, and the time off the core follows what that took away.** Little of it is a wait for a core within the VM.
-In the calmer runs the call lasts 2 to 4.5 ms longer than its CPU time, which fits the four times that it wakes a thread. Those keep signal handlers out of the protocol and the watch.
+Three later runs of e03e7985, in which the cores waited 41, 4 and 5 s, took 15.9, 14.1 and 14.5 ms in the call, and 11.7, 4.8 and 4.3 ms afterwards. The day uses those, which make **22 ms**. The call's CPU time alone is over the 10 ms.
+In the calmer runs the call lasts 1.5 to 4.5 ms longer than its CPU time, which fits the four times that it wakes a thread. Those keep signal handlers out of the protocol and the watch.
 
 ## What stays in the call
 

@@ -14,11 +14,13 @@ Real time has no room for an interval of 20 minutes, so whatever goes back to a 
 
 | | 2346c71 | Now | With a call of 10 ms |
 |---|--:|--:|--:|
-| The first target | 524 | 143 | 83 |
-| The second target | not run | 459 | 400 |
+| The first target | 524 | 134 | 83 |
+| The second target | not run | 450.5 | 400 |
 
 All of the gain at the first target is [the call's](a-cheap-watch.md). `"held"` gains nothing measurable there, since the rescue's 37 s fit into the scheduler's 60. A snapshot at every second step would lose about 110 s by arithmetic.
 At the second target the leader's 9.2 s for each restart cost 112 s a day, more than the 59 s of the restores from memory.
+
+The restarts are those of e77128cd. A later `failures --count 3` on e3d11e79 printed nothing within the 280 s that we gave it. It had the second target's default restores too, which wait for a commit of 98 s, so it may only have needed longer. We did not find out.
 
 **A host that is lost during its mirror costs a restart 10 s more,** although it has been silent for a minute by then. That is about 2 s a day.
 
