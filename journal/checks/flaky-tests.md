@@ -31,7 +31,7 @@ Delays inside the servers had found nothing, and CI then failed again. So the te
 - **Late requests:** a third of all requests to servers and storage waited up to 0.2 s.
 - **Quick timers:** hosted coordinators and their followers looked 7 to 20 times as often, on slow storage.
 
-All ran on ten cores, which were mostly full.
+The last three passes ran on six cores, and the others on ten. The cores were mostly full.
 
 | Tests | Disturbance | At once | Passed | Failed |
 |---|---|---|---|---|
@@ -42,12 +42,22 @@ All ran on ten cores, which were mostly full.
 | Saves, restores, folders, status | Pauses | 24 | 723 | 1 |
 | Unit and contract | Holds, slow syncs | 3 | 757 | 0 |
 | Integration, stopped after 1,267 of about 2,220 | Holds, slow syncs, late requests | 16 | 1,262 | 3 |
+| 17 tests that bound bytes or memory, four times each | Holds | 4 | 68 | 0 |
+| Most of the other integration tests, and those of clones again | Holds, slow syncs, late requests | 9 | 694 | 0 |
+| The trainers, stopped after 142 | Holds | 3 | 142 | 0 |
 
 [Another page](../replaced-tests/races-with-the-background.md) has the cause and the mend of six of these seven failures, and of four races that only reading found.
 
 **One of the six also showed a fault in the leader.** It ended its term if a refused node had a voter's name while no majority had caught up. That is also true of every term whose first record is on its way. So a clone's node under a dead voter's name ended any term that took over 0.5 s to begin, again and again. Now the voters that are about to catch up count too. `test_a_term_that_is_slow_to_begin_is_not_ended_by_a_clone_s_node_with_a_voter_s_name` failed before the change. No answer was wrong.
 
 **The seventh is not mended.** In `test_an_ailing_peer_does_not_send_its_readers_to_storage`, pauses put 2.6 s between one rank's restore and the others'. The leader waits 2 s for them, by design. The tests that count shared bytes, or a hosted run's terms, likewise need every process to answer within 2 to 3 s, and those of `close` need the storage to.
+
+**A whole run of CI in the middle of this search had two more failures,** and 4,702 passes.
+
+- For `async_save` in a process, DCP frees an ephemeral port and listens on it seconds later. Something else had taken it, and the other rank waited for 600 s. I had seen this race while reading, and wrongly judged it too rare. The tests now give DCP a reserved port, and so does the test of an agent that listens late.
+- A new change to the size of extents took an agent to 714 MiB, against a bound of 256. That failed when run alone too, and the source is mended.
+
+The closest bounds that were measured are on memory: 232 of 256 MiB for an agent's window, 888 of 960 for an export or an import, and 249 to 295 of 328 for a shared restore. The first two varied by under 1 MiB.
 
 ## What made the suite long
 
