@@ -42,7 +42,7 @@ The simulator ran for ten minutes on at most three cores with the checker's work
 
 ## The whole CI and `make faults` afterwards
 
-In one whole CI run, all five long tests and all twelve planted bugs passed. With no fault in force, the long tests' slowest join took 5.8 s. Among the planted bugs, which now run together at the end, one took 13.8 s.
+In each of two whole CI runs, all five long tests and all twelve planted bugs passed. In the first, with no fault in force, the long tests' slowest join took 5.8 s. Among the planted bugs, which now run together at the end, one took 13.8 s.
 
 `make faults FIRST=56000000` ran on 10074afd and 26 cores. **Two of its four history runs failed,** and neither was run again.
 
