@@ -66,3 +66,5 @@ The closest bounds that were measured are on memory: 232 of 256 MiB for an agent
 | Each simulated story began with a full garbage collection, through torch and 4,000 collected tests. Those are now frozen. | 29 cases took 54 s of CPU in place of 78 s, with 18 s of collecting tests in both. |
 | Two planted bugs have scripted cases. | About 660 s of two cores, in an earlier run. |
 | The simulator's tests run beside the others at the lowest priority. Five tests on real processes had left half of seven cores idle. | Not measured on a whole machine. |
+
+The next whole run, on b81bacd2, had one failure, from [a watch that had yet to close](../replaced-tests/a-watch-that-has-yet-to-close.md).

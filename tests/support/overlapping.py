@@ -4,6 +4,7 @@ import ctypes
 import os
 import platform
 import threading
+import time
 from collections.abc import Callable
 from typing import Any
 from unittest import mock
@@ -12,6 +13,9 @@ import pytest
 from harness import PATIENCE
 
 from shardline import Checkpointer, Outcome
+from shardline.worker.save.written import PageWatch
+
+_begin = PageWatch.begin
 
 
 def can_watch_pages() -> bool:
@@ -27,6 +31,22 @@ def can_watch_pages() -> bool:
 needs_watched_pages = pytest.mark.skipif(not can_watch_pages(), reason="It needs Linux 6.7 and userfaultfd.")
 
 
+class SettledWatch(PageWatch):
+    """An array is rightly copied at once if the last watch has yet to close, or the kernel is moving one of its pages.
+
+    This waits such a moment out. See journal/replaced-tests/a-watch-that-has-yet-to-close.md.
+    """
+
+    def begin(self, pointers, sizes):
+        for _ in range(10):
+            starts, stops = _begin(self, pointers, sizes)
+            if stops[sizes > 0].all():
+                return starts, stops
+            self.close()
+            time.sleep(0.05)
+        return _begin(self, pointers, sizes)
+
+
 def save_around(ckpt: Checkpointer, state: Any, change: Callable[[], object], step: int = 1) -> Outcome:
     """Run `change` after `save` has returned. The copy begins only when that is over, or waits for the copy."""
     go, wait_staged = threading.Event(), ckpt.wait_staged
@@ -40,7 +60,8 @@ def save_around(ckpt: Checkpointer, state: Any, change: Callable[[], object], st
 
     ckpt._copy_thread.run(hold)
     try:
-        save = ckpt.save(step, state, overlap=True)
+        with mock.patch.object(PageWatch, "begin", SettledWatch.begin):
+            save = ckpt.save(step, state, overlap=True)
         with mock.patch.object(ckpt, "wait_staged", let_go_and_wait):
             change()
     finally:

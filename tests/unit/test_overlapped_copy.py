@@ -8,13 +8,12 @@ from hashlib import sha256
 
 import numpy as np
 import pytest
-from overlapping import needs_watched_pages
+from overlapping import SettledWatch, needs_watched_pages
 
 from shardline import InvalidInputError, Shard
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.save import written
 from shardline.worker.save.staging import Stager
-from shardline.worker.save.written import PageWatch
 
 pytestmark = needs_watched_pages
 
@@ -27,7 +26,7 @@ def stager():
 
 def staged(stager, state, change=None):
     """With a change, the copy is overlapped, and the change comes between its two halves."""
-    copy, watch = stager.plan(state, 1, overlap=bool(change)), PageWatch()
+    copy, watch = stager.plan(state, 1, overlap=bool(change)), SettledWatch()
     (arena := np.asarray(copy.arena.view)[: copy.arena.capacity]).fill(0)
     try:
         if change:

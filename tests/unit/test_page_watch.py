@@ -7,12 +7,12 @@ from ctypes import c_int64, c_void_p
 
 import numpy as np
 import pytest
-from overlapping import needs_watched_pages
+from overlapping import SettledWatch, needs_watched_pages
 
 from shardline.native.library import kernels, pointer_to
 from shardline.native.pages import collapse_each
 from shardline.worker.save import written
-from shardline.worker.save.written import HUGE_PAGE_BYTES, PageWatch
+from shardline.worker.save.written import HUGE_PAGE_BYTES
 
 pytestmark = needs_watched_pages
 
@@ -30,7 +30,7 @@ class Memory:
 
     def watch(self, starts, stops, change=lambda: None):
         """Return which boxes were watched, and the one that was found changed."""
-        watch, starts = PageWatch(), np.array(starts)
+        watch, starts = SettledWatch(), np.array(starts)
         try:
             _, watched = watch.begin(self.bytes.ctypes.data + starts, stops - starts)
             change()
