@@ -129,3 +129,19 @@ Remembering a dtype's name, and whether it is a key's, took the calling thread's
 
 DCP's backend has DCP's own copy and planning in its times, and a load waits 0.1 s to hear that no rescue is under way. A restore of objects walks each tensor in Python, and sets off a full garbage collection of 0.3 s about one time in three.
 Holding collections off during the walk made that two in nine, so it was dropped.
+
+## The last runs
+
+These are of one sitting, with the scripts of 15622bfb. In `shardline bench`, three versions took turns:
+
+| | Later stall (ms) | Later commit (s) | Restore on 12 (s) | On 24 (s) |
+|---|---|---|---|---|
+| 581d618 | 42.8, 38.3, 41.7 | 1.11, 0.85, 0.81 | 3.96, 3.09, 3.80 | 8.50, 5.52, 7.14 |
+| 2346c71 | 36.0, 40.1, 34.3 | 0.79, 0.83, 0.77 | 1.62, 1.74, 1.47 | 1.89, 1.79, 1.72 |
+| 932d9cda | 42.5, 41.1, 35.8 | 0.80, 0.77, 0.68 | 1.71, 1.69, 1.55 | 1.75, 1.59, 1.59 |
+
+A commit to a folder had 110% of plain writes, and one to S3 162% of the raw client. But the plain clients were slow, at 1.65 and 4.04 s, so this shows no gain of ours.
+Earlier they took 1.00 s against our 1.13 in a folder (4ac29e9), and on S3 2.12 against 1.80 (b385de3) and 1.60 against 1.96 (5c7a16d).
+
+**At the full count, 3,072 ranks read the storage 1.13 times over,** and took 46.8 s, with every byte right. During those three minutes the VM's cores waited 158 s for its host's.
+Our guess is that starved owners were gone around. That run was not profiled or repeated.
