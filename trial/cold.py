@@ -10,7 +10,7 @@ def meter(pids):
     for p in pids:
         for f in glob.glob(f'/proc/{p}/task/*/schedstat'):
             with contextlib.suppress(OSError): w+=int(open(f).read().split()[1])
-    return np.array([sum(time.clock_gettime(~x<<3|2) for x in pids),w/1e9,sum(int(open(f'/proc/{p}/stat').read().rsplit(')')[1].split()[7]) for p in pids)/1e3])
+    return np.array([sum(time.clock_gettime(~x<<3|2) for x in pids),w/1e9,sum(int(open(f'/proc/{p}/stat').read().rsplit(')')[1].split()[7]) for p in pids)/1e3,*np.array(open(f'/proc/{pids[0]}/schedstat').read().split()[:2],float)/1e9])
 def disk(): return np.array([l.split()[3:14] for l in open('/proc/diskstats') if l.split()[2]=='vda'][0],float)
 def tcp():
     l=[x.split() for f in('netstat','snmp') for x in open('/proc/net/'+f) if x.startswith('Tcp')];d=dict(zip(l[0]+l[2],l[1]+l[3]))
@@ -41,16 +41,22 @@ def job(store,mesh,r,B,n,nodes,L,mode,opts,pids):
         B.wait();last=i==n-1
         if r==0:
             R=dict(a=[p for h in range(3) if (p:=agent_pid(store,f'h{h}'))],w=list(pids),n=nodes);pf=[]
+            if 'pin' in opts:
+                for v,sets in (R['a'],[range(0,7),range(7,11),range(11,14)]),(nodes,[(14+2*k,15+2*k) for k in range(6)]),(R['w'],[[26+k%6] for k in range(24)]):
+                    for p,cs in zip(v,sets):
+                        for x in os.listdir(f'/proc/{p}/task'): os.sched_setaffinity(int(x),cs)
+            if last and 'ss' in opts: subprocess.Popen("sleep 1; ss -tin | grep -E 'notsent' | head -3 | grep -oE '(rtt|cwnd|notsent|snd_wnd|bw|rwnd_limited|busy):[^ ,]*|pacing_rate [^ ]*' | xargs",shell=True)
             if last and 'perf' in opts: pf=[subprocess.Popen(f'exec perf record -q {os.environ.get("G","")} -F 499 -o /tmp/speed-{k}.data -p {",".join(map(str,v))}',shell=True) for k,v in R.items()]
+            if last and 'spy' in opts: pf=[subprocess.Popen(f'exec /tmp/speed-spy/bin/py-spy record -g -F -r 300 --nonblocking -f raw -o /tmp/speed-{k}.txt -p {R[k][0]} >/dev/null',shell=True) for k in R]
             time.sleep(1 if pf or mode=='s' else 0);b={k:meter(v) for k,v in R.items()};d=disk();c=tcp()
         B.wait();t=time.time();f();B.wait()
         if r==0:
             print(f'{(e:=time.time()-t):.2f}',end=' ',flush=True)
-            if last: print(*('%s %.1f/%.1f/%.0fk'%(k,*(meter(v)-b[k])) for k,v in R.items()),say_disk(disk()-d,e),*(tcp()-c if 'tl' in opts else ()),flush=True)
+            if last: print(*('%s %.1f/%.1f/%.0fk L%.1f/%.1f'%(k,*(meter(v)-b[k])) for k,v in R.items()),say_disk(disk()-d,e),*(tcp()-c if 'tl' in opts else ()),flush=True)
             if last and 'tl' in opts: timeline(t)
             for p in pf: p.send_signal(2)
             for p,k in zip(pf,R):
-                p.wait();os.system(f"perf report -i /tmp/speed-{k}.data --stdio --no-children -g none --sort sym 2>/dev/null|grep '%'|grep -v '^#'|head -7|awk '{{printf \"%d %.16s \",$1,$3}}';echo")
+                p.wait();'perf' in opts and os.system(f"perf report -i /tmp/speed-{k}.data --stdio --no-children -g none --sort sym 2>/dev/null|awk '/^ .*%/&&n++<8{{printf \"%d %.16s \",$1,$3}}';echo")
         B.wait()
     for i in range(n):
         B.wait()
@@ -89,5 +95,5 @@ if __name__=='__main__':
     for a in sys.argv[1:]:
         print(a,end=' ',flush=True);m,*v=a.split(',')
         if m=='raw': raw(D);continue
-        os.environ['T_P']='+'.join([base]+[x for x in v if x not in('tl','perf') and not x.isdigit()])
+        os.environ['T_P']='+'.join([base]+[x for x in v if x not in('tl','perf','spy','pin','ss') and not x.isdigit()])
         launch(store,tuple(map(int,m.lstrip('ws').split('x'))),next((int(x) for x in v if x.isdigit()),2),nodes,m[0],v)
