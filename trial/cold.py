@@ -50,7 +50,8 @@ def job(store,mesh,r,B,n,nodes,L,mode,opts,pids):
             if last and 'spy' in opts: pf=[subprocess.Popen(f'exec /tmp/speed-spy/bin/py-spy record -g -F -r 300 --nonblocking -f raw -o /tmp/speed-{k}.txt -p {R[k][0]} >/dev/null',shell=True) for k in R]
             time.sleep(1 if pf or mode=='s' else 0);b={k:meter(v) for k,v in R.items()};d=disk();c=tcp()
         B.wait();t=time.time();f();B.wait()
-        if r==0:
+        if r==0 and ways: got[ways[i%len(ways)]].append(f'{time.time()-t:.2f}')
+        elif r==0:
             print(f'{(e:=time.time()-t):.2f}',end=' ',flush=True)
             if last: print(*('%s %.1f/%.1f/%.0fk L%.1f/%.1f'%(k,*(meter(v)-b[k])) for k,v in R.items()),say_disk(disk()-d,e),*(tcp()-c if 'tl' in opts else ()),flush=True)
             if last and 'tl' in opts: timeline(t)
@@ -58,7 +59,9 @@ def job(store,mesh,r,B,n,nodes,L,mode,opts,pids):
             for p,k in zip(pf,R):
                 p.wait();'perf' in opts and os.system(f"perf report -i /tmp/speed-{k}.data --stdio --no-children -g none --sort sym 2>/dev/null|awk '/^ .*%/&&n++<8{{printf \"%d %.16s \",$1,$3}}';echo")
         B.wait()
-    for i in range(n):
+    ways=[w for x in opts if '/' in x for w in x.split('/')];base=os.environ['T_P'];got=collections.defaultdict(list)
+    for i in range(n*len(ways) or n):
+        if ways: os.environ['T_P']=base+'+'+ways[i%len(ways)]
         B.wait()
         if r==0 and mode!='w':
             for h in range(3): stop_agent(store,f'h{h}')
@@ -71,6 +74,7 @@ def job(store,mesh,r,B,n,nodes,L,mode,opts,pids):
                 return
             timed(i,lambda:c.restore(s))
         assert all(np.array_equal(x.data,content(l,x)) for l,x in enumerate(s.values()))
+    if got: print(*(f'[{k}] '+' '.join(v) for k,v in got.items()),flush=True)
 def launch(store,mesh,n,nodes,mode,opts):
     X=mp.get_context('spawn');B=X.Barrier(mesh[0]*mesh[1],timeout=60);L=secrets.token_hex(4);pids=X.Array('i',B.parties)
     P=[X.Process(target=job,args=(store,mesh,r,B,n,nodes,L,mode,opts,pids)) for r in range(B.parties)]
@@ -93,7 +97,7 @@ if __name__=='__main__':
     st=S.enter_context(own_store(D:=Path(S.enter_context(tempfile.TemporaryDirectory(prefix='speed',dir=os.environ.get('D','/tmp'))))));store=st.store;nodes=[p.pid for p in st.processes if p.role=='node']
     for h in range(3): S.callback(stop_agent,store,f'h{h}')
     for a in sys.argv[1:]:
-        print(a,end=' ',flush=True);m,*v=a.split(',')
+        print(a.rpartition(',')[0] if '/' in a else a,end=' ',flush=True);m,*v=a.split(',')
         if m=='raw': raw(D);continue
-        os.environ['T_P']='+'.join([base]+[x for x in v if x not in('tl','perf','spy','pin','ss') and not x.isdigit()])
+        os.environ['T_P']='+'.join([base]+[x for x in v if x not in('tl','perf','spy','pin','ss') and not x.isdigit() and '/' not in x])
         launch(store,tuple(map(int,m.lstrip('ws').split('x'))),next((int(x) for x in v if x.isdigit()),2),nodes,m[0],v)
