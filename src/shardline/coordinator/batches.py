@@ -1,6 +1,7 @@
-"""Serves the requests of a group's hosts one by one, so that no rule of a launch knows of groups."""
+"""Gives each host of a group the answer that it would have had alone, so that no rule of a launch knows of groups."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
@@ -18,9 +19,32 @@ M = TypeVar("M", bound=Message)
 _Prompt = HostStatus | GetUploadAssignment | Progress | PutTrace
 """These hardly ever wait, so they are spared a task each."""
 
+_encode = msgspec.msgpack.Encoder().encode
+
 _REPLY_BYTES = MESSAGE_BYTES_MAX // 16
 _REQUESTS_PER_TURN = 8
-"""All groups call at the same moment, and the standby's heartbeat must get in between."""
+_TURN_SECONDS_MAX = 0.2
+"""While thousands of hosts connect, one pass can take a second. Batches that timed out would bring more of them."""
+
+
+class Turns:
+    """All groups call at the same moment, and the standby's heartbeat and other jobs must get in between."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+
+    async def take(self) -> None:
+        """Return in a pass of the event loop in which no other caller does, unless that takes too long."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_TURN_SECONDS_MAX), self._lock:
+                await asyncio.sleep(0)
+
+
+def serve_together(requests: Sequence[Message], serve: Callable[[], Sequence[Message]]) -> Batched:
+    try:
+        return Batched(list(map(_encode, serve())))
+    except Exception as error:
+        return Batched([Failure.of(as_shardline_error(error, "coordinator"))] * len(requests))
 
 
 async def serve_each(requests: Sequence[M], serve: Callable[[M], Awaitable[Message]]) -> Batched:
@@ -49,7 +73,7 @@ async def serve_each(requests: Sequence[M], serve: Callable[[M], Awaitable[Messa
 def _as_many_as_fit(replies: list[Message]) -> Batched:
     batched, size = Batched([]), 0
     for reply in replies:
-        encoded = msgspec.msgpack.encode(reply)
+        encoded = _encode(reply)
         batched.replies.append(reply if isinstance(reply, Failure) else encoded)
         if (size := size + len(encoded)) > _REPLY_BYTES:
             break
@@ -61,6 +85,6 @@ def with_one_view(answers: list[Watched]) -> Batched:
     for watched in answers:
         view, watched.view = watched.view, None
         if view and not batched.view:
-            batched.view, batched.view_id = msgspec.msgpack.encode(view), (view.session, view.version)
-        batched.replies.append(msgspec.msgpack.encode(watched))
+            batched.view, batched.view_id = _encode(view), (view.session, view.version)
+        batched.replies.append(_encode(watched))
     return batched

@@ -1,10 +1,12 @@
 """Restores that read a held snapshot from the hosts' memory, while its commit is slow or never comes."""
 
 import asyncio
+import contextlib
 import math
 
 import pytest
 
+from shardline.agent.link import HostLink
 from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.lending import Lending
@@ -18,7 +20,7 @@ from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Shape
 from simulation.faults import rot_snapshot, slow_down
 from simulation.history import Rewind
-from simulation.programs import Action, Job, Program
+from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
 from simulation.snapshot_checks import launches_on
 
@@ -323,6 +325,57 @@ def test_a_rescue_gives_way_to_a_restore_and_a_live_job_does_not(is_dead, serves
         assert (min(puts) < 9, max(puts) > 9) == (bool(serves_from) or not is_dead, is_dead)
 
     play(script, SHAPE)
+
+
+@pytest.mark.parametrize("replies", [3, 30])
+def test_a_rescue_gives_way_again_after_a_gap_but_not_for_ever(replies):
+    async def script(cluster, history):
+        job = start(cluster, history, OLD, [Action("snapshot"), FOR_GOOD], mirror=False)
+        await outcomes(job, 1)
+        for machine in cluster.nodes.values():
+            slow_down(cluster, machine, "receiving", 1.2)
+        job.kill()
+        for _ in range(replies):
+            await asyncio.sleep(0.3)
+            with cluster.living_agents()["host0"]._context.link.serving_a_restore(MIB):
+                await asyncio.sleep(2.7)
+        assert commits(history) == ([] if replies == 3 else [1])
+        await asyncio.sleep(9)
+        assert commits(history) == [1]
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("is_held", [True, False])
+def test_a_host_s_own_restore_goes_first_unless_it_waits_for_the_rescue(upload_seconds, monkeypatch, is_held):
+    monkeypatch.setattr(HostLink, "serving_a_restore", lambda *_: contextlib.nullcontext())
+
+    async def script(cluster, history):
+        await crash_after_step_3(cluster, history)
+        taken = asyncio.create_task(cluster.living_agents()["host0"]._context.link.until_taken())
+        job = start(cluster, history, OLD, [Action("restore", is_held=is_held), FOR_GOOD])
+        assert await restored(job, history, 120) == [3] * len(OLD)
+        assert taken.done() == is_held
+        taken.cancel()
+
+    play(script, SHAPE)
+
+
+def test_a_restore_that_reaches_no_holder_does_not_starve_the_rescue_that_it_needs():
+    async def script(cluster, history):
+        model, others = Model("main", (1200, 1200)), {"host1", "host2"}
+        actions = [Action("save"), Action("snapshot"), FOR_GOOD]
+        job = Job(cluster, history, model, Program(actions, 3, uses_all_hosts=True, axes=(0, 0), mirror=False))
+        await outcomes(job, 2)
+        cluster.network.cuts += [({"host0"}, others), (others, {"host0"})]
+        cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.05))
+        job.kill()
+        job = Job(cluster, history, model, Program([HELD, FOR_GOOD], 3, uses_all_hosts=True, axes=(1, 1)))
+        await asyncio.sleep(15)
+        assert commits(history) == [1, 2]
+        assert await restored(job, history, 60) == [2] * 3
+
+    play(script, Shape(domains=3, hosts=3, section_blocks=1))
 
 
 def test_no_host_s_rescue_gives_way_while_another_host_must_stop(upload_seconds):

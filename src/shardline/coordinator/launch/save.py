@@ -8,7 +8,7 @@ Its outcome, "held" or "staged", is separate from its state, so that a slow mirr
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import starmap
@@ -90,6 +90,8 @@ class LeaderSave:
     sequence: int = 0
     """Its place among the launch's saves and snapshots, as rank 0 counts them. It is known from `STAGED` on."""
     plan: CachedPlan | None = None
+    earlier_plan: bytes = b""
+    """The digest of one that an earlier leader has made for this snapshot's layouts."""
     upload: UploadGrant | None = None
     upload_deadline: float = math.inf
     """A snapshot's deadline runs from the start of its upload, since it may have waited in memory for long."""
@@ -111,6 +113,8 @@ class LeaderSave:
     """An earlier leader has found it whole."""
     is_overtaken: bool = False
     """The job has skipped a later snapshot while this one had no outcome."""
+    is_cut_short: bool = False
+    """A notice has ended its mirror in favour of a recent held snapshot, and no leader has called it held."""
     stopping_agents: set[int] = field(default_factory=set)
     """The agents that hold a part of it, and have been told to stop."""
     holds_up_since: float = math.inf
@@ -127,8 +131,26 @@ class LeaderSave:
         return self.attempt.is_snapshot
 
     @property
+    def plan_digest(self) -> bytes:
+        """That for which the hosts must seal their parts. It is empty unless some leader has made that plan."""
+        if self.plan:
+            return self.plan.digest
+        is_same = self.barrier.is_complete and self.barrier.plan_digest() == self.earlier_plan
+        return self.earlier_plan if is_same else b""
+
+    @property
     def is_whole(self) -> bool:
         return self.state is not StateOnLeader.COLLECTING or self.barrier.is_complete
+
+    @property
+    def is_reported(self) -> bool:
+        """Whether every host has told this leader of its own part."""
+        return self.barrier.is_complete and self.barrier.is_owned
+
+    @property
+    def may_be_held(self) -> bool:
+        """An earlier leader may have said so only to a host that is now lost, and whose part has a mirror."""
+        return self.outcome == "held" or (self.barrier.is_complete and not self.barrier.is_owned)
 
     @property
     def is_sound(self) -> bool:
@@ -178,12 +200,14 @@ class LeaderSave:
         if not (self.pace and self.plan and (share := self.plan.assignments.get(digest))):
             return False
         sent = max((self.bytes_uploaded.get(each, 0) for each in self.barrier.parts[digest].owners), default=0)
+        if self.stopping_agents and 2 * sent < share.size:  # a partner would be sooner, and there is no time to spare
+            sent = 0
         return now - self.upload_began > self.pace.seconds_allowed(share.size, sent)
 
     def parts_on_slow_hosts(self, membership: Membership) -> list[Part]:
         """Those that have yet to be uploaded, and that only a host which has fallen behind the others can supply."""
         slow, barrier = membership.slow_agents, self.barrier
-        parts = barrier.unreported(self.upload).values() if slow and self.outcome != "held" else ()
+        parts = barrier.unreported(self.upload).values() if slow and not self.may_be_held else ()
         return [part for part in parts if all(each.agent in slow for each in barrier.able_holders(part))]
 
     def lost_ranks(self, now: float, seconds: float = LOST_HOST_SECONDS) -> set[int]:
@@ -207,7 +231,15 @@ class LeaderSave:
     def needs_stopping_agents(self) -> bool:
         """Whether it is held, and the agents that must stop would take every copy of some part with them."""
         holders = ({each.agent for each in self.barrier.able_holders(part)} for part in self.barrier.parts.values())
-        return self.outcome == "held" and any(each <= self.stopping_agents for each in holders)
+        stopping = self.stopping_agents
+        return bool(stopping) and self.outcome == "held" and any(each <= stopping for each in holders)
+
+    def needs_a_spent_notice(self, membership: Membership, hosts: Collection[str]) -> bool:
+        """Whether it was cut short, and needs a host that must stop and that a restart on `hosts` leaves out."""
+        is_in_doubt = hosts and self.is_cut_short and self.outcome == "staged"
+        parts = self.barrier.unreported(self.upload).values() if is_in_doubt else ()
+        stopping = (part for part in parts if self.stopping_agents.intersection(part.owners))
+        return bool({membership.hosts.get(part.ranks[0]) for part in stopping}.difference(hosts))
 
     def why_not_to_wait(self, membership: Membership, now: float) -> SaveOutcome | None:
         """Fail what holds up a stop. A whole snapshot stays, since it may yet commit without the agents that stop."""

@@ -16,6 +16,8 @@ from shardline.format.following import Cursor
 from shardline.format.records import Pin, Want
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
+from shardline.runtime.threads import start_daemon
+from shardline.worker.copy_thread import Latch
 from shardline.worker.link.agent_client import AgentClient
 from shardline.worker.restore.pinned import Description, FallBackError, Pinned
 from shardline.worker.restore.tries import settle_other_saves
@@ -42,17 +44,17 @@ class Chooser:
     def __init__(self, run: str, link: AgentClient, timeout: float) -> None:
         self._run, self._link, self._timeout = run, link, timeout
         self._described: _Described | None = None
+        self._released: Latch | None = None
         self.cursor: Cursor | None = None
         """It is set during a restore that `follow` makes."""
 
     def describe(self, step: Asked, check: Callable[[], None]) -> Description | None:
         try:
             pinned = self._pinned(pin := self._resolve(step, False, False, check), lambda _: None)
-            description = until_it_stands(pinned, Pinned.describe) if pinned else None
+            description = pinned.describe() if pinned else None
         except BaseException:
             self._link.locked(self._link.protocol.end_description)
             raise
-        pin = pinned.pin if pinned else pin
         self._described = _Described(pinned.step if pinned else None, pin, is_held=pin.held is not None)
         return description
 
@@ -94,6 +96,30 @@ class Chooser:
             self._link.locked(self._link.protocol.end_description)
         elif described:
             described.release()
+        if self._released:
+            self._released.wait()
+
+    def forget_description_at_once(self) -> None:
+        """A save waits for no other process, but closing the launch that has described does."""
+        if self._described:
+            self._link.aside(self._begin_forgetting)
+
+    def _begin_forgetting(self) -> None:
+        def release(close: Callable[[], None], released: Latch) -> None:
+            try:
+                close()
+            finally:
+                released.set()
+
+        if (described := self._described) and described.pin:
+            self.forget_description()
+        elif described:
+            job = partial(release, described.release, released := Latch())
+            self._described, self._released = None, released
+            try:
+                start_daemon(job, "shardline-release")
+            except RuntimeError:  # the process can start no thread
+                job()
 
     def is_described(self, step: Asked) -> bool:
         """Whether a restore of this step reads what the last `describe` has found."""
@@ -133,13 +159,13 @@ class Chooser:
             if described:
                 described.release()
 
-    def _resolve(self, step: Asked, rewind: bool, is_early: bool, check: Callable[[], None]) -> Pin:
+    def _resolve(self, step: Asked, rewind: bool, can_fall_back: bool, check: Callable[[], None]) -> Pin:
         """`check` runs once the restore has begun, since a call that raises must count on every rank alike."""
         number = self._link.protocol.begin_restore()
         check()
         settle_other_saves(self._link, self._timeout)
         named = None if step is None or isinstance(step, str) else int(step)
-        is_early &= step is None and not (rewind or self._link.protocol.member.read_only)
+        is_early = can_fall_back and step is None and not (rewind or self._link.protocol.member.read_only)
         want: Want = "held" if isinstance(step, str) else "early" if is_early else "commit"
         resolve = partial(api.Resolve, number=number, step=named, rewind=bool(rewind), want=want, cursor=self.cursor)
         pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
@@ -147,6 +173,8 @@ class Chooser:
             self.cursor = cursor.at(pin.checkpoint.number, pin.checkpoint.step) if pin.checkpoint else cursor.waiting()
         if pin.warning:
             log.warning("%s", pin.warning)
+        if pin.round and want == "held" and not can_fall_back:  # earlier ranks may have been given another step
+            raise FallBackError(None, pin)
         if pin.checkpoint is None and named is not None:
             raise NotFoundError(
                 f"Run {self._run!r} has no committed step {step}. Omit `step` to restore the latest, "
