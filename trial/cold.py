@@ -15,7 +15,7 @@ def disk(): return np.array([l.split()[3:14] for l in open('/proc/diskstats') if
 def tcp():
     l=[x.split() for f in('netstat','snmp') for x in open('/proc/net/'+f) if x.startswith('Tcp')];d=dict(zip(l[0]+l[2],l[1]+l[3]))
     return np.array([int(d[k]) for k in('TCPOFOQueue','RetransSegs','TCPTimeouts','DelayedACKs')])
-def say_disk(d,t): return f'io {(d[2]+d[6])*512/1e9:.1f}GB {(d[2]+d[6])/2/max(d[0]+d[4],1):.0f}K q{d[10]/1e3/t:.0f}'
+def say_disk(d,t): return f'io {(d[2]+d[6])*512/1e9:.1f}GB {(d[2]+d[6])/2/max(d[0]+d[4],1):.0f}K q{d[10]/1e3/t:.0f} busy {d[9]/1e3:.2f}'
 def content(l,s): return ((np.arange(s.offset[0],s.offset[0]+len(s.data),dtype='u4')*7919+l+1)[:,None]*(np.arange(s.offset[1],s.offset[1]+s.data.shape[1],dtype='u4')*104729+13)).astype(s.data.dtype)
 def state(mesh,r):
     D,T=mesh;d,t=divmod(r,T);s={}
