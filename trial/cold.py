@@ -79,6 +79,9 @@ def launch(store,mesh,n,nodes,mode,opts):
     X=mp.get_context('spawn');B=X.Barrier(mesh[0]*mesh[1],timeout=60);L=secrets.token_hex(4);pids=X.Array('i',B.parties)
     P=[X.Process(target=job,args=(store,mesh,r,B,n,nodes,L,mode,opts,pids)) for r in range(B.parties)]
     [p.start() for p in P];[p.join() for p in P]
+def churn():
+    a=np.ones((2,1<<28),'u1')
+    while True: a[0]=a[1]
 def raw(D):
     import mmap,random
     from concurrent.futures import ThreadPoolExecutor as P
@@ -98,6 +101,7 @@ if __name__=='__main__':
     for h in range(3): S.callback(stop_agent,store,f'h{h}')
     for a in sys.argv[1:]:
         print(a.rpartition(',')[0] if '/' in a else a,end=' ',flush=True);m,*v=a.split(',')
-        if m=='raw': raw(D);continue
+        if m=='raw':
+            P=[mp.Process(target=churn) for _ in range(int(v[0]) if v else 0)];[p.start() for p in P];time.sleep(1);raw(D);[p.kill() for p in P];continue
         os.environ['T_P']='+'.join([base]+[x for x in v if x not in('tl','perf','spy','pin','ss') and not x.isdigit() and '/' not in x])
         launch(store,tuple(map(int,m.lstrip('ws').split('x'))),next((int(x) for x in v if x.isdigit()),2),nodes,m[0],v)
