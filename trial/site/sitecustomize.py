@@ -1,7 +1,7 @@
 """T_P=name:value+name:value patches the source of new processes. T_TL=1 writes a timeline."""
 import sys,os,time
 from importlib.machinery import SourceFileLoader as L
-P={'f':[('restore/fetches.py','_FETCHES_MIN = 32','_FETCHES_MIN = V')],
+P={'f':[('restore/fetches.py','= 100, 32','= V, 32')],
  'e':[('tiers/interface.py','EXTENTS_AT_ONCE = 8','EXTENTS_AT_ONCE = V')],
  'turns':[('restore/intake.py','_TURNS_MIN = 2','_TURNS_MIN = V')],
  'noclamp':[('rpc/window.py','if out_of_order:','if False:')],
