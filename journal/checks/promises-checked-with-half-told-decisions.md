@@ -62,6 +62,21 @@ In seed 7009 a follower of three ranks lived through a `recover --force` that lo
 
 Two trials of the lab on 7d102861 had no objection, and nor had a first round of the forced recovery. Nor had 350 ordinary simulated seeds, some 120 with slow uploads (judged only for safety), or 420 random scripts of a half-told decision, all on earlier commits.
 
+## After the last two fixes
+
+Another reader read f8cdf962 and d82ea797, and found no loss, wrong answer or endless wait. These runs were on b81bacd2, with three cores each. They had dying leaders, lost hosts, crash loops, zombies, restarts from `"held"`, rollbacks and an operator.
+
+| Seed | Store | Seconds | Faults | Commits | Held | Restores | The judge's objections |
+|--:|---|--:|--:|--:|--:|--:|---|
+| 7012 | Servers with one coordinator, and at times slow storage | 256 | 160 | 181 | 278 | 172 | None |
+| 7013 | Folder | 237 | 256 | 431 | 520 | 260 | None |
+
+Snapshots were lost with an excuse 53 times: 25 with too many hosts gone, 25 fenced, two rewound, and one that was only staged while a host was silent. Nothing shows that a run hit the moment of either fix.
+
+With seed 7014, a store that 2346c71 wrote opened whole, and all 39 checks of the upgrade and of access passed. The eight tests under Slurm passed too. A first start of all four was stopped within a minute to leave the cores to CI, and was not judged.
+
+The reading found one bounded wait, which has no test. In the simulator, a job really had restored unequally, its ranks were 2.5 s apart, and the leader changed during its save. One rank waited for `save_deadline`, and the error came only after the next save. It is the same without d82ea797.
+
 ## The judge can fail
 
 Seed 7011 planted two bugs in 54ce7dca. With tallies that always cancel, the judge found five calls whose copies differed, and a wrong item in a restore. With a follower that jumps to the newest commit, it found three silent skips.
