@@ -145,3 +145,17 @@ Earlier they took 1.00 s against our 1.13 in a folder (4ac29e9), and on S3 2.12 
 
 **At the full count, 3,072 ranks read the storage 1.13 times over,** and took 46.8 s, with every byte right. During those three minutes the VM's cores waited 158 s for its host's.
 Our guess is that starved owners were gone around. That run was not profiled or repeated.
+
+## The full count against the release
+
+`shardline bench --model dense --writers 2048 --readers 3072 --size 2GiB --threads --saves 1` ran three times on each commit, in turn. The release's first run had a busy host.
+
+| | 2346c71 | 2a5d0ee2 |
+|---|---|---|
+| First commit (s) | 6.03, 4.05, 4.22 | 4.53, 4.83, 4.86 |
+| Restore (s) | 37.3, 29.6, 30.1 | 35.4, 35.5, 32.8 |
+| Out of the nodes (GiB) | 2.01 in all three | 2.20, 2.12, 2.10 |
+| The agents' CPU for the restore (s) | 722, 605, 613 | 694, 704, 647 |
+| The leader's, likewise (s) | 7.6, 4.4, 4.1 | 2.1, 2.9, 2.3 |
+
+So the 46.8 s of the single run were mostly its host, but this restore has become about a sixth slower. Here 384 agents share 32 cores, and its time follows their CPU. What costs them more has not been profiled.
