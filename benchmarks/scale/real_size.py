@@ -62,6 +62,8 @@ ROWS = {
     "leader_memory": ("Leader's peak memory (MiB)", "2,048"),
     "idle_empty": ("Idle leader's share of a core, with an empty store", ""),
     "idle_full": ("... with 500 kept", ""),
+    "idle_nodes_empty": ("Cores that all idle nodes use, with an empty store", ""),
+    "idle_nodes_full": ("... with 500 kept", ""),
     "ls_idle": ("`ls`, slowest (s)", "1"),
     "ls_restore": ("... during a restore (s)", "1"),
     "ls_restart": ("... during the restore after the leader's restart (s)", "1"),
@@ -73,6 +75,7 @@ ROWS = {
     "save_empty": ("A save, with an empty store (s)", ""),
     "save_ratio": ("... with 500 kept, over that", "1.2"),
     "save_cpu_ratio": ("... the same, in the leader's CPU time", "1.2"),
+    "save_node_cpu_ratio": ("... the same, in the nodes' CPU time", "1.2"),
     "restore_empty": ("A restore's planning, with an empty store (s)", ""),
     "restore_ratio": ("... with 500 kept, over that", "1.2"),
     "restore_cpu_ratio": ("... the same, in the leader's CPU time", "1.2"),
@@ -123,14 +126,20 @@ class Measurement:
         self._store, self._processes, self._runs = store, processes, runs
         self._launches = 0
 
-    def run(self, kept_per_run: int) -> None:
-        store, figures = self._store, self.figures
+    def compare(self, kept_per_run: int) -> None:
+        """Save and restore in the empty store, and then in the full one."""
+        figures = self.figures
         self._save_and_restore("empty", "first")
         self._fill("first", kept_per_run)
         downs = self._count_downs()
         self._save_and_restore("full", kept_run(0))
-        for name in ("save", "save_cpu", "restore", "restore_cpu"):
+        for name in ("save", "save_cpu", "save_node_cpu", "restore", "restore_cpu"):
             figures[f"{name}_ratio"] = figures[f"{name}_full"] / figures[f"{name}_empty"]
+        figures["false_downs"] = self._count_downs() - downs
+
+    def strain(self) -> None:
+        """Restore densely from the full store, restart its leader, and lose a server."""
+        store, figures, downs = self._store, self.figures, self._count_downs()
         with self._asking("idle"):
             time.sleep(3)
         with self._launch(kept_run(1 % self._runs), READERS) as readers:
@@ -139,14 +148,14 @@ class Measurement:
                 order(readers, "plan_restore")
             order(readers, "become_dense")
             with self._asking("dense"):
-                figures["dense_restore"], figures["dense_restore_cpu"] = self._timed(
+                figures["dense_restore"], figures["dense_restore_cpu"], _ = self._timed(
                     lambda: order(readers, "plan_restore")
                 )
             order(readers, "leave")
         memory = meters.peak_memory_bytes(store.leader_pid)
         with self._launch(kept_run(2 % self._runs), READERS) as readers:
             self._restart_leader(readers)
-            figures["false_downs"] = self._count_downs() - downs
+            figures["false_downs"] += self._count_downs() - downs
             self._lose_server(readers)
         figures["leader_memory"] = max(memory, meters.peak_memory_bytes(store.leader_pid)) / MIB
         figures["load"] = os.getloadavg()[0]
@@ -154,7 +163,8 @@ class Measurement:
     def _save_and_restore(self, name: str, run: str) -> None:
         """Each figure is the median of several. A launch's first save, which makes the plan, is left out."""
         store, figures, steps = self._store, self.figures, iter(range(1000, 2000))
-        figures[f"idle_{name}"] = self._timed(lambda: time.sleep(5))[1] / 5
+        seconds, leader, nodes = self._timed(lambda: time.sleep(5))
+        figures[f"idle_{name}"], figures[f"idle_nodes_{name}"] = leader / seconds, nodes / seconds
         with self._launch(run, WRITERS) as writers:
             order(writers, "join")
             with meters.traffic(traffic := Figures(), store.store):
@@ -168,7 +178,8 @@ class Measurement:
             restores = [self._timed(lambda: order(readers, "plan_restore")) for _ in range(REPEATS)]
             order(readers, "leave")
         for what, times in (("save", saves), ("restore", restores)):
-            figures[f"{what}_{name}"], figures[f"{what}_cpu_{name}"] = map(statistics.median, zip(*times, strict=True))
+            for kind, values in zip(("", "_cpu", "_node_cpu"), zip(*times, strict=True), strict=True):
+                figures[f"{what}{kind}_{name}"] = statistics.median(values)
         self._say(f"{name} store")
 
     def _fill(self, run: str, kept_per_run: int) -> None:
@@ -202,7 +213,7 @@ class Measurement:
         with self._asking("repair"):
             store.until(lambda status: status.repair.rebuilt > rebuilt + 100)
         times = [self._timed(lambda: order(readers, "locate_all")) for _ in range(REPEATS)]
-        self.figures["locate_repair"], self.figures["locate_repair_cpu"] = map(max, zip(*times, strict=True))
+        self.figures["locate_repair"], self.figures["locate_repair_cpu"], _ = map(max, zip(*times, strict=True))
         assert store.status().repair.lacking, "the repair was over too soon"
         self._say("lost a server")
 
@@ -234,12 +245,13 @@ class Measurement:
             stop.set()
             thread.join()
 
-    def _timed(self, work: Callable[[], object]) -> tuple[float, float]:
-        """Return the seconds that it took, and those of the leader's CPU."""
+    def _timed(self, work: Callable[[], object]) -> tuple[float, float, float]:
+        """Return the seconds that it took, those of the leader's CPU, and those of all nodes' CPU."""
+        nodes = [process.pid or 0 for name, process in self._store.processes.items() if name != "leader"]
         started = time.monotonic()
-        with meters.cpu(cpu := Figures(), "leader", [self._store.leader_pid]):
+        with meters.cpu(cpu := Figures(), "leader", [self._store.leader_pid]), meters.cpu(cpu, "node", nodes):
             work()
-        return time.monotonic() - started, cpu["leader_cpu_seconds"]
+        return time.monotonic() - started, cpu["leader_cpu_seconds"], cpu["node_cpu_seconds"]
 
     def _count_safe(self) -> int:
         listed = Admin(self._store.store, timeout=PATIENCE).checkpoints()
@@ -277,10 +289,13 @@ def run_script(name: str, *arguments: object) -> Figures:
     return figures
 
 
-def measure(folder: Path, servers: int, disks: int, runs: int, kept: int, processes: int) -> Figures:
+def measure(folder: Path, servers: int, disks: int, runs: int, kept: int, processes: int, is_whole: bool) -> Figures:
     kept_per_run = kept // runs
     with crowded_store(folder, servers, disks, processes) as store:
-        (measurement := Measurement(store, processes, runs)).run(kept_per_run)
+        (measurement := Measurement(store, processes, runs)).compare(kept_per_run)
+        if not is_whole:
+            return measurement.figures
+        measurement.strain()
     figures = measurement.figures
     files_per_save = round(figures["files"] / (servers * disks))
     node = run_script(
@@ -312,13 +327,14 @@ def main(
     kept: int = 500,
     processes: Annotated[int, typer.Option(help="For the nodes, and as many again for the hosts.")] = 8,
     dir: Annotated[Path, typer.Option(help="Where the store goes. It takes 3 GB.")] = Path("/dev/shm"),
+    whole: Annotated[bool, typer.Option(help="Or only compare saves and restores, full against empty.")] = True,
 ) -> None:
     unwind_on_signals()
-    columns, common = [], measure_columns(processes)
+    columns, common = [], measure_columns(processes) if whole else {}
     shapes = list(itertools.product(disks, runs or [20]))
     for count, run_count in shapes:
         with TemporaryDirectory(prefix="shardline-", dir=dir) as folder:
-            columns.append(measure(Path(folder), servers, count, run_count, kept, processes) | common)
+            columns.append(measure(Path(folder), servers, count, run_count, kept, processes, whole) | common)
     print("| |", " | ".join(f"{servers * count} nodes, {each} runs" for count, each in shapes), "| limit |")
     print("|---" + "|--:" * (len(shapes) + 1) + "|")
     for name, (label, limit) in ROWS.items():
