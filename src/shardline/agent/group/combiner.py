@@ -10,6 +10,7 @@ from shardline.agent.group.batching import ask_together
 from shardline.errors import UnavailableError
 from shardline.limits import CONTROL_SECONDS, QUEUED_SECONDS
 from shardline.protocol.combiner_api import Passed, PassOn
+from shardline.protocol.coordinator_api import Watch
 from shardline.protocol.messages import Failure, as_shardline_error
 from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
@@ -97,6 +98,8 @@ class Combiner:
         await self._background.close()
 
     def _is_last(self, agent: int, kind: type) -> bool:
+        if kind is Watch:  # News brings all hosts back. If a part of them went ahead, the group would stay split.
+            return len(self._forming[kind].asked) >= len(self._hosts)
         if not self._awaited[kind]:
             self._awaited[kind] = {each for each, host in self._hosts.items() if not host.open[kind]}
         self._awaited[kind].discard(agent)
