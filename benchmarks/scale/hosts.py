@@ -22,11 +22,12 @@ from unittest.mock import patch
 from benchmarks.scale import no_bytes
 from benchmarks.scale.models import Model
 from shardline.agent.restore import host_restore
+from shardline.agent.restore.sources import BlockFetcher
 from shardline.agent.server import Agent
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.format.records import SaveOutcome, Want
 from shardline.protocol import agent_api as api
-from shardline.protocol.coordinator_api import LaunchId, LaunchMember
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, RestoreId
 from shardline.protocol.messages import Failure, Message
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import parse_address, parse_store, token_from_environment
@@ -230,14 +231,23 @@ class Host:
 
 
 def _share_a_process() -> None:
-    """Hosts that share a process look their pieces up in turn, and do not cut them up for their workers."""
+    """Hosts that share a process plan in turn, and do not cut their pieces up for their workers."""
     real, turn = vars(host_restore)["look_up"], asyncio.Semaphore(16)  # each of them lingers at a combiner
 
     async def look_up(*arguments: object) -> object:
         async with turn:
             return await real(*arguments)
 
+    real_learn, one_a_pass = BlockFetcher._learn, asyncio.Lock()
+
+    async def learn(fetcher: BlockFetcher, restore: RestoreId) -> object:
+        """All hear of the owners at once. A combiner that stood still while they planned would be taken for lost."""
+        async with one_a_pass:
+            await asyncio.sleep(0)
+        return await real_learn(fetcher, restore)
+
     patch.object(host_restore, "look_up", look_up).start()
+    patch.object(BlockFetcher, "_learn", learn).start()
     patch("shardline.plan.restore.overlaps.Overlaps.rounds", lambda *_, **__: ()).start()
 
 

@@ -42,11 +42,13 @@ async def join(launch: HostLaunch, worker: Worker, call: Call, timeout: float) -
     def is_answered() -> bool:
         return bool(worker.member.epoch or worker.refusal)
 
-    ask_at, last_said = clock.now(), ""
+    least_pause, deadline = min(_ABSENT_SECONDS_MAX, timeout / 8), clock.now() + timeout
+    ask_at, last_said = clock.now() + least_pause, ""
     while not await launch.changed.until(is_answered, min(_LOOK_SECONDS, timeout / 8)):
         if clock.now() >= ask_at:
             launch.report_status(urgently=False, asking_who_is_absent=True)
-            ask_at = clock.now() + min(_ABSENT_SECONDS_MAX, timeout / 8)
+            # Only the error at the deadline needs the answer. Asking often would keep the leader from the last hosts.
+            ask_at = clock.now() + max(least_pause, (deadline - clock.now()) / 2)
         hindrance = (launch.view and launch.view.hindrance) or "See `shardline status`."
         why = _passing_trouble(launch) or (
             LaunchError(f"Launch {launch.id.token!r} is missing {launch.absent}, which did not join in time.")

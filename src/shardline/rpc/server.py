@@ -168,6 +168,7 @@ async def serve(
                 reply = Failure.of(as_shardline_error(error, "server"))
             if reply is not None:
                 await connection.send(reply)
+            del request, reply  # Every collection of garbage would walk those of all idle connections.
 
     async def serve_one(sock: socket.socket) -> None:
         with contextlib.suppress(OSError), contextlib.closing(Connection(sock, TRANSFER_SECONDS)) as connection:
