@@ -75,6 +75,9 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
 
     async def accept_one() -> None:
         sock, _ = await asyncio.get_running_loop().sock_accept(listener)
+        if _has_given_up(sock):
+            sock.close()
+            return
         try:
             await _make_room()
             _accepted.add(sock)
@@ -99,6 +102,14 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
                     await asyncio.sleep(0)  # a flood of new clients must not starve the work already under way
     finally:
         await connections.close()
+
+
+def _has_given_up(sock: socket.socket) -> bool:
+    """A client that has waited too long connects anew. Greeting its old connections would make the queue ever longer."""
+    try:
+        return not sock.recv(1, socket.MSG_PEEK)
+    except OSError as error:
+        return isinstance(error, ConnectionError)
 
 
 def _forget(sock: socket.socket, _: object) -> None:
