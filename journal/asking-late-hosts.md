@@ -29,4 +29,24 @@ Dead hosts are asked during the 10 s that they had anyway, so the loss of a host
 
 **An agent that is started after the job's death** is on no record. So each part's description names its agent's port, and an agent that finds parts listens there again. A file of its own for the port would have stayed in the folder after the last part.
 
-**What is left.** If that port is taken or outside `SHARDLINE_PEER_PORTS`, or the host has a new address, an agent on a host that the restart does not use must call within 10 s.
+## An agent that comes back at another address
+
+If that port was taken, or the host had a new address, nobody asked the agent. On a host that the restart did not use, it had 10 s to find the leader. Five cases in `test_late_hosts.py` lost the snapshot in that way.
+
+**The rule.** An agent is known as soon as it reaches the store, whether or not it has found the leader.
+
+- On servers, it tried the coordinators in turn, for 3 s each, though its heartbeats had already gone to all of them at once. After a failure it now tries those that have answered. So any number of silent coordinators costs 3 s, where eight cost 24. That cures the three cases on servers.
+- In a folder or a bucket, it needed the store's marker, the newest record, a proof and the leader's door, in turn. Now it writes its address to `RUN/hosts/` right after the marker, and the leader lists that folder before each round of questions. A round in which the listing fails does not count.
+  The mount may then break, or be too slow for the rest. That cures the other two. The former port stays, since it alone serves a host whose mount is broken from the start.
+
+**What no store can tell.** Take two histories that are equal until both holders of a part fall silent. In one they have lost power. In the other an agent lives, but for T seconds nothing that it sends arrives, and nothing that is sent to a known address reaches it.
+All other processes get the same messages and read the same storage in both, so they decide the same. A store that lets the restart go on within T in the first history gives up a living part in the second. That holds for every T, and a plain partition shows it as well as a new address does.
+So there must be a T, or a restart never ends after the loss of a host and its partner. Ours is 10 s, and docs/limits.md states it. `test_an_agent_at_another_address_that_cannot_use_the_storage_is_given_up_with_a_warning` is the second history.
+
+The proof covers a little less than we leave. An agent with a new address and no storage might still reach a fellow agent at its old address, which could pass the word on. That is not built: each part would have to list all hosts, and it fails if the fellows have moved too.
+
+| Option | Why not |
+|---|---|
+| T is five minutes for launches with a memory folder | It would delete the former port, and also cover an agent that is slow to start. But each real loss of both copies costs 290 s more: by the rates in docs/performance.md, 6 s a day on top of 80, and 41 on top of 450. Giving up costs 600 or 300 s of work on average, so waiting pays only if half, or nearly all, of such silences end within that time. This is arithmetic, and was not built. |
+| Wait only if the old address refuses the connection, since the machine is then up | It is a guess. A machine that has rebooted refuses too, and so does each that a requeued job has left without an agent. |
+| Ask the other ports of that machine | They belong to other programs, and it does nothing for a new address. |

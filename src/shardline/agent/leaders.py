@@ -11,6 +11,7 @@ from shardline.hosting.follower import Follower, Party
 from shardline.hosting.offices import Offices
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.config import split_named
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
@@ -96,6 +97,7 @@ class HostedLeaders:
 
     def end(self, name: LaunchId) -> None:
         self._following[name].stop()
+        self._background.spawn(self._following[name].follower.card.withdraw())
         self._following[name].ended_at = clock.now()
 
     def contexts(self) -> Collection[AgentContext]:
@@ -144,4 +146,5 @@ def _party_of(launch: HostLaunch) -> Party:
         is_fenced=bool(view and view.fenced),
         takes_snapshots=bool(view and (view.snapshots or view.snapshot_commit)),
         is_hindered=bool(view and view.hindrance),
+        new_address=split_named(launch.context.peer_address)[1] if launch.saves.keeper.found else "",
     )

@@ -1,13 +1,14 @@
 """What all launches under one leader share."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
 from shardline.coordinator.launch.warm import WarmLookup
 from shardline.coordinator.manifests import ManifestStore
 from shardline.coordinator.records.interface import RunRecords
 from shardline.coordinator.status.traces import RecentTraces
+from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
@@ -47,6 +48,10 @@ class LeaderContext:
     def node_addresses(self) -> Mapping[str, str]:
         """By name, the nodes that get a lane in a timeline."""
         return {}
+
+    async def addresses_left(self, launch: LaunchId) -> Set[str]:
+        """Where agents have said that they listen, without a leader. On servers they find one as quickly."""
+        return frozenset()
 
     def clock_jump(self, run: str) -> int:
         """Return the `clock_jump` of a commit that is made now.

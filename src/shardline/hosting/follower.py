@@ -25,6 +25,7 @@ from shardline.errors import (
 )
 from shardline.format.records import Launch, Run
 from shardline.hosting import door
+from shardline.hosting.cards import Card
 from shardline.hosting.network import ADDRESS_VARIABLE
 from shardline.hosting.offices import Offices
 from shardline.hosting.seats import Post, ReadersPost, Seat, unpack_seat
@@ -73,6 +74,8 @@ class Party(NamedTuple):
     takes_snapshots: bool
     is_hindered: bool
     """Whether its coordinator says that something waits."""
+    new_address: str
+    """This agent's, while it has a dead one's parts of which it has told no leader."""
 
 
 class Follower(LeaderClient):
@@ -84,6 +87,7 @@ class Follower(LeaderClient):
         self._objects = offices.objects
         self._run_log = RunLog(self._objects, launch.run)
         self._readers = ReadersPost(self._objects, launch.run, launch.token)
+        self.card = Card(self._objects, launch)
         self._seat: Seat | None = None
         self._last_reached: Seat | None = None
         self._unreached: list[Seat] = []
@@ -224,6 +228,8 @@ class Follower(LeaderClient):
 
     async def _find(self) -> Seat:
         await self._open_store()
+        if address := self._party().new_address:
+            await self.card.leave(address)
         if not self._party().read_only and (seat := await self._find_leader()):
             self._offices.note_leader(self._launch.run, seat)
             return seat

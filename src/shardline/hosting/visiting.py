@@ -30,3 +30,4 @@ async def clear(objects: Objects, run: str) -> None:
     """Remove the small objects that killed agents have left."""
     await objects.delete_folder(layout.proofs(run))
     await objects.delete_folder(layout.readers(run))
+    await objects.delete_folder(layout.hosts(run))

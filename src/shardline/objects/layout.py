@@ -19,6 +19,10 @@ def readers(run: str) -> str:
     return f"{run}/readers"
 
 
+def hosts(run: str) -> str:
+    return f"{run}/hosts"
+
+
 def saves(run: str) -> str:
     return f"{run}/saves"
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from functools import cache
 from typing import Any, TypeVar
 
@@ -232,6 +232,8 @@ class LeaderClient:
         self._host_id = clock.new_id()
         self._relay = ""
         """The standby to try first, from the time that it was needed until the leader answers directly again."""
+        self._answering: set[str] = set()
+        """Those that have answered the last heartbeat. After a failure they come first, however many are silent."""
 
     async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
         """`held_seconds` is how long the request asks the leader to hold its answer back."""
@@ -241,7 +243,7 @@ class LeaderClient:
             began = clock.now()
             first = [(self._relay, True)] if self._relay else []
             routes = first + [(address, False) for address in self._addresses]
-            for address, is_relayed in routes:  # standbys that offer to relay are added at the end
+            for address, is_relayed in self._in_turn(routes):  # standbys that offer to relay are added at the end
                 if trouble := await self._guard.check(address):
                     troubles.append(trouble)
                     continue
@@ -278,13 +280,12 @@ class LeaderClient:
             while True:
                 pause = pause_seconds()
                 heartbeat = Heartbeat(self._host_id, min(3 * pause, HEARTBEAT_VALID_SECONDS_MAX), count_hosts())
+                heard = None
                 with contextlib.suppress(ShardlineError):
-                    if (
-                        heartbeat.hosts
-                        and (await self.client.call(address, heartbeat, Heard)).is_leader
-                        and self._relay
-                    ):
-                        self._prefer(address, is_relayed=False)
+                    heard = await self.client.call(address, heartbeat, Heard) if heartbeat.hosts else None
+                (self._answering.add if heard else self._answering.discard)(address)
+                if heard and heard.is_leader and self._relay:
+                    self._prefer(address, is_relayed=False)
                 await asyncio.sleep(pause)
 
         if len(self._addresses) > 1:
@@ -301,6 +302,13 @@ class LeaderClient:
         relay = Relay(msgspec.msgpack.encode(request), min(silence_seconds, RELAY_SECONDS_MAX))
         relayed = await self.client.call(standby, relay, Relayed, silence_seconds=silence_seconds + _HOP_SECONDS)
         return msgspec.msgpack.decode(relayed.reply, type=reply_type)
+
+    def _in_turn(self, routes: list[tuple[str, bool]]) -> Iterator[tuple[str, bool]]:
+        tried = {routes[0]}
+        yield routes[0]
+        while untried := [each for each in routes if each not in tried]:
+            tried.add(route := min(untried, key=lambda each: each[0] not in self._answering))
+            yield route
 
     def _prefer(self, address: str, is_relayed: bool) -> None:
         if is_relayed and not self._relay:

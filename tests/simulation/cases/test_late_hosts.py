@@ -109,8 +109,44 @@ def test_hosts_whose_mounts_stay_broken_get_as_long_as_a_commit_that_gets_no_fur
     tell(script, hosts=4)
 
 
+@pytest.mark.parametrize("trouble", ["slow mounts", "mounts that break"])
+def test_it_waits_for_agents_that_have_come_back_at_other_addresses_since_the_job_died(trouble):
+    async def script(story):
+        cluster = story.cluster
+        job, leader, others, spare = await hold_step_3(story)
+        cluster.slow_mounts |= dict.fromkeys(others, 3)
+        cluster.power_off(leader)
+        job.kill()
+        for host in others:
+            cluster.kill(f"agent@{host}")
+        if trouble == "mounts that break":
+            await asyncio.sleep(8)
+            cluster.cut_from_storage += others
+        cluster.loop.call_later(100, cluster.slow_mounts.clear)
+        await require_step_3_after(story, 100, spare)
+        await asyncio.sleep(60)
+        assert not [name for name in cluster.bucket.objects if "/hosts/" in name]
+
+    tell(script, hosts=4, keeps_files=True)
+
+
+def test_an_agent_at_another_address_that_cannot_use_the_storage_is_given_up_with_a_warning():
+    """Nothing that the restart can see tells this from the loss of those hosts."""
+
+    async def script(story):
+        others, spare = await lose_the_coordinator(story)
+        for host in others:
+            story.cluster.kill(f"agent@{host}")
+        await story.finish(new := story.job(Action("restore"), hosts=[spare], **PATIENT), 30)
+        assert story.restored(new) == [1]
+        assert any("did not wait" in text and "do not answer" in text for *_, text in story.cluster.trace)
+
+    tell(script, hosts=4, keeps_files=True)
+
+
+@pytest.mark.parametrize("are_agents_new", [False, True])
 @pytest.mark.parametrize("seed", range(3))
-def test_on_servers_it_waits_for_hosts_that_must_first_try_many_silent_coordinators(seed):
+def test_on_servers_it_waits_for_hosts_that_must_first_try_many_silent_coordinators(seed, are_agents_new):
     async def script(story):
         cluster, (first, *silent, last) = story.cluster, story.cluster.coordinators
         await story.begin(but=[*silent, last], host="host0")
@@ -120,11 +156,13 @@ def test_on_servers_it_waits_for_hosts_that_must_first_try_many_silent_coordinat
         story.part((cluster.hosts, [first, *silent]))
         story.kill(first)
         job.kill()
+        for host in cluster.hosts if are_agents_new else ():
+            cluster.kill(f"agent@{host}")
         story.start(last)
         await story.finish(new := story.job(Action("restore"), host=spare, **PATIENT), 90)
         assert story.restored(new) == [2]
 
-    stories.tell(script, Shape(domains=3, coordinators=9, hosts=3), seed)
+    stories.tell(script, Shape(domains=3, coordinators=9, hosts=3, keeps_files=are_agents_new), seed)
 
 
 @pytest.mark.parametrize("coordinators", [1, 2])

@@ -1,5 +1,6 @@
 """Hosts around one bucket. Some train, some cannot reach those that do, and one may only read."""
 
+import asyncio
 import math
 
 from shardline.agent.server import Agent
@@ -43,6 +44,8 @@ class _Connection(FakeObjects):
 
     async def _ask(self, verb, effect, error=None):
         cluster = self._cluster
+        if seconds := cluster.slow_mounts.get(self._process.machine):
+            await asyncio.sleep(seconds)
         self.is_cut_off = self._process.machine in cluster.cut_from_storage
         cluster.network.digest.update(f"{cluster.loop.now} {verb}".encode())
         if verb in ("create", "put") and len(cluster.bucket.objects) >= (cluster.quota_objects or math.inf):
@@ -63,6 +66,8 @@ class BucketCluster(Cluster):
         self.store = self.bucket.address
         self.training_hosts = list(self.hosts)
         self.cut_from_storage = []
+        self.slow_mounts = {}
+        """By machine, how much longer each of its requests takes."""
         self.quota_objects = None
         self.refused_writes = {}
         """When the bucket last refused each machine a write."""

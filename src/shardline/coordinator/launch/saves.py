@@ -47,7 +47,7 @@ class Saves:
         self.planner = planner = Planner()
         self.ledger = ledger = Ledger(launch, membership, context)
         self.missing = Missing(ledger, membership, wake)
-        self.search = Search(ledger, membership, context.background)
+        self.search = Search(ledger, membership, context)
         self.timekeeper = Timekeeper(ledger, self.missing, membership, schedule, context)
         self.intake = Intake(ledger, self.missing, membership, schedule, planner)
         self.uploads = Uploads(ledger, self.timekeeper, membership, schedule, planner, context, wake)

@@ -1,7 +1,7 @@
 """Asks the hosts of a launch that do not call whether they still have work, before anybody gives that up.
 
 Silence alone does not show that a host is lost. It may be looking for the leader, through storage that is slow or among
-coordinators that are silent. So its answer counts as a sign of life, as a call would. The question needs no storage.
+coordinators that are silent. So its answer counts as a sign of life, as a call would. The answer needs no storage.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ import contextlib
 import math
 from collections.abc import Callable, Set
 
+from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.patience import Patience, Streak
@@ -19,7 +20,7 @@ from shardline.protocol.peer_api import HasWork, Work
 from shardline.rpc.auth.tokens import roster_token
 from shardline.rpc.client import Client
 from shardline.runtime import clock
-from shardline.runtime.tasks import TaskScope, run_all
+from shardline.runtime.tasks import run_all
 
 DOUBT_SECONDS = 5.0
 """The silence after which a host is asked. One that is dead then costs no more time than its silence alone would."""
@@ -28,10 +29,10 @@ _PAUSE_SECONDS = 1.0
 
 
 class Search:
-    def __init__(self, ledger: Ledger, membership: Membership, background: TaskScope) -> None:
+    def __init__(self, ledger: Ledger, membership: Membership, context: LeaderContext) -> None:
         self.answered_at = -math.inf
         """When a host that does not call last said that it has work."""
-        self._ledger, self._membership, self._background = ledger, membership, background
+        self._ledger, self._membership, self._context = ledger, membership, context
         self._late = ""
         """That host's address."""
         self._in_vain_at = -math.inf
@@ -48,7 +49,7 @@ class Search:
         if not (record := self._ledger.record).hosts:
             return streak.is_long(now)
         if not self._asking or self._asking.done():
-            self._asking = self._background.spawn(self._ask(others))
+            self._asking = self._context.background.spawn(self._ask(others))
         self._patience.look(record.committed_sequence, len(self._membership.members), self._is_awaited(now), now)
         if self._is_awaited(now):
             return streak.is_long(now) and self._patience.has_run_out(None)
@@ -68,10 +69,12 @@ class Search:
     async def _ask(self, others: Callable[[], Set[str]]) -> None:
         """One host is enough to wait for, so all are asked only when that one no longer is."""
         if not (self._is_awaited(clock.now()) and await self._is_late(self._late)):
-            known = hosts.recorded(self._ledger.record) | others()
-            silent = sorted(known - self._membership.addresses(in_touch_at=clock.now()))
-            if not any(await run_all(map(self._is_late, silent), len(silent))):
-                self._in_vain_at = clock.now()
+            with contextlib.suppress(ShardlineError):  # while the storage fails, no search is in vain
+                left = await self._context.addresses_left(self._ledger.launch)
+                known = hosts.recorded(self._ledger.record) | others() | left
+                silent = sorted(known - self._membership.addresses(in_touch_at=clock.now()))
+                if not any(await run_all(map(self._is_late, silent), len(silent))):
+                    self._in_vain_at = clock.now()
         await asyncio.sleep(_PAUSE_SECONDS)
 
     async def _is_late(self, address: str) -> bool:

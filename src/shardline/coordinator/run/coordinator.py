@@ -23,10 +23,11 @@ from shardline.errors import AuthenticationError, ShardlineError, UnavailableErr
 from shardline.format.records import RUN_KEY_PREFIX
 from shardline.format.run_log import Entry
 from shardline.format.store import RecordCopy
+from shardline.hosting import cards
 from shardline.objects.interface import Objects
 from shardline.objects.opening import make_store, require_conditional_creation
 from shardline.objects.patient import PATIENCE_SECONDS
-from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, Watch
+from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, LaunchId, Watch
 from shardline.protocol.group_api import first_in
 from shardline.protocol.messages import Done, Message
 from shardline.rpc import server
@@ -42,6 +43,17 @@ _LOOK_SECONDS = 2.0
 """Between looks at the records. No promise needs them: they bring the others' changes sooner than the next write."""
 _KEEPALIVE_SECONDS = 2.0
 _IDLE_LOOK_SECONDS = 0.02
+
+
+class _Context(LeaderContext):
+    def __init__(
+        self, objects: Objects, records: LogRecords, keeper: ObjectKeeper, client: Client, background: TaskScope
+    ) -> None:
+        super().__init__(records, keeper, ManifestStore(records, keeper), client, background)
+        self._objects = objects
+
+    async def addresses_left(self, launch: LaunchId) -> set[str]:
+        return await cards.addresses_left(self._objects, launch)
 
 
 class RunCoordinator:
@@ -132,7 +144,7 @@ class RunCoordinator:
     async def running(self, client: Client) -> AsyncIterator[None]:
         """Within this, `handle` answers. The `client` is for asking agents about their warm caches."""
         records = self._records
-        context = LeaderContext(records, self._keeper, ManifestStore(records, self._keeper), client, self._background)
+        context = _Context(self._log.objects, records, self._keeper, client, self._background)
         self._handlers = RunHandlers(context, PIN_SECONDS, self._hand_back)
         records.on_record = self._follow
         try:
