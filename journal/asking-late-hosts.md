@@ -47,6 +47,6 @@ The proof covers a little less than we leave. An agent with a new address and no
 
 | Option | Why not |
 |---|---|
-| T is five minutes for launches with a memory folder | It would delete the former port, and also cover an agent that is slow to start. But each real loss of both copies costs 290 s more: by the rates in docs/performance.md, 6 s a day on top of 80, and 41 on top of 450. Giving up costs 600 or 300 s of work on average, so waiting pays only if half, or nearly all, of such silences end within that time. This is arithmetic, and was not built. |
+| T is five minutes for launches with a memory folder | It would delete the former port, and also cover an agent that is slow to start. But each real loss of both copies costs 290 s more: by the rates in docs/performance.md, 6 s a day on top of 80, and 41 on top of 450. Giving up costs 600 or 300 s of work on average, so waiting pays only if at least a third, or half, of such silences end soon. This is arithmetic, and was not built. |
 | Wait only if the old address refuses the connection, since the machine is then up | It is a guess. A machine that has rebooted refuses too, and so does each that a requeued job has left without an agent. |
 | Ask the other ports of that machine | They belong to other programs, and it does nothing for a new address. |
