@@ -60,7 +60,7 @@ Progress has these bounds, in virtual time. The run prints the longest waits tha
 
 | What | Bound |
 |---|--:|
-| Joining and restoring; a commit; the calls that the storm left in flight; deleting dead saves | 45 s |
+| Joining and restoring; a commit; the calls that the storm left in flight; deleting dead saves; a voter for every domain | 45 s |
 | The outcome of a save that cannot commit; an answer from `status` | 30 s |
 | As much redundancy as the healthy nodes allow, in domains and in nodes, with `ls` telling the truth about it | 90 s |
 | A restore, after the return of nodes that lost power | 5 s |

@@ -103,6 +103,13 @@ class Operator:
     async def ls(self) -> list[CheckpointInfo] | None:
         return await self._process.spawn(self._command(self._ls))
 
+    async def able_voters(self) -> list[str] | None:
+        async def status() -> list[str]:
+            nodes = (await self._leader.call(api.GetStatus(), api.Status)).nodes
+            return [each.name for each in nodes if each.up and each.is_witness]
+
+        return await self._process.spawn(self._command(status))
+
     async def undo_drains(self) -> None:
         async def undo() -> None:
             for name in self._auditor.store.draining:

@@ -86,11 +86,17 @@ class Progress:
         async def why_not_deleted() -> str:
             return ", ".join(self._auditor.garbage(self._nodes()))
 
+        async def why_not_seated() -> str:
+            await self._operator.undo_drains()
+            seated = set(map(self._cluster.nodes.get, await self._operator.able_voters() or ()))
+            return " ".join(f"{domain} has no voter." for domain in self._domains() if domain not in seated)
+
         await self._within("serving", CALL_SECONDS, why_not_serving)
         await self._within("calls in flight", CALL_SECONDS, why_running)
         await self._within("notes", CALL_SECONDS, why_not_caught_up)
         await self._until_redundant()
         await self._within("deletion", CALL_SECONDS, why_not_deleted)
+        await self._within("seats", CALL_SECONDS, why_not_seated)
         self._auditor.forget_commands()
 
     async def _within(self, what: str, seconds: float, why_not: Callable[[], Awaitable[str]]) -> None:
