@@ -41,11 +41,6 @@ def test_a_rescue_that_a_reader_has_asked_for_commits_a_later_snapshot_too(monke
     play(script, SHAPE)
 
 
-class _CommitBehindTheFenceError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=_CommitBehindTheFenceError, reason="The fence takes it for a stand-in.")
 def test_only_the_adopted_snapshot_commits_though_an_earlier_one_was_being_opened(monkeypatch):
     """The timer has chosen step 2 and its upload has begun. A new leader opens it again just behind the fence."""
 
@@ -67,9 +62,7 @@ def test_only_the_adopted_snapshot_commits_though_an_earlier_one_was_being_opene
         delays[2] = 1
         await outcomes(heir, 1)
         await asyncio.sleep(10)
-        if (steps := [each.attempt.step for each in history.commits]) == [1, 2, 3]:
-            raise _CommitBehindTheFenceError
-        assert steps == [1, 3]
+        assert [each.attempt.step for each in history.commits] == [1, 3]
 
     plan = Planner.plan_or_catch_up
     play(script, SHAPE)

@@ -75,6 +75,7 @@ class Uploads:
         """Open the save in the catalog, which closes any other of this launch, and let the hosts upload."""
         if reason := self._context.keeper.why_saves_are_refused():
             return SaveOutcome(save.attempt, "failed", reason)
+        adopted = self._ledger.record.adopted
         if not (
             plan := await self._planner.plan_or_catch_up(save, self._ledger.live.values(), self._context.background)
         ):
@@ -85,9 +86,13 @@ class Uploads:
             save.upload_deadline = clock.now() + self._membership.save_deadline + extra
         token, intent = self._ledger.launch.token, self._membership.intent(save.barrier.resumed)
         attempt, seconds = save.attempt, save.deadline - clock.now()
-        if serial := await self._ledger.update(
-            lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
-        ):
+
+        def rule(run: Run) -> int | None:
+            if (launch := rules.find_launch(run, token)) and launch.adopted and not adopted:
+                return None  # It was chosen before the fence, so choose again.
+            return rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
+
+        if serial := await self._ledger.update(rule):
             self._ledger.is_accepted, save.upload = True, UploadGrant(save.attempt, serial, plan.digest)
             save.upload_began = save.upload_moved_at = clock.now()
             save.upload_nodes = self._count_nodes()
