@@ -237,7 +237,7 @@ class _Wait:
             saves.mirroring.restart_hosts.update(hosts)
             saves.schedule.request(newest.sequence, True, now)
             saves.timekeeper.pass_time(now)
-        is_in_doubt = all(each.lost_ranks(now, DOUBT_SECONDS) for each in wanted)
+        is_in_doubt = any(each.lost_ranks(now, DOUBT_SECONDS) for each in wanted)  # Ask while an older one commits.
         is_held_safe = saves.mirroring.newest_held <= saves.ledger.record.committed_sequence
         if is_gone := is_in_doubt and self._has_waited(now) and all(is_lost(each, now) for each in wanted):
             why = saves.search.why_given_up(now) or _SILENT
