@@ -106,7 +106,7 @@ It now begins no such mirror once the restart waits, but one that has begun goes
 | `folder-rack` | 21.1 s | That one failure took the coordinator's rack during a mirror, so the 2 s above are 10. The other four took at most 8.5 s. |
 
 **The last 3.1 s of a default restore are new.** Since [late hosts are asked](asking-late-hosts.md), the newer snapshot is given up only when a question to its lost host has timed out. That question is put only once the held snapshot is committed.
-Commit 63f4e506 asks during that commit. It is not in the product, since it changes when a snapshot is given up and has not been through `make faults`.
+The leader now asks during that commit, and in the simulator the restore returns within a second of it (`test_sick_hosts.py`). The table is from before that change.
 
 **One `rack-default` took 101 s,** and lost no step. The rack went just as a mirror ended. Its logs were not kept, and the same moment gave 40 s and one lost step when it was repeated.
 The time fits three uploads: of the newest snapshot, of the held one when a mirror to the lost rack looked slow, and of the newest again. That is a guess.

@@ -19,10 +19,10 @@ That second run had 3,000 further seeds from 57000000, on 54ce7dca. Three failed
 | Seed | Finding | State |
 |---|---|---|
 | 57001093 | [The rule for timers was wrong](../replaced-tests/timer-after-a-readers-rescue.md). | Mended. |
-| 57001660 | An earlier snapshot commits behind the fence, before the adopted one. Nothing is lost. | A known issue. |
-| 57002200 | A restart waits for a slow host's save, and takes 49 s where 45 are allowed. | A known issue. A longer limit was refused, since it was fitted to the seed. |
+| 57001660 | An earlier snapshot commits behind the fence, before the adopted one. Nothing is lost. | Fixed, as below. |
+| 57002200 | A restart waits for a slow host's save, and takes 49 s where 45 are allowed. | [The check was wrong](../replaced-tests/timer-after-a-readers-rescue.md#the-bound-that-follows-from-the-limits). |
 
 **Tracing 57001660 turned up a real loss.** If the fence came in the middle of the leader's round for the old job, that round dropped the adopted snapshot in favour of a later one, which the fence then ended. f8cdf962 leaves snapshots after the adopted one out of that choice.
-A cure for the seed itself is in the history, but not in the tree. Alone it led the seed into that loss, and it was not tried with f8cdf962.
+The seed itself is cured by choosing again if the launch is adopted while it opens a snapshot. Alone that led the seed into the loss. With both changes on 54ce7dca, the seed passes.
 
 So about one fresh seed in 1,400 still fails, more often for a wrong check than for a wrong system. At that rate a run of 10,000 will not pass.

@@ -51,6 +51,7 @@ _PRELUDES = ["no mirrors", "no mirrors", "host cut off", "agent paused", "agent 
 _PRELUDES += ["slow host", "slow host", "etcd down"]
 GIVE_UP_SECONDS = 15.0
 _HANG_SECONDS = 30.0
+_SAVE_DEADLINE = 60
 _OUTAGE_SHARE = 0.4
 _ABANDON_SECONDS = 35.0
 """Beyond the job's `save_deadline`, for hosts to give up a snapshot that cannot be completed."""
@@ -360,7 +361,7 @@ class Drill:
         cluster.hosts = [each for each in well if {each} not in cut_off] or ["spare"]
         job = Job(cluster, self._history, self._model, Program([Action("restore")], self._random.randint(1, 4)))
         cluster.hosts = hosts
-        await self._until("restart", CALL_SECONDS, lambda: job.is_over)
+        await self._until("restart", CALL_SECONDS, lambda: job.is_over, self._does_a_slow_host_upload_a_save)
         if plot.loss == "host and partner" and not (plot.node_delay or plot.loses_domain):
             # The time runs only while there is a leader, and silence counts only once the restart waits.
             since = max(lost_at, job.launch.started, self._history.last_election, self._leader_resumed_at)
@@ -370,6 +371,13 @@ class Drill:
                 self._fail(what, f"it has taken {seconds:.1f} s")
         if job.errors:
             self._fail("restart", job.errors[0])
+
+    def _does_a_slow_host_upload_a_save(self) -> bool:
+        """A save has no second copy, and a restart must wait for it until its deadline, as docs/limits.md says."""
+        cluster = self._cluster
+        slow = (host for host in cluster.hosts if cluster.network.slow_senders.get(host))
+        parts = (part for host in slow for launch in launches_on(cluster, host) for part in launch.saves.parts())
+        return any(part.state is StateOnHost.UPLOADING and not part.attempt.is_snapshot for part in parts)
 
     async def _fail_leader(self, plot: Plot) -> None:
         cluster = self._cluster
@@ -398,7 +406,7 @@ class Drill:
             plot.mirror,
             self._random.randint(1, 2),
         )
-        program.save_deadline = 60
+        program.save_deadline = _SAVE_DEADLINE
         return Job(cluster, self._history, self._model, program)
 
     def _heal(self) -> None:
@@ -463,12 +471,17 @@ class Drill:
         await asyncio.sleep(self._random.uniform(0, 4) * self._cluster.network.latency)
         return ends
 
-    async def _until(self, what: str, seconds: float, is_done: Callable[[], bool]) -> None:
+    async def _until(
+        self, what: str, seconds: float, is_done: Callable[[], bool], awaits_a_save: Callable[[], bool] = bool
+    ) -> None:
+        """The time in which it `awaits_a_save` does not count, up to one deadline."""
         cluster, began = self._cluster, self._cluster.loop.now
+        deadline = began + _SAVE_DEADLINE
         while not is_done():
             if cluster.loop.now - began > seconds:
                 self._fail(what, f"it is not over after {seconds:.1f} s")
             await asyncio.sleep(0.1)
+            began = min(began + 0.1 * awaits_a_save(), deadline)
         cluster.waits[what] = max(cluster.waits.get(what, 0), cluster.loop.now - began)
 
     def _fail(self, what: str, detail: str) -> None:

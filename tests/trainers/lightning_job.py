@@ -4,6 +4,7 @@ import json
 import os
 import sys
 from pathlib import Path
+from unittest import mock
 
 import lightning
 import pytest
@@ -52,7 +53,11 @@ class Model(lightning.LightningModule):
 
 def fit(run, seed, stop, is_sharded=False, snapshot_every=None, loader=DataLoader, path="shardline", **more):
     torch.manual_seed(seed)
-    own = {"snapshot_every": snapshot_every, "options": {"keep_last": 2}, "resume_from_held": run == "held"}
+    own = {
+        "snapshot_every": snapshot_every,
+        "options": {"keep_last": 2},
+        "resume_from_held": run in ("held", "held-last"),
+    }
     if isinstance(run, Checkpointer):
         strategy = ShardlineDDPStrategy(run, **own)
     elif is_sharded:
@@ -84,6 +89,23 @@ def begin():
         assert ckpt.wait().status == "held" and not ckpt.steps()
         assert first + fit("held", 1, END, snapshot_every=END) == pytest.approx(fit(None, 0, END), rel=1e-5)
         raise InterruptedError
+    end_with_nothing_left_to_train()
+
+
+def end_with_nothing_left_to_train():
+    """The first launch crashes at the last moment, so only a wait can see its snapshot committed."""
+
+    def tear_down(strategy):
+        with pytest.raises(InterruptedError), first:
+            raise InterruptedError
+        with mock.patch.object(Checkpointer, "close", lambda ckpt: (listed.extend(ckpt.steps()), close(ckpt))):
+            teardown(strategy)
+
+    listed, teardown, close = [], ShardlineDDPStrategy.teardown, Checkpointer.close
+    fit(first := Checkpointer(sys.argv[1], "held-last"), 0, 3, snapshot_every=3)
+    assert first.wait().status == "held"
+    with mock.patch.object(ShardlineDDPStrategy, "teardown", tear_down):
+        assert fit("held-last", 1, 3, snapshot_every=3) == [] and listed == [1]
 
 
 def resume():

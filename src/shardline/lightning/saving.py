@@ -64,6 +64,8 @@ class SavesToShardline(Strategy):
         self.keep_last: int = self.options.get("keep_last") or 0
         self.highest_step = 0
         self._last_snapshot: Save | None = None
+        self._is_at_held = False
+        """Whether `fit` has resumed without waiting for that step's commit, and has saved nothing since."""
         self.step_of_path: dict[str, int | None] = {}
         """Its keys are real paths. None stands for a path that has a file of its own."""
         self.saved_paths: set[str] = set()
@@ -129,10 +131,13 @@ class SavesToShardline(Strategy):
     def _close(self) -> None:
         if self._place and self._is_open:
             self._is_open, last, self._last_snapshot = False, self._last_snapshot, None
+            is_at_held, self._is_at_held = self._is_at_held, False
             with contextlib.closing(self.__dict__.pop("ckpt")) as ckpt:  # Lightning may pickle a strategy.
                 # `fit` may stop early just after a snapshot that was skipped, which is no error.
                 if last and not self.lightning_module.trainer.interrupted and last.wait().status == "failed":
                     raise ckpt.error_for(last.wait())
+                if is_at_held and not self.lightning_module.trainer.interrupted:
+                    ckpt.restore({"rest": ({},)})  # This waits for that step's rescue.
 
     @contextlib.contextmanager
     def _opened(self) -> Iterator[None]:
@@ -145,6 +150,7 @@ class SavesToShardline(Strategy):
                 self._close()
 
     def _to_save(self, checkpoint: dict[str, Any], resume: int | None) -> dict[str, Any]:
+        self._is_at_held = False
         # The callbacks still name these paths after a restart. Other hosts may spell them otherwise than rank 0.
         checkpoint |= {"step_of_path": self.broadcast(self.step_of_path), "resume": resume}
         if not (loaders := checkpoint["loops"]["fit_loop"]["state_dict"].pop("combined_loader", None)):
@@ -198,6 +204,7 @@ class SavesToShardline(Strategy):
             step = self.step_of_path[path] if path in self.step_of_path else self.find_in_older_steps(path)
             if step is None:
                 return self.load_file(path, weights_only)
+        self._is_at_held |= is_held
         return self.load_step(step, is_held)
 
     def load_step(self, step: int, is_held: bool = False) -> Any:

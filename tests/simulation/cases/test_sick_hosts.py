@@ -1,6 +1,7 @@
 """A host that answers the leader and uploads badly costs no more than a dead one, since its partner has its part."""
 
 import asyncio
+import contextlib
 import math
 from typing import Any
 
@@ -9,8 +10,10 @@ import pytest
 from shardline.agent.save.upload import Uploader
 from shardline.errors import UnavailableError
 from simulation.cases.test_outages import hold_step_2, restart, step_of, warnings_of
-from simulation.cases.test_snapshots import FOR_GOOD, outcomes, start
+from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, start
 from simulation.cluster import Cluster, Shape
+from simulation.drills import Drill, Plot, _FailedError
+from simulation.faults import slow_down
 from simulation.history import History
 from simulation.programs import Action
 from simulation.scenario import play
@@ -97,6 +100,35 @@ def test_a_newer_snapshot_that_needs_it_does_not_cost_the_held_one(
             cluster.power_off("host1")
         assert await step_of(new, history, 40) == step
         assert bool(warnings_of(cluster, new)) == (step == 2)
+
+    play(script, SHAPE)
+
+
+def test_a_restart_gives_a_lost_host_s_newer_snapshot_up_as_soon_as_the_held_one_is_committed(monkeypatch):
+    async def script(cluster, history):
+        await crash_with_one_copy_of_step_3_on_host1(cluster, history, monkeypatch, 10)
+        time_uploads(monkeypatch, [10] * 4)
+        cluster.power_off(cluster.hosts.pop(1))
+        new = restart(cluster, history)
+        while len(history.commits) < 2 and not new.is_over:
+            await asyncio.sleep(0.1)
+        assert await step_of(new, history, 1) == 2
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize(("verb", "slow_host"), [("save", "host1"), ("save", "host2"), ("snapshot", "host1")])
+def test_a_drill_allows_a_restart_more_time_only_for_a_slow_host_s_share_of_a_save(verb, slow_host, monkeypatch):
+    async def script(cluster, history):
+        await outcomes(job := start(cluster, history, [Action("save"), Action(verb, 2), FOR_GOOD]), 1)
+        time_uploads(monkeypatch, [0, 50, 0, 50 * (verb == "snapshot")])
+        await asyncio.sleep(3)
+        slow_down(cluster, slow_host, "sending", 0.01)
+        job.kill()
+        with contextlib.suppress(_FailedError):
+            await Drill(cluster, history, MODEL)._restart(Plot("slow host"), cluster.loop.now)
+        assert len(cluster.violations) == ((verb, slow_host) != ("save", "host1"))
+        cluster.violations.clear()
 
     play(script, SHAPE)
 
