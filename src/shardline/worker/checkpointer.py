@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import numbers
 import secrets
 import socket
 import time
@@ -14,7 +13,6 @@ from shardline.errors import (
     AuthenticationError,
     InvalidInputError,
     LaunchError,
-    NotFoundError,
     NotSavedError,
     ShardlineError,
     StagingError,
@@ -181,7 +179,7 @@ class Checkpointer:
             Checkpointer, store, rank=rank, world_size=world_size, host=host, read_only=True, timeout=timeout
         )
         self._readers_opened = 0
-        self._start = None if start_from is None else Start(start_from, run, launch, self._open_reader)
+        self._start = None if start_from is None else Start(start_from, run, launch, self._reading, self._describe)
         self._hosts_its_store = not has_servers(store)
         place = store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager
         self._link = AgentClient(*place, self._archive)
@@ -278,11 +276,7 @@ class Checkpointer:
         in flight.
         """
         self._require_open()
-        description = None if self._means_the_parent(step) else self._describe(step)
-        if description or not self._start:
-            return description
-        with self._start.reader() as reader:
-            return reader.describe(self._start.parent.step)
+        return self._start.describe(step, self._chooser) if self._start else self._describe(step)
 
     def _describe(self, step: Asked) -> Description | None:
         self._chooser.forget_description()
@@ -433,24 +427,19 @@ class Checkpointer:
     @contextlib.contextmanager
     def _pin(self, step: Asked, rewind: bool, is_early: bool) -> Iterator[Pinned | None]:
         self._require_open()
-        own = None if not rewind and self._means_the_parent(step) else step
-        check = partial(self._before_choosing, own, rewind)
-        with contextlib.ExitStack() as stack:
-            pinned = stack.enter_context(self._chooser.pin(own, rewind, is_early, check, self._begin_preparing))
-            if pinned and own is not step:
-                raise NotFoundError(f"Run {self.run!r} has just made its first commit, and so has no step {step}.")
-            if self._start and not (pinned or self._chooser.cursor):
-                theirs, step = stack.enter_context(self._start.reader())._chooser, self._start.parent.step
-                pinned = stack.enter_context(theirs.pin(step, False, False, lambda: None, self._begin_preparing))
+        chooser, expect = self._chooser, self._begin_preparing
+
+        def pin(step: Asked) -> contextlib.AbstractContextManager[Pinned | None]:
+            return chooser.pin(step, rewind, is_early, partial(self._before_choosing, step, rewind), expect)
+
+        with self._start.pin(step, rewind, chooser, pin, expect) if self._start else pin(step) as pinned:
             yield pinned
             self.last_restore = pinned.report if pinned else None
 
-    def _means_the_parent(self, step: Asked) -> bool:
-        """A branch that names the step it starts from means its parent's, while it has no checkpoint of its own."""
-        is_start = self._start and isinstance(step, numbers.Integral) and step == self._start.parent.step
-        if not is_start or self._chooser.is_described(step):
-            return False
-        return self._chooser.has_described_nothing or not self._describe(None)
+    @contextlib.contextmanager
+    def _reading(self, run: str, launch: str) -> Iterator[Chooser]:
+        with contextlib.closing(self._open_reader(run, launch=launch)) as reader:
+            yield reader._chooser
 
     def prepare_adapted(self, state: State) -> None:
         """Do what `prepare` does for a state that is adapted already, but only warn if the host lacks the memory."""
