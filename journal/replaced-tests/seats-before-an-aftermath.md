@@ -10,3 +10,6 @@ Every aftermath is meant to leave a majority of the voters, but nothing made sur
 | The aftermath began once the store served, and had its redundancy and no garbage. | `status` must also show a voter that is up in every domain, within the 45 s of any other call. |
 
 This adds a check, and removes none. `cases/test_settling.py` tells the story, and fails without the wait.
+
+**Second reading.** A reader who did not write the change accepts it. The aftermath assumed a voter in every domain, which the limits promise only for a store that has settled. No bound is wider, and a domain that never gets its voter is now a violation.
+No lasting fault strikes while a seat moves any more. The storm's faults still do, and the store must get over those.
