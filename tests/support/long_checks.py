@@ -72,9 +72,10 @@ def run_all(checks: Sequence[Sequence[Check]], out: Path) -> int:
     with ThreadPoolExecutor(len(checks)) as threads:
         by_lane = threads.map(lambda lane: [_run(check, out / f"{check.name}.log") for check in lane], checks)
         results = [result for lane in by_lane for result in lane]
-    print(f"\n{'Check':20}{'Result':8}{'Minutes':>7}  Last line")
+    width = max(len(name) for name in ["Check", *(result.name for result in results)]) + 2
+    print(f"\n{'Check':{width}}{'Result':8}{'Minutes':>7}  Last line")
     for name, exit_code, seconds, summary in results:
-        print(f"{name:20}{'FAILED' if exit_code else 'passed':8}{seconds / 60:7.1f}  {summary}")
+        print(f"{name:{width}}{'FAILED' if exit_code else 'passed':8}{seconds / 60:7.1f}  {summary}")
     return int(any(result.exit_code for result in results))
 
 
