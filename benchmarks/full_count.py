@@ -26,13 +26,6 @@ from shardline.bench.workload import Model, Workload, WorkloadLayout
 from shardline.plan.layout import owned_parts, sizes_of
 from shardline.worker.state import Box, layout_of
 
-WRITERS = 2048
-READERS = {
-    "1536": "1,536",
-    "3072": "3,072",
-    "8:weights": "8, weights only",
-    "1536:transposed": "1,536, rows as columns",
-}
 REAL_BYTES = 5 * 10**12
 HERE = Path(__file__).parent
 
@@ -61,20 +54,31 @@ def options_for(store: str) -> Iterator[list[str]]:
 def staged_bytes(workload: Workload, rank: int) -> int:
     boxes = [
         Box(each.name, "any", each.global_shape, each.offset, each.shape, each.item_bytes, each.replica, each.replicas)
-        for each in workload.pieces(WorkloadLayout(WRITERS), rank)
+        for each in workload.pieces(WorkloadLayout(workload.writers), rank)
     ]
     return int(sizes_of(owned_parts(layout_of(boxes, rank)[0])).sum())
 
 
-def staging_balance(model: Model) -> float:
-    with ProcessPoolExecutor() as pool:
+def staging_balance(model: Model, writers: int) -> float:
+    with ProcessPoolExecutor(min(writers, os.cpu_count() or 1)) as pool:
         sizes = list(
-            pool.map(partial(staged_bytes, Workload(model, REAL_BYTES, WRITERS)), range(WRITERS), chunksize=16)
+            pool.map(partial(staged_bytes, Workload(model, REAL_BYTES, writers)), range(writers), chunksize=16)
         )
     return float(max(sizes) / np.mean(sizes))
 
 
-def rows_of(model: Model, report: Any) -> Iterator[Row]:
+def readers_for(writers: int) -> list[tuple[str, str]]:
+    """Each layout as `shardline bench` takes it, and its label."""
+    fewer, more = writers * 3 // 4, writers * 3 // 2
+    return [
+        (f"{fewer}", f"{fewer:,}"),
+        (f"{more}", f"{more:,}"),
+        ("8:weights", "8, weights only"),
+        (f"{fewer}:transposed", f"{fewer:,}, rows as columns"),
+    ]
+
+
+def rows_of(model: Model, writers: int, report: Any) -> Iterator[Row]:
     first, *later = saves = report["saves"]
     yield "Chunks", first["chunks"], ""
     yield "Files a save", max(save["stored_files"] for save in saves), "4,096"
@@ -82,8 +86,8 @@ def rows_of(model: Model, report: Any) -> Iterator[Row]:
         yield "Requests to nodes a save", max(save["node_requests"] for save in saves), "10,000"
         yield "Catalog writes a save", max(save["catalog_writes"] for save in saves), "10"
     yield "Stored over unique bytes", max(save["stored_bytes"] / save["unique_bytes"] for save in saves), "1.6"
-    yield "Busiest worker's staged bytes over the mean, at 5 TB", staging_balance(model), "1.15"
-    yield "Join, 2,048 (s)", first["join_seconds"], ""
+    yield "Busiest worker's staged bytes over the mean, at 5 TB", staging_balance(model, writers), "1.15"
+    yield f"Join, {writers:,} (s)", first["join_seconds"], ""
     for label, name, limit in [
         ("Stall", "stall_seconds", ""),
         ("Commit", "commit_seconds", "15"),
@@ -93,7 +97,7 @@ def rows_of(model: Model, report: Any) -> Iterator[Row]:
         yield f"{label}, worst later save (s)", max(save[name] for save in later), limit
     if has_nodes:
         yield "Coordinator's peak memory, first save (MiB)", first["coordinator_peak_bytes"] / 2**20, "1,536"
-    for readers, restore in zip(READERS.values(), report["restores"], strict=False):
+    for (_, readers), restore in zip(readers_for(writers), report["restores"], strict=False):
         yield f"On {readers}: join (s)", restore["join_seconds"], ""
         yield f"On {readers}: restore (s)", restore["restore_seconds"], "40"
         yield f"On {readers}: delivered over unique bytes", restore["delivered_bytes"] / restore["unique_bytes"], ""
@@ -107,11 +111,11 @@ def rows_of(model: Model, report: Any) -> Iterator[Row]:
         yield f"On {readers}: an agent's peak memory (MiB)", restore["agent_peak_bytes"] / 2**20, ""
 
 
-def against_dcp(report: Any) -> Iterator[Row]:
+def against_dcp(writers: int, report: Any) -> Iterator[Row]:
     """DCP gets 300 tensors a rank. Our save has more, and also codes, writes and confirms its manifest."""
     dcp, ours = (
-        run("-m", "benchmarks.rivals.dcp_planning"),
-        run("-m", "benchmarks.scale.headroom", "--writers", WRITERS),
+        run("-m", "benchmarks.rivals.dcp_planning", "--writers", writers, "--readers", writers * 3 // 2),
+        run("-m", "benchmarks.scale.headroom", "--writers", writers),
     )
     first, *later = (save["coordinator_cpu_seconds"] for save in report["saves"])
     yield "DCP's coordinator CPU (s)", dcp["coordinator_seconds"], ""
@@ -126,24 +130,17 @@ def main(
     out: Annotated[Path | None, typer.Option(help="Where to keep all figures, as JSON.")] = None,
     size: str = "2GiB",
     store: Annotated[Literal["nodes", "folder", "s3"], typer.Option(help="Each is made afresh.")] = "nodes",
-    restores: Annotated[int, typer.Option(min=1, help="How many of the four layouts to restore on.")] = len(READERS),
+    restores: Annotated[int, typer.Option(min=1, help="How many of the four layouts to restore on.")] = 4,
+    writers: Annotated[int, typer.Option(min=4, help="The limits are for the default.")] = 2048,
 ) -> None:
-    options = (
-        "--writers",
-        WRITERS,
-        "--readers",
-        ",".join(list(READERS)[:restores]),
-        "--size",
-        size,
-        "--threads",
-        "--json",
-    )
+    readers = ",".join(layout for layout, _ in readers_for(writers)[:restores])
+    options = "--writers", writers, "--readers", readers, "--size", size, "--threads", "--json"
     reports, table = {}, dict[tuple[str, str], dict[Model, float]]()
     for each in model:
         with options_for(store) as where:
             reports[each] = report = run("-m", "shardline", "bench", "--model", each, *options, *where)
-        is_compared = each is Model.FSDP and store == "nodes"
-        for label, value, limit in [*rows_of(each, report), *(against_dcp(report) if is_compared else ())]:
+        compared = against_dcp(writers, report) if each is Model.FSDP and store == "nodes" else ()
+        for label, value, limit in [*rows_of(each, writers, report), *compared]:
             table.setdefault((label, limit), {})[each] = value
     print("| |", " | ".join(model), "| limit |\n" + "|---" * (len(model) + 2) + "|")
     for (label, limit), values in table.items():

@@ -76,7 +76,7 @@ class Result:
         return SAVES_A_DAY * (self.later("stall") + self.saves["slowdown"][0]), RESTARTS_A_DAY * restart
 
 
-def measure(settings: Settings, parent: Path | None) -> dict[str, Result]:
+def measure(settings: Settings, parent: Path | None, with_seaweed: bool) -> dict[str, Result]:
     def run(name: str, files: Path, system: System, *other_settings: System) -> Result:
         print(f"{name}: saving", file=sys.stderr)
         result = Result(launch(settings.writers, settings.rows, time_saves, system, settings.saves))
@@ -93,8 +93,9 @@ def measure(settings: Settings, parent: Path | None) -> dict[str, Result]:
         with scratch(parent) as folder:
             results[name] = run(name, folder, Dcp(Folder(folder), blocking=name == BLOCKING))
     results[BLOCKING].restores = results[LOCAL].restores
-    with scratch(parent) as folder, seaweed.running(folder) as buckets:
-        results[SEAWEED] = run(SEAWEED, folder, Dcp(buckets), Dcp(replace(buckets, merge_reads=False)))
+    if with_seaweed:
+        with scratch(parent) as folder, seaweed.running(folder) as buckets:
+            results[SEAWEED] = run(SEAWEED, folder, Dcp(buckets), Dcp(replace(buckets, merge_reads=False)))
     with scratch(parent) as folder, own_store(folder) as store:
         ours = Shardline(store.store, settings.workers_max)
         try:
@@ -137,15 +138,16 @@ def targets_table(results: dict[str, Result]) -> str:
         return [what, f"{ratio:.2f}", outcome]
 
     def best(figure: str, *names: str) -> float:
-        return min(results[name].later(figure) for name in names) / ours.later(figure)
+        return min(results[name].later(figure) for name in names if name in results) / ours.later(figure)
 
     rows = [
         row("Stall, DCP's best", best("stall", LOCAL, SEAWEED), 2),
         row("Commit, local folder with no redundancy", best("commit", BLOCKING, LOCAL), None),
-        row("Commit, SeaweedFS", best("commit", SEAWEED), 1.5),
     ]
+    if SEAWEED in results:
+        rows.append(row("Commit, SeaweedFS", best("commit", SEAWEED), 1.5))
     for name, place, target in ((LOCAL, "local folder", 1.5), (SEAWEED, "SeaweedFS", 3)):
-        for readers in ours.restores:
+        for readers in ours.restores if name in results else ():
             ratio = results[name].restore(readers) / ours.restore(readers)
             rows.append(row(f"Cold restore on {readers}, {place}", ratio, target))
     return markdown(["Medians", "DCP / Shardline", "Target"], rows)
@@ -184,6 +186,7 @@ def parse_mesh(text: str) -> Mesh:
 def main(
     gib: Annotated[float, typer.Option(help="The state's size, without replicas.")] = 4,
     store: Annotated[Store, typer.Option(help="Where Shardline keeps its bytes.")] = Store.NODES,
+    seaweedfs: Annotated[bool, typer.Option(help="Compare nodes with it too. Without, torch is enough.")] = True,
     mbit: Annotated[float, typer.Option(help="The S3 server's link, if it is capped.")] = 4000,
     writers: Annotated[str, typer.Option(help="Data-parallel x tensor-parallel ranks.")] = "4x4",
     readers: Annotated[str, typer.Option(help="The layouts that restore.")] = "6x2,3x8",
@@ -201,7 +204,7 @@ def main(
     settings = Settings(rows, meshes[0], meshes[1:], saves, restores)
     timings: object
     if store is Store.NODES:
-        results = measure(settings, parent)
+        results = measure(settings, parent, seaweedfs)
         timings = {name: asdict(result) for name, result in results.items()}
         tables = [times_table(results), targets_table(results), losses_table(results)]
     else:

@@ -138,7 +138,8 @@ def main() -> None:
     print("| | At step 1 | First stall | Later: mean | worst | in `state_dict()` | Next step | Restore: warm | cold |")
     print("|---" * 9 + "|")
     with tempfile.TemporaryDirectory() as temporary, LocalStore((folder := Path(temporary)) / "store") as local:
-        os.environ.update(local.env)
+        # DCP's background process would otherwise choose a port that something else can take before it listens.
+        os.environ.update(local.env, DCP_USE_PREFIX_STORE="1")
         stop = partial(stop_agent, local.store, socket.gethostname(), local.env["SHARDLINE_TOKEN"])
 
         def make_cold() -> None:

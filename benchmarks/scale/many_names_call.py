@@ -31,8 +31,11 @@ import shardline.torch
 from shardline.local import LocalStore
 
 LIMIT_MS, WARM_UP_STEPS = 30, 4
-LAYERS, WEIGHTS_PER_LAYER, SHAPE = 126, 7, (128, 128)
-PARAMETERS = LAYERS * WEIGHTS_PER_LAYER + 3
+SHAPE = 128, 128
+
+
+def parameters_in(layers: int) -> int:
+    return 7 * layers + 3
 
 
 def clocks() -> np.ndarray[Any, Any]:
@@ -62,9 +65,9 @@ class Wrapper:
 
 
 class TorchTrainer:
-    def __init__(self, timed: Timed, is_detached_anew: bool) -> None:
-        mesh = init_device_mesh("cpu", (1,))
-        weights = [nn.Parameter(DTensor.from_local(torch.zeros(SHAPE), mesh, [Shard(0)])) for _ in range(PARAMETERS)]
+    def __init__(self, layers: int, timed: Timed, is_detached_anew: bool) -> None:
+        mesh, count = init_device_mesh("cpu", (1,)), parameters_in(layers)
+        weights = [nn.Parameter(DTensor.from_local(torch.zeros(SHAPE), mesh, [Shard(0)])) for _ in range(count)]
         self.model = nn.Sequential(*(nn.ParameterDict({"weight": weight}) for weight in weights))
         for weight in weights:
             weight.grad = torch.ones_like(weight)
@@ -72,7 +75,7 @@ class TorchTrainer:
         self.optimizer.param_groups[0]["initial_lr"] = 1e-3
         self.optimizer.step()
         # Torchtitan saves its fused attention weight as copies, which belong to no module.
-        self._copies = {f"{n}.{key}": torch.ones_like(weights[0]) for n in range(LAYERS) for key in "kv"}
+        self._copies = {f"{n}.{key}": torch.ones_like(weights[0]) for n in range(layers) for key in "kv"}
         self._cached = None if is_detached_anew else self.model.state_dict()
         self._timed = timed
 
@@ -98,8 +101,9 @@ class TorchTrainer:
 
 
 class NumPyTrainer:
-    def __init__(self) -> None:
-        self._weights, self._steps = np.zeros((3 * PARAMETERS + 2 * LAYERS, *SHAPE), "f4"), np.zeros(PARAMETERS)
+    def __init__(self, layers: int) -> None:
+        count = parameters_in(layers)
+        self._weights, self._steps = np.zeros((3 * count + 2 * layers, *SHAPE), "f4"), np.zeros(count)
         self._options = torch.optim.AdamW([torch.ones(1)]).defaults | {"initial_lr": 1e-3}
         self._shards = [shardline.Shard(weight, SHAPE, (0, 0)) for weight in self._weights]
 
@@ -110,7 +114,7 @@ class NumPyTrainer:
 
     def state(self, step: int) -> Any:
         state: Any = {f"layers.{n}.weight": shard for n, shard in enumerate(self._shards)}
-        for n in range(PARAMETERS):
+        for n in range(len(self._steps)):
             state[f"optimizer.state.layers.{n}.step"] = self._steps[n, ...]
             state |= {f"optimizer.param_groups.layers.{n}.{key}": value for key, value in self._options.items()}
         return state
@@ -137,8 +141,8 @@ def only_take_state_dicts(step: int, state: Any, overlap: bool) -> None:
 
 
 def is_within_limits(form: str, store: str, options: argparse.Namespace) -> bool:
-    timed = Timed()
-    trainer = NumPyTrainer() if form == "numpy" else TorchTrainer(timed, form == "detached")
+    timed, layers = Timed(), options.layers
+    trainer = NumPyTrainer(layers) if form == "numpy" else TorchTrainer(layers, timed, form == "detached")
     kind = shardline.Checkpointer if form == "numpy" else shardline.torch.Checkpointer
     with kind(store, secrets.token_hex(8), rank=0, world_size=1, launch="first") as ckpt:
         call, steps = getattr(ckpt, options.verb), range(WARM_UP_STEPS, WARM_UP_STEPS + options.steps)
@@ -160,6 +164,7 @@ def main() -> None:
     parser.add_argument("--form", choices=forms, help="`detached` gives new DTensors for the weights at each call")
     parser.add_argument("--verb", choices=["snapshot", "save"], default="snapshot")
     parser.add_argument("--steps", type=int, default=100)
+    parser.add_argument("--layers", type=int, default=126)
     parser.add_argument("--by-cpu", action="store_true")
     options = parser.parse_args()
     torch.set_num_threads(1)

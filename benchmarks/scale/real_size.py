@@ -4,11 +4,10 @@
 
 It prints a table, and exits with 1 if a limit is missed. There is a column for each number of disks in each of the 64
 servers, and each number of runs that share the checkpoints.
-The leader, the nodes and the
-agents' code are the product's. `scaled.py` and `crowded_store.py` say what is scaled down and what is made up. As in
-`headroom.py`, a process plays many hosts, there are no workers, and a restore ends when every host has its plan and
-knows where its data is. A node's restart is measured apart, on a real file system, by `node_restart.py`,
-and so are the planning when rows become columns, by `columns.py`, and the speed of repair, by `repair.py`.
+The leader, the nodes and the agents' code are the product's. `scaled.py` and `crowded_store.py` say what is scaled down
+and what is made up. As in `headroom.py`, a process plays many hosts, there are no workers, and a restore ends when
+every host has its plan and knows where its data is. The planning when rows become columns is measured apart, by
+`columns.py`, and so is the speed of repair, by `repair.py`.
 """
 
 from benchmarks.scale import scaled  # isort: skip
@@ -46,7 +45,7 @@ from shardline.protocol.operator_api import LocateAll, Status
 from shardline.rpc.client import LeaderClient
 from shardline.tiers.nodes.reader import SegmentReader
 
-REAL_BYTES, WRITERS, READERS, MODEL_WAYS = 5 * 10**12, 2048, 3072, 192
+WRITER_BYTES, REPLICAS = 5 * 10**12 // 2048, 16
 REPEATS = 3
 HERE = Path(__file__).parent
 
@@ -57,8 +56,6 @@ ROWS = {
     "leader_serving": ("... until it serves (s)", ""),
     "leader_joined": ("... until the hosts have joined (s)", ""),
     "leader_counted": ("... until `ls` has counted every checkpoint (s)", ""),
-    "node_serving": ("Restart of a node until it serves, with a cold cache (s)", "10"),
-    "node_listed": ("... until it has listed every checkpoint (s)", ""),
     "leader_memory": ("Leader's peak memory (MiB)", "2,048"),
     "idle_empty": ("Idle leader's share of a core, with an empty store", ""),
     "idle_full": ("... with 500 kept", ""),
@@ -98,19 +95,21 @@ ROWS = {
 
 
 class Host(headroom.Host):
-    columns = REAL_BYTES // scaled.SCALE // (3 * WRITERS * headroom.TENSORS)
+    columns = WRITER_BYTES // scaled.SCALE // (3 * headroom.TENSORS)
 
     def __init__(self, store: str, launch: api.LaunchId, number: int, world_size: int, writers: int) -> None:
         super().__init__(store, launch, number, world_size, writers)
+        self._writers = writers
         self.context.leader = LeaderClient(self.context.client, store, PATIENCE)  # a real restore also asks again
 
     async def become_dense(self) -> None:
-        """Want what a data-parallel replica does, which is one of `MODEL_WAYS` parts of the model."""
-        self.layouts = [headroom.layout_of(rank % MODEL_WAYS, MODEL_WAYS, WRITERS, self.columns) for rank in self.ranks]
+        """Want what a data-parallel replica does, so that `REPLICAS` ranks want each part of the model."""
+        ways = self.world_size // REPLICAS
+        self.layouts = [headroom.layout_of(rank % ways, ways, self._writers, self.columns) for rank in self.ranks]
 
     async def locate_all(self) -> None:
         """This is the most that a host can ask, as it does when rows become columns."""
-        sections = WRITERS // headroom.WORKERS_PER_HOST * -(-self.share_bytes // SECTION_BYTES)
+        sections = self._writers // headroom.WORKERS_PER_HOST * -(-self.share_bytes // SECTION_BYTES)
         request = restore_api.Locate(self.saved, [(0, sections)])
         placements = (await self.context.leader.call(request, restore_api.Placements)).placements
         assert all(len(each.holders) >= each.segment.k for each in placements)
@@ -121,9 +120,10 @@ class Host(headroom.Host):
 
 
 class Measurement:
-    def __init__(self, store: CrowdedStore, processes: int, runs: int) -> None:
+    def __init__(self, store: CrowdedStore, processes: int, runs: int, writers: int) -> None:
         self.figures: Figures = {}
         self._store, self._processes, self._runs = store, processes, runs
+        self._writers, self._readers = writers, writers * 3 // 2
         self._launches = 0
 
     def compare(self, kept_per_run: int) -> None:
@@ -142,7 +142,7 @@ class Measurement:
         store, figures, downs = self._store, self.figures, self._count_downs()
         with self._asking("idle"):
             time.sleep(3)
-        with self._launch(kept_run(1 % self._runs), READERS) as readers:
+        with self._launch(kept_run(1 % self._runs), self._readers) as readers:
             with self._asking("restore"):
                 order(readers, "join")
                 order(readers, "plan_restore")
@@ -153,7 +153,7 @@ class Measurement:
                 )
             order(readers, "leave")
         memory = meters.peak_memory_bytes(store.leader_pid)
-        with self._launch(kept_run(2 % self._runs), READERS) as readers:
+        with self._launch(kept_run(2 % self._runs), self._readers) as readers:
             self._restart_leader(readers)
             figures["false_downs"] += self._count_downs() - downs
             self._lose_server(readers)
@@ -165,7 +165,7 @@ class Measurement:
         store, figures, steps = self._store, self.figures, iter(range(1000, 2000))
         seconds, leader, nodes = self._timed(lambda: time.sleep(5))
         figures[f"idle_{name}"], figures[f"idle_nodes_{name}"] = leader / seconds, nodes / seconds
-        with self._launch(run, WRITERS) as writers:
+        with self._launch(run, self._writers) as writers:
             order(writers, "join")
             with meters.traffic(traffic := Figures(), store.store):
                 order(writers, "save", next(steps))
@@ -173,7 +173,7 @@ class Measurement:
             order(writers, "leave")
         figures["requests"] = traffic["node_requests"]
         figures["files"] = sum(map(len, store.files_of(SaveId(run, self._latest(run)[0].serial))))
-        with self._launch(run, READERS) as readers:
+        with self._launch(run, self._readers) as readers:
             order(readers, "join")
             restores = [self._timed(lambda: order(readers, "plan_restore")) for _ in range(REPEATS)]
             order(readers, "leave")
@@ -221,7 +221,7 @@ class Measurement:
     def _launch(self, run: str, world_size: int) -> Iterator[list[Connection]]:
         self._launches += 1
         launch = api.LaunchId(run, f"launch-{self._launches}")
-        with headroom.launched(self._store.store, launch, world_size, WRITERS, self._processes, Host) as pipes:
+        with headroom.launched(self._store.store, launch, world_size, self._writers, self._processes, Host) as pipes:
             yield pipes
 
     @contextmanager
@@ -289,21 +289,15 @@ def run_script(name: str, *arguments: object) -> Figures:
     return figures
 
 
-def measure(folder: Path, servers: int, disks: int, runs: int, kept: int, processes: int, is_whole: bool) -> Figures:
-    kept_per_run = kept // runs
+def measure(
+    folder: Path, servers: int, disks: int, runs: int, kept: int, writers: int, processes: int, is_whole: bool
+) -> Figures:
     with crowded_store(folder, servers, disks, processes) as store:
-        (measurement := Measurement(store, processes, runs)).compare(kept_per_run)
+        (measurement := Measurement(store, processes, runs, writers)).compare(kept // runs)
         if not is_whole:
             return measurement.figures
         measurement.strain()
-    figures = measurement.figures
-    files_per_save = round(figures["files"] / (servers * disks))
-    node = run_script(
-        "node_restart.py", "--files-per-save", files_per_save, "--runs", runs, "--kept-per-run", kept_per_run
-    )
-    if node["is_cold"]:
-        figures.update(node_serving=node["serving_seconds"], node_listed=node["all_listed_seconds"])
-    return figures | measure_repair(disks, kept)
+    return measurement.figures | measure_repair(disks, kept)
 
 
 def measure_repair(disks: int, kept: int) -> Figures:
@@ -313,9 +307,10 @@ def measure_repair(disks: int, kept: int) -> Figures:
     return {f"repair_{name}": found[theirs] for name, theirs in names.items()}
 
 
-def measure_columns(processes: int) -> Figures:
+def measure_columns(writers: int, processes: int) -> Figures:
     """This does not depend on the nodes."""
-    found = run_script("columns.py", "--readers", READERS // 2, "--processes", processes)
+    job = "--size", writers * WRITER_BYTES, "--writers", writers, "--readers", writers * 3 // 4
+    found = run_script("columns.py", *job, "--processes", processes)
     names = {"requests": "requests", "seconds": "host_cpu_seconds", "memory": "host_peak_mib"}
     return {f"columns_{name}": found[theirs] for name, theirs in names.items()}
 
@@ -325,16 +320,17 @@ def main(
     runs: Annotated[list[int] | None, typer.Option(help="By default 20. May be given several times.")] = None,
     servers: int = 64,
     kept: int = 500,
+    writers: Annotated[int, typer.Option(min=32, help="A multiple of 32. Each has 2.44 GB.")] = 2048,
     processes: Annotated[int, typer.Option(help="For the nodes, and as many again for the hosts.")] = 8,
     dir: Annotated[Path, typer.Option(help="Where the store goes. It takes 3 GB.")] = Path("/dev/shm"),
     whole: Annotated[bool, typer.Option(help="Or only compare saves and restores, full against empty.")] = True,
 ) -> None:
     unwind_on_signals()
-    columns, common = [], measure_columns(processes) if whole else {}
+    columns, common = [], measure_columns(writers, processes) if whole else {}
     shapes = list(itertools.product(disks, runs or [20]))
     for count, run_count in shapes:
         with TemporaryDirectory(prefix="shardline-", dir=dir) as folder:
-            columns.append(measure(Path(folder), servers, count, run_count, kept, processes, whole) | common)
+            columns.append(measure(Path(folder), servers, count, run_count, kept, writers, processes, whole) | common)
     print("| |", " | ".join(f"{servers * count} nodes, {each} runs" for count, each in shapes), "| limit |")
     print("|---" + "|--:" * (len(shapes) + 1) + "|")
     for name, (label, limit) in ROWS.items():

@@ -59,20 +59,22 @@ def main(
     fault: Annotated[list[Fault], typer.Option(help="May be given several times.")],
     gib: float = 2,
     mbit: Annotated[float, typer.Option(help="Each node's link, each way. 0 for no cap.")] = 0,
+    writers: int = 16,
+    readers: int = 24,
 ) -> None:
-    """For each fault: 16 workers save and 24 restore, without it and with it. Prints a line of JSON for each."""
+    """For each fault: a save and a restore, without it and with it. Prints a line of JSON for each."""
     if Fault.SLOW in fault and not mbit:
         raise typer.BadParameter("A slow node needs --mbit.")
     links.enter_own_network()
     unwind_on_signals()
-    settings = BenchSettings(Workload(Model.DENSE, int(gib * 2**30), writers=16), readers=(), saves=1, keep_last=1)
+    settings = BenchSettings(Workload(Model.DENSE, int(gib * 2**30), writers), readers=(), saves=1, keep_last=1)
     for each in fault:
         with own_store() as store:
             saboteur = Saboteur(store, each, mbit)
             with BenchJob(settings, store, Machines(), saboteur.hear, count_traffic=False) as job:
-                (save,), restore = job.save(), job.restore(WorkloadLayout(24))
+                (save,), restore = job.save(), job.restore(WorkloadLayout(readers))
                 saboteur.cue = "Restoring"
-                degraded_restore = job.restore(WorkloadLayout(24))
+                degraded_restore = job.restore(WorkloadLayout(readers))
                 saboteur.heal()
             with BenchJob(settings, store, Machines(), saboteur.hear, count_traffic=False) as job:  # another run
                 saboteur.cue = "Saving"

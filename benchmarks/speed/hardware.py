@@ -35,7 +35,6 @@ from shardline.rpc.config import token_from_environment
 from shardline.runtime.buffers import carve
 
 GIB = 1 << 30
-USUAL = BenchSettings(Workload(Model.DENSE, 4 * GIB, writers=16), readers=(), saves=4, keep_last=1)
 IN_MEMORY = Path("/dev/shm")
 
 Listener = Callable[[str], None]
@@ -56,7 +55,16 @@ def saves_of(settings: BenchSettings, hear: Listener = lambda _: None) -> list[F
     return saves
 
 
-def stall(settings: BenchSettings = USUAL) -> Results:
+def one_save(usual: BenchSettings, times: float, workers: int) -> BenchSettings:
+    return replace(usual, workload=Workload(Model.DENSE, int(times * usual.workload.size), workers), saves=1)
+
+
+def plain_rate(usual: BenchSettings) -> float:
+    """For as many bytes as a save stores, with its parity."""
+    return floors.durable_writes(usual.workload.size * 3 // 2)
+
+
+def stall(settings: BenchSettings) -> Results:
     """The last figure is the first save of a launch that has restored."""
     with job_of(settings) as job:
         saves = [*job.save(), job.resume()]
@@ -66,16 +74,16 @@ def stall(settings: BenchSettings = USUAL) -> Results:
     }
 
 
-def real_size() -> Results:
-    return stall(replace(USUAL, workload=Workload(Model.DENSE, 4 * 2_440_000_000, writers=4), saves=2))
+def real_size(usual: BenchSettings) -> Results:
+    return stall(replace(usual, workload=Workload(Model.DENSE, 4 * 2_440_000_000, writers=4), saves=2))
 
 
-def overlap() -> Results:
-    return stall(replace(USUAL, trainer=Trainer.OVERLAPPING))
+def overlap(usual: BenchSettings) -> Results:
+    return stall(replace(usual, trainer=Trainer.OVERLAPPING))
 
 
-def busy() -> Results:
-    saves = saves_of(replace(USUAL, trainer=Trainer.BUSY))
+def busy(usual: BenchSettings) -> Results:
+    saves = saves_of(replace(usual, trainer=Trainer.BUSY))
     return {
         "slowest_loop_on_its_core": [1 - save["slowest_loop_idle_ratio"] for save in saves],
         "slowest_loop_speed": [1 - save["slowest_loop_loss_ratio"] for save in saves],
@@ -83,17 +91,17 @@ def busy() -> Results:
     }
 
 
-def commit() -> Results:
+def commit(usual: BenchSettings) -> Results:
     """Each save has its own floor, taken just before it. Neither runs while the disk still frees what came before."""
     plain: list[float] = []
 
     def take_floor(progress: str) -> None:
         if progress.startswith("Saving"):
             _let_disk_settle()
-            plain.append(floors.durable_writes(6 * GIB))
+            plain.append(plain_rate(usual))
             _let_disk_settle()
 
-    saves = saves_of(USUAL, take_floor)
+    saves = saves_of(usual, take_floor)
     rates = [save["stored_bytes"] / save["commit_seconds"] for save in saves]
     return {
         "plain_gb_per_second": [rate / 1e9 for rate in plain],
@@ -109,20 +117,20 @@ def _let_disk_settle() -> None:
     os.sync()
 
 
-def back_to_back() -> Results:
+def back_to_back(usual: BenchSettings) -> Results:
     """Saves come one after another, and each commit retires the one before."""
-    before = floors.durable_writes(6 * GIB)
-    saves = saves_of(USUAL)
-    plain = (before + floors.durable_writes(6 * GIB)) / 2
+    before = plain_rate(usual)
+    saves = saves_of(usual)
+    plain = (before + plain_rate(usual)) / 2
     return {
         "commit_seconds": [save["commit_seconds"] for save in saves],
         "of_plain": [save["stored_bytes"] / save["commit_seconds"] / plain for save in saves],
     }
 
 
-def agent() -> Results:
+def agent(usual: BenchSettings) -> Results:
     """One agent feeds 8 workers, from nodes whose files are in memory. Read-only, so they prepare no save."""
-    with job_of(replace(USUAL, workload=Workload(Model.DENSE, 12 * GIB, writers=16), saves=1), IN_MEMORY) as job:
+    with job_of(one_save(usual, times=3, workers=usual.workload.writers), IN_MEMORY) as job:
         job.save()
         restores = [job.restore(WorkloadLayout(8, read_only=True)) for _ in range(3)]
     raw, rates = floors.loopback(8 * GIB), [each["unique_bytes"] / each["restore_seconds"] for each in restores]
@@ -134,7 +142,7 @@ def agent() -> Results:
     }
 
 
-def node() -> Results:
+def node(usual: BenchSettings) -> Results:
     """One node, with its files in memory, serves whole fragments to 16 clients that check them."""
     with own_store(IN_MEMORY) as store, ProcessPoolExecutor(16) as clients:
         addresses = [f"127.0.0.1:{store.process('node-0').port}"] * 16
@@ -175,10 +183,10 @@ def size_of(fragment: Fragment) -> int:
     return fragment.segment.fragment_size
 
 
-def four_runs() -> Results:
-    """One run saves 4 GiB. Then four save 1 GiB each at once; and again, with a fifth restoring 1 GiB among them."""
-    (alone,) = saves_of(replace(USUAL, saves=1))
-    small = replace(USUAL, workload=Workload(Model.DENSE, GIB, writers=4), saves=1)
+def four_runs(usual: BenchSettings) -> Results:
+    """One run saves. Then four save a quarter each at once; and again, with a fifth restoring as much among them."""
+    (alone,) = saves_of(replace(usual, saves=1))
+    small = one_save(usual, times=1 / 4, workers=usual.workload.writers // 4)
     with own_store() as store, ExitStack() as stack, ThreadPoolExecutor(5) as threads:
         together: Barrier | None = None
 
@@ -191,11 +199,11 @@ def four_runs() -> Results:
             for _ in range(9)  # each job has a run of its own, and can begin it only once
         )
         reader.save()
-        restores = [reader.restore(WorkloadLayout(4))]
+        restores = [reader.restore(WorkloadLayout(small.workload.writers))]
         together = Barrier(4)
         seconds = max(saves[0]["commit_seconds"] for saves in threads.map(BenchJob.save, writers[:4]))
         together = Barrier(5)
-        restoring = threads.submit(reader.restore, WorkloadLayout(4))
+        restoring = threads.submit(reader.restore, WorkloadLayout(small.workload.writers))
         among = max(saves[0]["commit_seconds"] for saves in threads.map(BenchJob.save, writers[4:]))
         restores.append(restoring.result())
     return {
@@ -205,16 +213,21 @@ def four_runs() -> Results:
     }
 
 
-MEASUREMENTS: dict[str, Callable[[], Results]] = {
+MEASUREMENTS: dict[str, Callable[[BenchSettings], Results]] = {
     each.__name__.replace("_", "-"): each
     for each in (stall, real_size, overlap, busy, commit, back_to_back, agent, node, four_runs)
 }
 
 
-def main(names: Annotated[list[str] | None, typer.Argument(help="By default, all.")] = None) -> None:
+def main(
+    names: Annotated[list[str] | None, typer.Argument(help="By default, all.")] = None,
+    gib: Annotated[float, typer.Option(min=0.01, help="The state's size. `real-size` and `node` have their own.")] = 4,
+    writers: Annotated[int, typer.Option(min=4)] = 16,
+) -> None:
     unwind_on_signals()
+    usual = BenchSettings(Workload(Model.DENSE, int(gib * GIB), writers), readers=(), saves=4, keep_last=1)
     for name in names or MEASUREMENTS:
-        results = {key: [round(value, 3) for value in values] for key, values in MEASUREMENTS[name]().items()}
+        results = {key: [round(value, 3) for value in values] for key, values in MEASUREMENTS[name](usual).items()}
         print(json.dumps({"name": name} | results), flush=True)
 
 

@@ -188,7 +188,7 @@ def main(size: str = "19.5GB", bare: bool = False, mirrors: int = 6) -> None:
             with meters.cpu(figures, "agents", pids):
                 seconds.append(mirror_step(step))
             cpu = [figures[f"{who}_cpu_seconds"] / HOSTS for who in ("agents", "raw")]
-            print(f"| {step} |", " | ".join(f"{each:.2f}" for each in (seconds[-1], raw[-1], *cpu)), "|")
+            print(f"| {step} |", " | ".join(f"{each:.3g}" for each in (seconds[-1], raw[-1], *cpu)), "|")
     limit = max(share / LIMIT_BYTES_PER_SECOND, statistics.median(raw) / SHARE_OF_RAW)
     misses = sum(each > limit for each in seconds)
     print(f"mean {statistics.mean(seconds):.2f} s, worst {max(seconds):.2f} s, limit {limit:.2f} s, {misses} missed")

@@ -27,8 +27,9 @@ def loopback(size: int, streams: int = 4) -> float:
     return pieces * streams * _PIECE_BYTES / _seconds_of(move, 2 * streams)
 
 
-def durable_writes(size: int, threads: int = 48) -> float:
+def durable_writes(size: int) -> float:
     """Past the page cache, which on our machines is faster than through it."""
+    threads = min(48, size // _PIECE_BYTES)
     pieces = size // _PIECE_BYTES // threads
 
     def write(number: int, piece: mmap.mmap) -> None:
