@@ -95,7 +95,7 @@ def _salt(save: SaveId) -> int:
 
 def _salted(segments: Sequence[Segment], save: SaveId) -> list[Segment]:
     salt = _salt(save)
-    return [Segment(each.id ^ salt, each.size, each.k, each.m) for each in segments]
+    return [msgspec.structs.replace(each, id=each.id ^ salt) for each in segments]
 
 
 def _segment_of(name: str) -> Segment:
