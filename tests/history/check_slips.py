@@ -210,7 +210,9 @@ class _Rank:
         if event.error == "InvalidInputError" and NEEDS_OVERWRITE in event.text:
             return  # `check_first_save` asks whether it had cause
         heard = {self._model.save_of(each) for each in self._outcomes}
-        unheard = {self._model.save_of(each) for each in self._calls[:-1]} - heard if self._calls[-1].busy else ()
+        *earlier, call = self._calls
+        lacks_outcomes = call.busy or call.is_behind_others
+        unheard = {self._model.save_of(each) for each in earlier} - heard if lacks_outcomes else ()
         has_cause = sum(each.differs or each.lacks_a_rank for each in unheard) >= 2
         if not (event.error == "InvalidInputError" and has_cause):
             yield "errors", f"step {event.step} raised {event.error}: {event.text}"

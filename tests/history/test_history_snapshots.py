@@ -244,6 +244,17 @@ def test_a_history_with_snapshots_is_judged_rightly(name: str) -> None:
     assert {violation.promise for violation in check(story.history)} == ({broken} if broken else set())
 
 
+@pytest.mark.parametrize(
+    ("lacking", "is_behind", "broken"), [(2, True, set()), (1, True, {"errors"}), (2, False, {"errors"})]
+)
+def test_a_save_may_raise_only_for_two_unheard_snapshots_that_lack_a_rank(
+    lacking: int, is_behind: bool, broken: set[str]
+) -> None:
+    story = Snapshots().add(*(record.Saving(1, 0, 3 + each, False, is_snapshot=True) for each in range(lacking)))
+    story.add(record.Saving(1, 0, 5, False, is_behind_others=is_behind), record.Refused(1, 0, 5, "InvalidInputError"))
+    assert {violation.promise for violation in check(story.history)} == broken
+
+
 def test_a_run_that_met_no_rescue_by_a_partner_fails() -> None:
     def lacks(story: Snapshots) -> set[str]:
         return {each.detail for each in idleness(story.history) if "rescues" in each.detail}
