@@ -140,6 +140,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [The benchmark's workload](benchmark-workload.md)
 - [The baseline](baseline.md)
 - [Measurements until 2346c71](earlier-measurements.md)
+- [Measurements at 6a8171e8](measurements-at-6a8171e8.md)
 - [Timing a restart after each kind of failure](failures.md)
 - [Garbage collections during a call](collections-during-a-call.md)
 - [Disks and buckets at their speed](disks-at-their-speed.md)
@@ -166,6 +167,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Bugs found by the fault tests](bugs-found.md)
 - [A thousand saves in a row](soak.md)
 - [Three sizes of test run](quick-tests.md)
+- [A tiny run of each benchmark](checks/benchmarks-in-ci.md)
 - [Tests that changed with the rules](replaced-tests.md)
 - [Folders that show the design, and the field's own words](regrouping.md)
 - [What the simulator judges, and what it excuses](what-the-simulator-judges.md)
