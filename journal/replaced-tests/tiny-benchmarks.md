@@ -10,3 +10,5 @@
 | `trees` | Two lines were "for the trees". | The same. |
 
 The first two had 300 s, and now have the 600 s of every test.
+
+**Second reader: accepted,** by reading. Each case asks for at least what its old test did, and the time limit was no part of what they checked.
