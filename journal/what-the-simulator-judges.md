@@ -48,7 +48,7 @@ Half of these seeds' restores of the latest step ask for `"held"`. One of them i
 | held is not saved | A snapshot's outcome was "committed", or a save's was "held" or "staged". |
 | final outcome | A snapshot was committed, though a rank left it out or heard that it had failed or been skipped. |
 | order of commits, fence, rollback | A snapshot was committed after a later call of its launch, after a newer launch's first snapshot, or after its own launch had rewound. |
-| timer | A snapshot from before its launch's last restore was committed, though no rank had left, no agent was lost or stopped since the uncommitted held snapshot before it, and nobody had asked for it. |
+| timer | A snapshot from before its launch's last restore was committed, though no rank had left, no agent was lost or stopped since the uncommitted held snapshot before it, and nobody had asked for it. For a rescue, all causes since the launch's last commit began count. |
 | retention | A rescued commit retired an ordinary one, or rescued commits piled up. |
 | save skipped for a snapshot | A rank with no save in flight skipped a save, though at most one of its snapshots lacked an outcome, and the last mirror had not failed. Or fewer than three of its snapshots could need an arena. |
 | needless skip, undisturbed snapshots | A rank that had heard every outcome skipped a snapshot. On a healthy store, a snapshot was not held, whether or not commits ran beside it. |
@@ -97,7 +97,7 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | catalog lost under a snapshot | A commit out of order, but never a restart from an older step | It covers only what began before the loss. |
 | snapshot kept for an operator | A dead job's snapshot that stays in memory, since its commit would replace a kept step | The agent's ten minutes are over. |
 | skip after a mirror that failed | A skip with no snapshot in flight | A later snapshot is held. |
-| an arena is kept for a second writer | A skipped snapshot or save | It needs a newer launch that may save to have asked for `"held"` beside the job, and ends with the job's next commit. |
+| an arena is kept for a second writer | A skipped snapshot or save | It needs a newer launch that may save to have asked for `"held"` beside the job, and ends with the job's first commit after that restore and its pin. |
 | snapshot kept while a lost host may return | Memory that is not given back | The missing part is back. If the snapshot was never whole, also once 35 s have passed beyond ten minutes, or beyond the job's `save_deadline` if that is longer. |
 | stopping agent keeps a last copy | An agent that has not exited as a drill begins, and is then killed | It needs a held snapshot that lacks a part, and of which only stopping agents have another. |
 | checkpoint set aside | A dead save on a node | It needs a file in that node's `aside/` that lists the save as committed. |

@@ -38,6 +38,8 @@ class Launch:
     elder: "Launch | None" = None
     """An earlier launch of the same processes, whose step and age this one takes over."""
     read_only: bool = False
+    epoch: int = 0
+    """As the catalog has it. A launch that is slow to join may have started before one with a lower epoch."""
     hosts: set[str] = field(default_factory=set)
     leaving: float = math.inf
     """When a rank first began to close, or hung up on its agent, which looks like its death."""
@@ -47,6 +49,10 @@ class Launch:
     @property
     def job(self) -> "Launch":
         return self.elder.job if self.elder else self
+
+    @property
+    def seniority(self) -> tuple[int, int]:
+        return self.job.epoch, self.epoch
 
     def __str__(self) -> str:
         return self.name
@@ -168,6 +174,8 @@ class History:
         self.rewinds: list[Rewind] = []
         self.listings: list[Listing] = []
         self.commits: list[Commit] = []
+        self.pinned_until: dict[tuple[Launch, int], float] = {}
+        """By the launch and number of a restore. The store cannot tell a host that is lost from one that still reads."""
         self.last_election = 0.0
 
     def version(self, launch: Launch, restores: int, step: int) -> Version:

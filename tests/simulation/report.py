@@ -100,7 +100,8 @@ class Totals:
         self.excused_seeds = Counter[str]()
         self.traits = Counter[str]()
         self.snapshots = Counter[str]()
-        self.waits = defaultdict[str, float](float)
+        self.waits = defaultdict[str, tuple[float, int]](lambda: (0, 0))
+        """The longest of each kind, with its seed."""
         self.violations = defaultdict[str, list[int]](list)
         """The seeds, by what they violated."""
 
@@ -115,18 +116,19 @@ class Totals:
         self.excused_seeds.update(result.excuses.keys())
         self.traits.update(result.traits)
         for what, seconds in result.waits.items():
-            self.waits[what] = max(self.waits[what], seconds)
+            self.waits[what] = max(self.waits[what], (seconds, result.seed))
         for violation in result.violations:
             self.violations[violation.name].append(result.seed)
 
     def summary(self) -> str:
         violations = sum(map(len, self.violations.values()))
+        waits = (f"{what} {seconds:.1f} s (seed {seed})" for what, (seconds, seed) in sorted(self.waits.items()))
         lines = [
             f"{self.seeds} seeds, {self.seconds / 3600:.1f} hours of virtual time, {self.restores} restores",
             "Seeds: " + ", ".join(f"{trait} {count}" for trait, count in self.traits.most_common()),
             "Snapshots: " + ", ".join(f"{what} {count}" for what, count in self.snapshots.most_common()),
             "Faults: " + ", ".join(f"{kind} {count}" for kind, count in self.faults.most_common()),
-            "Longest waits: " + ", ".join(f"{what} {seconds:.1f} s" for what, seconds in sorted(self.waits.items())),
+            "Longest waits: " + ", ".join(waits),
             *(
                 f"Excused {count} times in {self.excused_seeds[name]} seeds: {name}"
                 for name, count in self.excuses.most_common()

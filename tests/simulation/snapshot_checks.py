@@ -80,8 +80,9 @@ def has_heir(history: History, launch: Launch) -> bool:
     """Whether a newer writer has asked for this one's held snapshot, which takes an arena until a later one commits."""
     committed = (each for each in history.versions.values() if each.launch is launch and each.confirmed < math.inf)
     since = max((each.calls[0].began for each in committed), default=-math.inf)
-    asking = (each.launch for each in history.restores if each.is_held and each.stopped >= since)
-    return any(each.run == launch.run and each.started > launch.started and not each.read_only for each in asking)
+    held = (each for each in history.restores if each.is_held and each.launch.run == launch.run)
+    asking = (each for each in held if each.launch.seniority > launch.seniority and not each.launch.read_only)
+    return any(max(each.stopped, history.pinned_until.get((each.launch, each.number), 0)) >= since for each in asking)
 
 
 def _count_needed(calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_mirrored: bool) -> int:
@@ -123,8 +124,6 @@ class SnapshotChecks:
         self._fenced: dict[Launch, float] = {}
         self._adopted: dict[Launch, Version] = {}
         """For a fenced launch, its snapshot that the job has restored from memory, and so has not moved on from."""
-        self._heirs: dict[Launch, Launch] = {}
-        """Who has adopted each. A launch that was slow to join may have started before the one that it fences."""
         self._adoptions: dict[tuple[Launch, Launch, int], Version] = {}
         """Those snapshots by the launch and number of each later restore, as it was when that was last pinned."""
         self._flushed: dict[str, float] = {}
@@ -147,6 +146,9 @@ class SnapshotChecks:
         now, launches = self._cluster.loop.now, {each.name: each for each in self._history.launches}
         for kept, until in (before, now), (run, math.inf):
             self._kept_until |= {(run.name, step): until for step in set(kept.kept_steps) - set(kept.periodic_steps)}
+            for record in (each for each in kept.launches if each.token in launches):
+                launches[record.token].epoch = record.epoch
+                self._history.pinned_until |= {(launches[record.token], pin.number): until for pin in record.pins}
         imports = {record.epoch for record in run.launches if record.token not in launches}
         if run.writer_epoch != before.writer_epoch and run.writer_epoch in imports:  # it has restored nothing
             self._adopted = {old: each for old, each in self._adopted.items() if old.run != run.name}
@@ -168,7 +170,8 @@ class SnapshotChecks:
                 if outcome.attempt.restores < record.rewound:
                     self._violate("rollback", f"{outcome.attempt} of {launch} commits after its rewind")
                 if outcome.attempt.is_snapshot and outcome.attempt.restores < record.restores:
-                    self._check_cause(launch, outcome.attempt)
+                    opened = (each.open for each in before.launches if each.epoch == record.epoch)
+                    self._check_cause(launch, outcome.attempt, any(each and each.is_rescue for each in opened))
                 rescued = [each for each in run.checkpoints if each.is_rescue and each.step not in run.kept_steps]
                 most = max(each.keep_last for _, each in [*run.earlier_retentions, (0, run.retention)])
                 if len(rescued) > most + 1:  # a rewind may rank the latest below the others
@@ -185,10 +188,10 @@ class SnapshotChecks:
         ]
         parent = max(versions, key=lambda each: each.number, default=None)
         for old in [each for each in self._adopted if each.run == heir.run]:
-            if parent is None or old.started > parent.launch.started:
+            if parent is None or old.seniority > parent.launch.seniority:
                 del self._adopted[old]
         if parent:
-            self._adopted[parent.launch], self._heirs[parent.launch] = parent, heir
+            self._adopted[parent.launch] = parent
 
     def _restored_from_memory(self, job: Launch | None = None) -> list[Version]:
         restores = (each for each in self._history.restores if each.is_held and job in (None, each.launch.job))
@@ -204,7 +207,7 @@ class SnapshotChecks:
                 return True
         return False
 
-    def _check_cause(self, launch: Launch, attempt: Attempt) -> None:
+    def _check_cause(self, launch: Launch, attempt: Attempt, is_rescue: bool) -> None:
         """No timer may commit a snapshot from before the launch's last restore, so it needs another cause."""
         cluster, history = self._cluster, self._history
         calls = [call for each in history.versions.values() if each.launch is launch for call in each.calls]
@@ -217,11 +220,12 @@ class SnapshotChecks:
         before = max(held, key=lambda call: call.began).attempt if held else attempt
         since = min(call.began for call in calls if call.attempt == before)
         since = since if since > last_saved else began
+        if is_rescue:  # It stays asked for as long as a flush does.
+            since = min(since, last_saved)
         harmed = {host for time, host in (*cluster.memory_losses, *cluster.agent_deaths) if time >= since}
         harmed |= {agent.machine for agent in cluster.told_to_stop if agent.is_alive}
         others = (each for each in history.restores if each.launch.run == launch.run and each.launch is not launch)
         is_flushed = self._flushed.get(launch.run, -math.inf) >= min(began, last_saved)
-        # Another launch's restore may have asked for the rescue of that held snapshot, or of a later one.
         is_awaited = is_flushed or any(each.stopped >= since for each in others)
         self.checked["committed after a restore"] += 1
         if min(launch.failed, launch.leaving) == math.inf and not (harmed & launch.hosts or is_awaited):
@@ -326,7 +330,7 @@ class SnapshotChecks:
         """The snapshot must be found again until a newer launch has one of its own, or somebody rewinds."""
         since, adopted = self._fenced[old], self._adoptions.get((old, restore.launch, restore.number))
         newer = (each for each in self._history.versions.values() if each.launch.run == old.run)
-        newer = [each for each in newer if each.launch.started > old.started or each.launch is self._heirs.get(old)]
+        newer = [each for each in newer if each.launch.seniority > old.seniority]
         has_moved_on = restore.version in newer or any(
             call.status in (*_WHOLE, "committed") and call.heard < restore.ended and call.heard > since
             for each in newer

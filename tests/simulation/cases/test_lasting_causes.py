@@ -1,0 +1,64 @@
+"""What the limits allow for a cause, they allow for as long as that lasts, and in the order that the store has seen."""
+
+import asyncio
+
+from shardline.coordinator.launch.membership import Membership
+from simulation.cases.test_from_memory import HELD, start
+from simulation.cases.test_late_commits import delay_uploads
+from simulation.cases.test_outages import step_of
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes
+from simulation.cluster import Shape
+from simulation.faults import next_message
+from simulation.programs import Action
+from simulation.scenario import play
+from simulation.snapshot_checks import has_heir
+
+SHAPE = Shape(domains=3, hosts=4, pin_seconds=30)
+OLD = ["host0", "host1"]
+SNAPSHOT = Action("snapshot", 1)
+
+
+def test_a_rescue_stays_asked_for_however_many_snapshots_follow(monkeypatch):
+    async def script(cluster, history):
+        delay_uploads(monkeypatch, {2: 100})
+        actions = [Action("save"), SNAPSHOT, Action("snapshot", 10), SNAPSHOT, SNAPSHOT, Action("restore"), FOR_GOOD]
+        await outcomes(start(cluster, history, OLD, actions, commit_every=2), 2)
+        await asyncio.sleep(2)
+        with monkeypatch.context() as patch:  # as it seems to a new leader
+            patch.setattr(Membership, "are_workers_failing", lambda *_: True)
+            assert await step_of(start(cluster, history, ["host2"], [HELD], read_only=True), history, 5) == 2
+        await asyncio.sleep(15)
+        assert [(each.attempt.step, each.is_rescue) for each in history.commits] == [(1, False), (5, True)]
+
+    play(script, SHAPE)
+
+
+def test_a_writer_that_is_lost_in_its_restore_holds_an_arena_beyond_the_next_commit(monkeypatch):
+    async def script(cluster, history):
+        delay_uploads(monkeypatch, {4: 100})
+        actions = [Action("save"), Action("snapshot"), Action("save", 1), *[Action("snapshot", 3)] * 3]
+        actions += [Action("snapshot", SHAPE.pin_seconds), Action("save"), FOR_GOOD]
+        await outcomes(old := start(cluster, history, OLD, actions, commit_every=2), 2)
+        start(cluster, history, ["host2"], [HELD, FOR_GOOD])
+        assert await next_message(cluster, "GetBlocks", 1)
+        cluster.power_off("host2")
+        assert (await outcomes(old, 6))[-1].startswith("skipped")
+        await asyncio.sleep(SHAPE.pin_seconds)
+        assert (await outcomes(old, 8))[6:] == ["held", "committed"] and not has_heir(history, old.launch)
+
+    play(script, SHAPE)
+
+
+def test_a_writer_that_started_first_and_joined_last_holds_an_arena_too(monkeypatch):
+    async def script(cluster, history):
+        delay_uploads(monkeypatch, {2: 100})
+        cluster.network.cuts.append(({"host2"}, set(cluster.coordinators)))
+        start(cluster, history, ["host2"], [HELD, FOR_GOOD])
+        await asyncio.sleep(0.1)
+        actions = [Action("save"), SNAPSHOT, SNAPSHOT, Action("snapshot", 15), SNAPSHOT, FOR_GOOD]
+        await outcomes(old := start(cluster, history, OLD, actions, commit_every=0.5), 3)
+        cluster.network.cuts.clear()
+        await asyncio.sleep(15)
+        assert (await outcomes(old, 5))[-1].startswith("skipped")
+
+    play(script, SHAPE)
