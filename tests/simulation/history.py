@@ -175,7 +175,7 @@ class History:
         self.listings: list[Listing] = []
         self.commits: list[Commit] = []
         self.pinned_until: dict[tuple[Launch, int], float] = {}
-        """By the launch and number of a restore. The store cannot tell a host that is lost from one that still reads."""
+        """By the launch and number of a restore. The store cannot tell a lost host from one that still reads."""
         self.last_election = 0.0
 
     def version(self, launch: Launch, restores: int, step: int) -> Version:
