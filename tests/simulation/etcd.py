@@ -30,6 +30,8 @@ class Etcd:
         self.down: set[str] = set()
         """Members that refuse connections."""
         self.write_seconds = 0.0
+        self.seconds_per_key = 0.0
+        """What each key that a read returns adds to it."""
         self.request_bytes_max = 1536 << 10
         self.on_write: Callable[[bytes, bytes], None] = lambda key, value: None
         self.network = network
@@ -118,6 +120,7 @@ class _Http:
             loop.call_later(before, lambda: answers.append(etcd.answer(path, request)), context=loop.outside.context)
         else:
             answers.append(etcd.answer(path, request))
+            seconds += etcd.seconds_per_key * len(answers[0][1].get("kvs", ()))
         if seconds > self.timeout or not network.passes(self._member, self._machine):
             self._time_out()
         if body:

@@ -1,8 +1,9 @@
-"""A server goes on accepting connections after a shortage."""
+"""A server goes on accepting connections after a shortage, and in a flood."""
 
 import asyncio
 import select
 import socket
+import struct
 import subprocess
 import sys
 from collections.abc import Coroutine
@@ -13,6 +14,7 @@ import pytest
 
 from shardline.rpc import server
 from shardline.rpc.connection import Connection
+from shardline.runtime.tasks import first_of
 
 
 def test_a_server_outlasts_a_moment_without_memory() -> None:
@@ -30,6 +32,21 @@ def test_a_server_outlasts_a_moment_without_memory() -> None:
 
     with mock.patch.object(server, "_accepted", set()):
         asyncio.run(connect_once())
+
+
+def test_a_client_that_has_given_up_in_the_queue_is_not_served() -> None:
+    async def first_served(listener: socket.socket) -> object:
+        async def note(sock: socket.socket) -> None:
+            served.put_nowait(sock.getpeername())
+
+        served = asyncio.Queue[object]()
+        return await first_of(served.get(), server.accept_forever(listener, note))
+
+    with server.listen("127.0.0.1:0") as listener:
+        with socket.create_connection(listener.getsockname()) as impatient:
+            impatient.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 60))  # Closing awaits its ACK.
+        with socket.create_connection(listener.getsockname()) as patient:
+            assert asyncio.run(first_served(listener)) == patient.getsockname()
 
 
 def test_a_connection_does_not_go_on_after_bytes_that_it_had_no_memory_to_keep() -> None:

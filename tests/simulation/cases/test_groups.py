@@ -6,12 +6,15 @@ from dataclasses import replace
 
 import pytest
 
+from shardline.protocol.coordinator_api import HostStatus, Watch
+from shardline.protocol.group_api import Batch
 from simulation.cases.test_outages import change_leader, cut_off, step_of, warnings_of
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes, start
 from simulation.cluster import Shape
 from simulation.faults import among
-from simulation.programs import Action
+from simulation.programs import Action, Job, Program
 from simulation.scenario import play
+from simulation.stories import MODEL
 
 SHAPE = Shape(domains=3, hosts=12, group_ranks=4)
 
@@ -53,6 +56,38 @@ def test_only_one_host_of_each_group_calls_the_coordinators_or_stays_connected()
         assert {each.here for each in pipes if each.here in cluster.hosts} == set(combiners)
 
     play(script, replace(SHAPE, coordinators=2))
+
+
+def batch_sizes(cluster, kind, sizes):
+    def note(sender, target, message):
+        if isinstance(message, Batch) and isinstance(message.requests[0], kind):
+            sizes.append(len(message.requests))
+
+    return among(cluster.taps, note)
+
+
+def test_a_group_at_rest_watches_in_one_batch():
+    async def script(cluster, history):
+        await hold_a_snapshot(cluster, history)
+        with batch_sizes(cluster, Watch, sizes := []):
+            await asyncio.sleep(10)
+        assert set(sizes) == {4}
+
+    play(script, SHAPE)
+
+
+def test_hosts_that_wait_for_the_last_seldom_ask_who_it_is_and_yet_name_it():
+    async def script(cluster, history):
+        await asyncio.sleep(5)
+        cluster.network.cuts.append(({cluster.hosts[-1]}, {*cluster.hosts[:-1], *cluster.coordinators}))
+        with batch_sizes(cluster, HostStatus, sizes := []):
+            job = Job(cluster, history, MODEL, Program([Action("save")], 12, uses_all_hosts=True, timeout=120))
+            await asyncio.sleep(60)
+        assert sum(sizes) <= 2 * 11
+        await asyncio.sleep(70)
+        assert sum("is missing rank 11," in str(each) for each in job.errors) == 11
+
+    play(script, SHAPE)
 
 
 def test_a_job_of_one_group_has_no_combiner():

@@ -60,6 +60,28 @@ def test_a_write_that_outlasts_the_wait_for_it_is_found_and_costs_no_term() -> N
     play(script, SHAPE)
 
 
+def test_a_leader_starts_on_a_catalog_that_takes_longer_than_a_request_to_read(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def note_records(records: Records, *arguments) -> None:
+        found.append(records)
+        await begin_term(records, *arguments)
+
+    async def script(story: Story) -> None:
+        await story.begin()
+        for name in runs:
+            adding = found[-1].update(name, lambda run: rules.note_change(run, 1))
+            await story.cluster.processes[story.cluster.leader()].spawn(adding)
+        story.cluster.etcd.seconds_per_key = 3 * CALL_SECONDS / len(runs)
+        old = found[-1]
+        story.restart(*story.cluster.coordinators)
+        await story.commit(120)
+        assert await story.steps() == [1, 2]
+        assert found[-1] is not old and found[-1].runs.keys() == {"main", *runs}
+
+    found, runs, begin_term = list[Records](), [f"run-{number}" for number in range(300)], Records.begin_term
+    monkeypatch.setattr(Records, "begin_term", note_records)
+    tell(script, SHAPE)
+
+
 def test_a_backlog_of_a_run_s_changes_starves_no_join_restore_or_verb(monkeypatch: pytest.MonkeyPatch) -> None:
     """Those give up their place in the line after 2 s, and the changes of launches that have joined do not."""
 
