@@ -76,7 +76,7 @@ A count that grows after a change of the store deserves a look, since an excuse 
 
 | Excuse | Allows | Until |
 |---|---|---|
-| lost catalog | The request for `recover` | No node is ahead of the catalog, and a leader has written a new record. |
+| lost catalog | The request for `recover` | The catalog lacks no write of its last term or a later one, and a leader has written a new record. |
 | node of a clone at a leader's start | The same | That node has stopped, and a leader has written a new record. |
 | term that no voter has any more | The same | A voter has the catalog's term, and a leader has written a new record. |
 | late word of a lost catalog | The same, passed on by a process that does not lead | 30 s after one of those three has ended. |
@@ -88,9 +88,9 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | pin shorter than a change of route | One more launch for a restore that must succeed, if the seed's pin is 4 s and one of its hosts is cut off from a coordinator | That launch begins. It gets no more time. |
 | wait for a job's own limit | A call that takes more than 45 s (see below) | That job is killed. |
 | drain held up by a save | A drain that is not done | No save is open. |
-| every copy of a part lost or out of reach | A restart from an older step | It covers a snapshot only if holders of one part in two racks (one holder, if it is not mirrored) lost their memory after it began, or were out of reach for 5 s in which a restore, or an agent that was told to stop, was still waiting and could reach the store. |
+| every copy of a part lost or out of reach | A restart from an older step | It covers a snapshot only if holders of one part in two racks (one holder, if it is not mirrored) lost their memory after it began, or were out of reach for 5 s in which that restore, a writer's or an agent that was told to stop was still waiting and could reach the store. A later snapshot that was as safe may stand in for it. |
 | a live job took its snapshot back from a reader | An older step for `"held"` | It needs the job to have been alive, and the restore to have warned of it. |
-| adopted snapshot had been replaced | An older step than the adopted one | Only read-only launches may have restored it, and a later snapshot must have been held before the fence. |
+| adopted snapshot had been replaced | An older step than the adopted one | Every newer writer that restored it must have ended before the fence, and a later snapshot must have been held before the fence. |
 | staged snapshot needs a slow host that is left out | The same, but never for a held snapshot | It needs a fault to have slowed that host, the restart to do without it, and a warning that names it. |
 | no commit possible for five minutes | The same | It needs five minutes in which most nodes ran, the disks of two domains took no writes, and the rest were too few for a commit. |
 | snapshot would replace a kept step | The same | It needs the catalog to have listed that step as kept since the snapshot began, and the leader to have refused its commit for that reason before the restore ended. |

@@ -26,9 +26,9 @@ from simulation.loop import Process
 _KEPT_FOR_AN_HEIR = "an arena is kept for a second writer"
 _ARENAS = 3
 _SAMPLE_SECONDS = 0.25
-_SILENCE_SECONDS, _PROMISED_SILENCE_SECONDS = 5.0, 10.0
-"""The store gives a host up after the second. A fault as long as the first can make it silent for that long, since the
-host may have been between two calls, and must find the leader again."""
+_SILENCE_SECONDS = 5.0
+"""The store gives a host up after 10 s. A fault of this length can make it silent for that long, since the host may
+have been between two calls, and must find the leader again."""
 _PATIENCE_SECONDS = 299.0
 _WHOLE = "held", "staged"
 
@@ -122,6 +122,7 @@ class SnapshotChecks:
         self.catalog_lost_at = -math.inf
         self._cluster, self._history = cluster, history
         self._fenced: dict[Launch, float] = {}
+        self._ended: dict[Launch, float] = {}
         self._adopted: dict[Launch, Version] = {}
         """For a fenced launch, its snapshot that the job has restored from memory, and so has not moved on from."""
         self._adoptions: dict[tuple[Launch, Launch, int], Version] = {}
@@ -155,6 +156,8 @@ class SnapshotChecks:
         for record in run.launches:
             if (launch := launches.get(record.token)) is None:
                 continue
+            if record.has_ended and launch.failed < now:
+                self._ended.setdefault(launch, now)
             if before.writer_epoch == record.epoch != run.writer_epoch:
                 self._fenced.setdefault(launch, now)
             if record.epoch == run.writer_epoch != before.writer_epoch:
@@ -179,13 +182,17 @@ class SnapshotChecks:
 
     def _note_adoption(self, heir: Launch) -> None:
         """A launch that takes the run over without a snapshot from memory moves on from all that were adopted."""
+        returned = [each for each in self._history.restores if each.launch.job is heir.job and each.ended < math.inf]
+        if heir.elder:  # A process remembers only its last restore.
+            returned = sorted(returned, key=lambda each: each.number)[-1:]
         versions = [
             each
-            for each in self._restored_from_memory(heir.job)
+            for each in _from_memory(returned)
             if each.launch not in self._fenced
             or self._fenced[each.launch] == self._cluster.loop.now
             or each.launch in self._adopted
         ]
+        versions = [each for each in versions if each.launch is not heir.job]
         parent = max(versions, key=lambda each: each.number, default=None)
         for old in [each for each in self._adopted if each.run == heir.run]:
             if parent is None or old.seniority > parent.launch.seniority:
@@ -193,13 +200,9 @@ class SnapshotChecks:
         if parent:
             self._adopted[parent.launch] = parent
 
-    def _restored_from_memory(self, job: Launch | None = None) -> list[Version]:
-        restores = (each for each in self._history.restores if each.is_held and job in (None, each.launch.job))
-        return [each.version for each in restores if each.version and each.version.launch is not job]
-
     def _is_adopted(self, commit: Commit, own: list[SaveCall]) -> bool:
         """The snapshot itself may commit behind a fence, and so may an earlier one if that has never been held."""
-        for version in (each for each in self._restored_from_memory() if each.launch is commit.launch):
+        for version in (each for each in _from_memory(self._history.restores) if each.launch is commit.launch):
             is_held = all(call.status == "held" for call in version.calls)
             if any(call.attempt == commit.attempt for call in version.calls) or (
                 not is_held and min(call.began for call in own) < version.calls[0].began
@@ -344,18 +347,6 @@ class SnapshotChecks:
 
     def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
-        # A snapshot is called staged also if an agent has died before it had sealed its part.
-        losses = cluster.memory_losses + (cluster.agent_deaths if call.status == "staged" else [])
-        lost = {host for time, host in losses if began <= time <= restore.ended}
-        lost |= {host for host in old.hosts if self._was_out_of_reach(host, old, restore)}
-        copies = min(len(old.hosts), 2 if call.status == "held" else 1)
-        # A later snapshot may have been held, on other partners, and have replaced this one before any rank heard so.
-        later = (each for each in self._history.versions.values() if each.launch is old)
-        attempts = {each.attempt for version in later for each in version.calls if each.began > call.began}
-        ranks = range(old.world_size)
-        attempts = {each for each in attempts if all(len(self._copies[old.name, each, rank]) > 1 for rank in ranks)}
-        holders = (self._copies[old.name, each, rank].keys() for each in {call.attempt, *attempts} for rank in ranks)
-        most_lost = max(self._count_racks(lost & each, old) for each in holders)
         said = [text for time, _, text in cluster.trace if began <= time <= restore.ended]
         left_out = (old.hosts - restore.launch.hosts) & cluster.slowed_down if call.status == "staged" else ()
         needs_slow_host = any(f"needs host {host!r}, which is slow" in text for host in left_out for text in said)
@@ -367,13 +358,32 @@ class SnapshotChecks:
             cluster.excuses("staged snapshot needs a slow host that is left out", needs_slow_host)
             or cluster.excuses("a live job took its snapshot back from a reader", is_taken_back)
             or cluster.excuses("adopted snapshot had been replaced", self._was_replaced_before_adoption(version))
-            or cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
+            or cluster.excuses("every copy of a part lost or out of reach", self._is_lost(restore, version, call))
             or cluster.excuses("snapshot would replace a kept step", is_kept)
             or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
         )
 
+    def _is_lost(self, restore: Restore, version: Version, call: SaveCall) -> bool:
+        cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
+        # A snapshot is called staged also if an agent has died before it had sealed its part.
+        losses = cluster.memory_losses + (cluster.agent_deaths if call.status == "staged" else [])
+        wiped = {host for time, host in losses if began <= time <= restore.ended}
+        # A later snapshot may have been held, on other hosts, and have replaced this one before any rank heard so.
+        versions = (each for each in self._history.versions.values() if each.launch.run == old.run)
+        versions = (each for each in versions if each.launch.seniority >= old.seniority)
+        later = {(each.launch, one.attempt) for each in versions for one in each.calls if one.began > call.began}
+        for launch, attempt in {(old, call.attempt), *later}:
+            holders = [self._copies[launch.name, attempt, rank].keys() for rank in range(launch.world_size)]
+            copies = min(len(launch.hosts), 2 if call.status == "held" else 1)
+            is_as_safe = all(holders) and min(map(len, holders)) >= (2 if launch is old else copies)
+            if is_as_safe or (launch, attempt) == (old, call.attempt):
+                lost = wiped | {host for host in launch.hosts if self._was_out_of_reach(host, launch, began, restore)}
+                if any(self._count_racks(lost & each, launch) >= copies for each in holders):
+                    return True
+        return False
+
     def _was_replaced_before_adoption(self, version: Version) -> bool:
-        """A job keeps a snapshot for a launch that may save, but not for a reader whose processes save later."""
+        """A job keeps a snapshot for a launch that may save, but not for one whose processes save with another."""
         old = version.launch
         if not any(each is version for each in self._adoptions.values()):
             return False
@@ -382,20 +392,23 @@ class SnapshotChecks:
         own = {call.rank: call.began for call in version.calls}
         later = (call for call in calls if call.began > own.get(call.rank, math.inf))
         is_replaced = any(call.status in best and call.heard < self._fenced[old] for call in later)
-        return is_replaced and all(each.launch.read_only for each in self._history.restores if each.version is version)
+        takers = (each.launch for each in self._history.restores if each.version is version)
+        writers = (each for each in takers if each.seniority > old.seniority and not each.read_only)
+        return is_replaced and all(self._ended.get(each, math.inf) < self._fenced[old] for each in writers)
 
     def _was_taken_back(self, restore: Restore) -> bool:
         said = (text for time, _, text in self._cluster.trace if restore.began <= time <= restore.ended)
         return any("lost or taken back" in text for text in said)
 
-    def _was_out_of_reach(self, host: str, old: Launch, restore: Restore) -> bool:
+    def _was_out_of_reach(self, host: str, old: Launch, since: float, restore: Restore) -> bool:
         """Only a restore or an agent that must stop may give up a silent host, and only while it reaches the store."""
-        samples = [each for each in self._unreachable[host] if each.at <= restore.ended]
-        samples = [each for each in samples if each.at >= old.failed - _PROMISED_SILENCE_SECONDS]
+        samples = [each for each in self._unreachable[host] if since <= each.at <= restore.ended]
         counts = [sum(other in each.stopping - each.unserved for each in samples) for other in old.hosts]
         for call in (each for each in self._history.restores if each.launch.run == old.run and each.launch is not old):
-            waiting = (each for each in samples if call.began <= each.at <= call.stopped)
-            counts.append(sum(not call.launch.hosts & each.unserved for each in waiting))
+            # A reader gives a host up only for that restore.
+            if not call.launch.read_only or (call.launch, call.number) == (restore.launch, restore.number):
+                waiting = (each for each in samples if call.began <= each.at <= call.stopped)
+                counts.append(sum(not call.launch.hosts & each.unserved for each in waiting))
         return _SAMPLE_SECONDS * max(counts, default=0) >= _SILENCE_SECONDS
 
     def _was_catalog_lost(self, since: float, until: float) -> bool:
@@ -473,6 +486,10 @@ class SnapshotChecks:
 
     def _violate(self, name: str, detail: str) -> None:
         self._cluster.violate("safety", name, detail)
+
+
+def _from_memory(restores: Iterable[Restore]) -> list[Version]:
+    return [each.version for each in restores if each.is_held and each.version]
 
 
 def _between(times: Iterable[float], since: float, until: float) -> list[float]:

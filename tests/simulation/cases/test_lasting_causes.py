@@ -62,3 +62,14 @@ def test_a_writer_that_started_first_and_joined_last_holds_an_arena_too(monkeypa
         assert (await outcomes(old, 5))[-1].startswith("skipped")
 
     play(script, SHAPE)
+
+
+def test_a_reader_gives_up_the_silent_hosts_of_a_job_that_lives_on():
+    async def script(cluster, history):
+        await outcomes(start(cluster, history, OLD, [Action("save"), SNAPSHOT, FOR_GOOD]), 2)
+        cluster.network.cuts.append((set(OLD), set(cluster.coordinators)))
+        assert await step_of(start(cluster, history, ["host2"], [HELD], read_only=True), history, 20) == 1
+        cluster.network.cuts.clear()
+        assert await step_of(start(cluster, history, ["host2"], [HELD], read_only=True), history, 20) == 2
+
+    play(script, SHAPE)
