@@ -57,6 +57,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Comparing copies](comparing-copies.md)
 - [Comparing a snapshot's copies](comparing-snapshots.md)
 - [Tries are ordered, and not inferred](ordering-tries.md)
+- [Hosts tell a new leader their past](hosts-tell-their-past.md)
 - [Staying within a host's memory](staging-memory.md)
 - [Overlap without guesses](overlap-without-guesses.md)
 - [Guarding overlapped saves](guarding-overlapped-saves.md)

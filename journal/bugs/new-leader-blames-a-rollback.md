@@ -6,6 +6,6 @@
 
 **Fix.** It now leaves that out too, if the hosts' first reports had no save from after a later restore. Such a save is the mark of a job that really is unequal, which must still be told at once.
 
-**What is left.** A sound job can still get the error if its quick rank has also saved after the rollback by then.
+**What was left.** A sound job could still get the error if its quick rank had also saved after the rollback by then. [One rule](../hosts-tell-their-past.md) has since replaced this fix.
 
 **Test.** `test_a_rank_that_has_heard_of_a_failure_and_rolled_back_gets_the_others_no_error` in `tests/simulation/cases/test_half_told.py`.

@@ -41,10 +41,11 @@ async def connections(address: str, token: str, count: int) -> AsyncIterator[lis
 
 def hand_over(launch: HostLaunch, channels: list[Channel[api.Greeting]]) -> None:
     """Move all the workers at once. If the service has just died, they see their sockets close, and connect again."""
-    refusals, archive = launch.saves.refusals, launch.archiver.settings if launch.archiver else None
+    refusals, past = launch.saves.endings.refusals, launch.saves.endings.past
+    archive = launch.archiver.settings if launch.archiver else None
     for worker, channel in zip(launch.present(), channels, strict=False):
         with contextlib.suppress(OSError):
-            adopt = api.Adopt(api.Hello(launch.id, worker.member, worker.clock_offset, archive), refusals)
+            adopt = api.Adopt(api.Hello(launch.id, worker.member, worker.clock_offset, archive, past), refusals)
             channel.send(adopt, SharedMemory(os.dup(worker.channel.fd)))
             refusals = []
         worker.channel.close()

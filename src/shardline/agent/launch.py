@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from copy import copy
 from dataclasses import dataclass, field
 
 from shardline.agent.abridging import Abridger
@@ -46,7 +47,6 @@ _LINGER_SECONDS = 0.25
 _HOLD_SECONDS = 1.5
 _ROLL_CALL_SECONDS = 0.05
 """How long the next `Watch` waits for the workers' answers. One that is late is heard of in the `Watch` after it."""
-_REFUSALS_KEPT = 4096
 _ABANDON_SECONDS = 30.0
 _VIEWS_MISSED_MAX = 8
 """A view lists only recent outcomes. A host that has missed more views than this asks for its own again."""
@@ -95,9 +95,7 @@ class HostLaunch:
         self._reach = NodeReach(context.client)
         self._partners: list[str] = []
         self._last_commit_at = clock.now()
-        self._refusals_told = self._statuses_sent = 0
-        self._forgotten_until = -1, 0
-        self._must_repeat_refusals = False
+        self._statuses_sent = 0
         self._told = HostStatusReply(session=0, epoch=0)
         self._abridger = Abridger()
         self._asks_who_is_absent = False
@@ -208,33 +206,25 @@ class HostLaunch:
     async def _report_status_once(self) -> None:
         # The first status must have the parts that were found, or a new leader would think that this host has none.
         await self.changed.until(lambda: self.view or not self.saves.keeper.found, None)
-        if (excess := len(self.saves.refusals) - _REFUSALS_KEPT) > 0:
-            forgotten = (each.attempt for each in self.saves.refusals[: excess + _REFUSALS_KEPT // 2])
-            self._forgotten_until = max(self._forgotten_until, *((each.restores, each.step) for each in forgotten))
-            del self.saves.refusals[: excess + _REFUSALS_KEPT // 2]
-            self._refusals_told = max(0, self._refusals_told - excess - _REFUSALS_KEPT // 2)
         await self.saves.pack(is_leader_silent := self.trouble is not None)
         self.act()
         self._statuses_sent += 1
-        host_status, refusals = self._abridger.abridge(self._describe(), self.view), len(self.saves.refusals)
+        self.saves.endings.add_to(host_status := self._describe(), self.view)
+        host_status = self._abridger.abridge(host_status, self.view)
         self._asks_who_is_absent = False
-        before, status_reply = self._told, await self.context.leader.call(host_status, HostStatusReply)
+        status_reply = await self.context.leader.call(host_status, HostStatusReply)
         self._abridger.hear(status_reply)
+        self.saves.endings.hear(status_reply)
         if status_reply.wants_whole:
             await self._report_status_once()
             return
         self._told, self.trouble, self.absent = status_reply, None, status_reply.absent or self.absent
         self.run_has_checkpoints = status_reply.run_has_checkpoints
-        # A new session has heard none of the earlier refusals.
-        self._must_repeat_refusals = (
-            status_reply.session != before.session and host_status.old_refusals < self._refusals_told
-        )
-        self._refusals_told = refusals
         for nonce in status_reply.admitted:
             self.workers[nonce].member.epoch = status_reply.epoch
         for nonce, failure in status_reply.refused.items():
             self.workers[nonce].refusal = failure
-        if status_reply.unknown_layouts or self._must_repeat_refusals or is_leader_silent:
+        if status_reply.unknown_layouts or is_leader_silent:
             self.report_status(urgently=True)
 
     def _note_trouble(self, error: Exception) -> None:
@@ -244,22 +234,19 @@ class HostLaunch:
             self.saves.give_up_unreported(lambda attempt: f"Step {attempt.step} was given up. {trouble}")
 
     def _describe(self) -> HostStatus:
-        members = [worker.member for worker in self.workers.values() if not worker.refusal]
+        """The members are copied, or a status that waits to be sent could have a restore but lack the save before."""
+        members = [copy(worker.member) for worker in self.workers.values() if not worker.refusal]
         members += self.saves.keeper.departed()
         unknown = (part for part in self.saves.parts() if part.layout_digest in self._told.unknown_layouts)
         layouts = {part.layout_digest: part.packed_layout for part in unknown}
         while len(layouts) > 1 and sum(map(len, layouts.values())) > MIB:  # the leader asks for the others again
             layouts.popitem()
         restores = {each.restore.number: each.restore for each in self.workers.values() if each.restore}
-        old_refusals = self._refusals_told if self._must_repeat_refusals else 0
         return HostStatus(
             self.id,
             max([self._told.epoch, *(member.epoch for member in members)]),
             members,
             saves=self.saves.describe(),
-            refusals=self.saves.refusals[self._refusals_told - old_refusals :],
-            old_refusals=old_refusals,
-            forgotten_until=self._forgotten_until,
             restores={number: each.step for number, each in restores.items()},
             rewinds={number for number, each in restores.items() if each.rewind},
             wants={number: each.want for number, each in restores.items()},

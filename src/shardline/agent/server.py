@@ -299,6 +299,7 @@ class Agent:
         hello.member.rack = hello.member.rack or self.rack
         if hello.archive:
             launch.begin_archiving(hello.archive)
+        launch.saves.endings.inherit(hello.past)
         worker = launch.add(hello.member, channel)
         worker.clock_offset = hello.clock_offset
         conversation = Conversation(launch.context, self._batches[hello.launch], launch, worker)

@@ -15,6 +15,7 @@ from shardline.protocol.coordinator_api import (
     Withdrawal,
 )
 from shardline.protocol.messages import Done, Failure, Message
+from shardline.protocol.past import Past
 from shardline.protocol.query_api import Steps
 
 
@@ -39,6 +40,7 @@ class Hello(Message):
     clock_offset: float = 0
     """The worker's `monotonic_offset`."""
     archive: ArchiveSettings | None = None
+    past: Past = Past()
 
 
 class Greeting(Message):

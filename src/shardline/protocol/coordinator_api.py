@@ -25,6 +25,7 @@ from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.plan.tallies import Weights
 from shardline.protocol.messages import Failure, Message
+from shardline.protocol.past import Past
 from shardline.protocol.scope import MARK_CHARACTERS
 
 Rank = Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX)]
@@ -220,15 +221,15 @@ class HostStatus(Message):
     """Before the first commit, since the launch began here. A new leader times the next commit from this."""
     released: list[Attempt] = []
     """Snapshots that the leader still lists, but that a deposed leader has let this host drop. None can be uploaded."""
-    forgotten_until: tuple[int, Step] = (-1, 0)
-    """A count of restores and a step. Up to there the host may have refused attempts that it no longer remembers."""
+    past: Past | None = None
+    """It comes with all the `refusals` that the host remembers, in every status that is not abridged."""
     number: Natural = 0
     """It rises with each status of the agent. One whose call has timed out may still arrive, after later ones."""
     has_archive: bool = False
     awaits_archive: bool = False
     """A worker is closing, so the latest commit should be archived now."""
     abridged_for: int = 0
-    """A session that has heard the last status. This one then lacks the members, and snapshots that are unchanged."""
+    """A session that has heard the last status. This one lacks the past, and may lack whatever is unchanged."""
     cursors: dict[Natural, Cursor] = {}
     """Those of `restores` that ask for a follower's next step."""
 

@@ -80,5 +80,5 @@ def test_a_job_is_not_blamed_for_the_skips_that_its_hosts_have_forgotten_in_an_o
         assert await job.changed.until(lambda: job.is_over or job.errors, 60) and not job.errors
         assert job.outcomes[-1] == "held"
 
-    monkeypatch.setattr("shardline.agent.launch._REFUSALS_KEPT", 8)
+    monkeypatch.setattr("shardline.agent.save.endings._REFUSALS_KEPT", 8)
     play(script, SHAPE)

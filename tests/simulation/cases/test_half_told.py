@@ -134,7 +134,6 @@ def test_a_later_snapshot_that_lacks_the_lost_host_does_not_take_the_place_of_th
     play(script, Shape(domains=3, hosts=3))
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="No record has a snapshot's failure, and hosts forget it.")
 def test_a_rank_soon_hears_of_a_failure_that_a_dead_leader_has_told_only_the_others() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         actions = [Action("snapshot"), Action("snapshot", after_seconds=3, spoilt_by=0), FOR_GOOD]

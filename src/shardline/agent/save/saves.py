@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from shardline.agent.context import AgentContext
 from shardline.agent.save import files, mirror
+from shardline.agent.save.endings import Endings
 from shardline.agent.save.folder import HostFolder
 from shardline.agent.save.host_layout import HostLayout
 from shardline.agent.save.keeping import FoundPart, Keeper
@@ -55,8 +56,7 @@ class HostSaves:
         self.own: dict[Attempt, HostSaveState] = {}
         self.mirrors = mirror.Mirrors(context.room)
         self.keeper = Keeper(launch, context.room.folders.memory, members, lambda: context.peer_address)
-        self.refusals: list[SaveOutcome] = []
-        """The outcomes of the attempts that this host or its workers have aborted for good."""
+        self.endings = Endings()
         self.is_draining = False
         """The agent wants to stop. It takes no new snapshots, and has the newest one committed."""
         self.released: list[Attempt] = []
@@ -153,7 +153,7 @@ class HostSaves:
             self._report_status(True)
 
     def refuse(self, outcome: SaveOutcome) -> None:
-        self.refusals.append(outcome)
+        self.endings.refuse(outcome)
         self._report_status(True)
 
     async def pack(self, is_leader_silent: bool) -> None:
@@ -432,6 +432,7 @@ class HostSaves:
             # A snapshot that was whole may have a mirror, from which it could still commit. So it has not "failed".
             outcome = SaveOutcome(attempt, part.status.outcome or "staged")
         del self.own[attempt]
+        self.endings.conclude(outcome)
         part.move(StateOnHost.DONE)
         if report and outcome.status == "failed":
             self._context.warm_cache.settle(SaveId(self._launch.run, report.upload.serial), outcome)

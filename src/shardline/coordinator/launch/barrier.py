@@ -29,6 +29,7 @@ _LATE_SECONDS = 10.0
 _RESTORED_SECONDS = 1.0
 """How long a save still waits for its last ranks once the launch has gone on to a restore. Agents batch their news."""
 _SLOW_HOSTS_MAX = 8
+DROPPED = "An earlier leader let its hosts drop it."
 
 
 class PartHolder(NamedTuple):
@@ -73,6 +74,8 @@ class SaveBarrier:
         self.sequences: dict[int, int] = {}
         """For the first rank of each host, how many saves and snapshots it had begun, this one included."""
         self.has_latecomers = False
+        self.is_taken_over = False
+        """Whether it began under another leader or agent. An outage may then have used up its time."""
         self.stall_seconds = 0.0
         self.resumed: set[tuple[ResumePoint, ...]] = set()
         self.trace_builder = TraceBuilder("save", attempt.step, world_size, now)
@@ -148,7 +151,7 @@ class SaveBarrier:
         return self.parts.keys() if self.failures else changed
 
     def note_release(self, agent: int) -> None:
-        outcome = SaveOutcome(self.attempt, "failed", "An earlier leader let its hosts drop it.")
+        outcome = SaveOutcome(self.attempt, "failed", DROPPED)
         for holder in (each for part in self.parts.values() for each in sorted(part.holders) if each.agent == agent):
             self.failures.setdefault(holder, PartFailure(outcome, None))
             self._is_known_sound = False
@@ -301,7 +304,8 @@ class SaveBarrier:
                 reason = f"Step {step} lacks {name_ranks(gone)}, whose connection to the host's agent has failed."
                 return SaveOutcome(self.attempt, "failed", reason)
             reason = f"Step {step} lacks {name_ranks(stopped)}, which closed or died."
-            return SaveOutcome(self.attempt, "failed", reason, is_invalid=True, lacks_stopped_ranks=True)
+            is_invalid = self._is_left_out_by(stopped)
+            return SaveOutcome(self.attempt, "failed", reason, is_invalid=is_invalid, lacks_stopped_ranks=True)
         # Saves and snapshots of a step share one count of attempts, so no rank is in both kinds.
         other_kind = msgspec.structs.replace(self.attempt, is_snapshot=not self.attempt.is_snapshot)
         if other_kind in [each.attempt for each in others] + [each.attempt for each in outcomes]:
@@ -322,7 +326,7 @@ class SaveBarrier:
                 reason = f"Step {step} lacks {name_ranks(ahead)}, which went on to step {other.attempt.step}."
                 if (theirs := other.attempt.generation) != (ours := self.attempt.generation):
                     reason += f" That call had generation={theirs} and this one {ours}. All ranks must pass the same."
-                return SaveOutcome(self.attempt, "failed", reason, overdue=True, is_invalid=True)
+                return SaveOutcome(self.attempt, "failed", reason, overdue=True, is_invalid=self._is_left_out_by(ahead))
         return None
 
     def why_overdue(self, now: float, deadline: float, upload: UploadGrant | None) -> SaveOutcome | None:
@@ -339,7 +343,8 @@ class SaveBarrier:
     def without_absent_ranks(self, reason: str, now: float) -> SaveOutcome:
         """A rank that is paused or cut off is no fault of the program's. One that is in touch has not called `save`."""
         in_touch = self._membership.heard_ranks(now - LOST_HOST_SECONDS)
-        is_left_out = bool(absent := self.unstaged_ranks) and absent <= in_touch
+        absent = self.unstaged_ranks
+        is_left_out = absent <= in_touch and self._is_left_out_by(absent) and not self.is_taken_over
         return SaveOutcome(self.attempt, "failed", reason, overdue=True, is_invalid=is_left_out)
 
     def slowest_hosts(self, upload: UploadGrant | None, seconds: float) -> list[SlowHost]:
@@ -372,6 +377,10 @@ class SaveBarrier:
                 self._part_of.update(dict.fromkeys(ranks, digest))
         return self.parts.get(digest)
 
+    def _is_left_out_by(self, absent: Iterable[int]) -> bool:
+        """Whether it is proven that one of these ranks has not made the call. Only then is the program at fault."""
+        return any(self._membership.would_know_of(self.attempt, rank) for rank in absent)
+
     def _why_restores_differ(self, now: float, outcomes: Iterable[SaveOutcome]) -> SaveOutcome | None:
         """Fail a save whose ranks have made more or fewer restores than the rest, since it can never be complete.
 
@@ -387,7 +396,7 @@ class SaveBarrier:
         others = {rank for rank, count in counts.items() if count > own} - self._staged
         if not others and have_others_failed:
             others = {rank for rank in self._membership.heard_ranks(self.began) if counts[rank] < own} - self._staged
-        if not others or not any(counts.get(rank) == own for rank in self._staged):
+        if not self._is_left_out_by(others) or not any(counts.get(rank) == own for rank in self._staged):
             self._unequal_until = None
             return None
         self._unequal_until = self._unequal_until or now + _RESTORED_SECONDS

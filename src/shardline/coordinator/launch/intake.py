@@ -1,16 +1,15 @@
 """Enters what the hosts of a launch report in its ledger."""
 
-import math
 from collections.abc import Sequence, Set
 
-import msgspec
-
+from shardline.coordinator.launch.barrier import DROPPED
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.missing import Missing
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.snapshots import Schedule
+from shardline.coordinator.records import rules
 from shardline.format.records import Attempt, SaveOutcome
 from shardline.protocol.coordinator_api import (
     HostSave,
@@ -18,8 +17,8 @@ from shardline.protocol.coordinator_api import (
     Watch,
 )
 
-_REFUSALS_SECONDS = 1.0
-"""A host repeats its old refusals in the status that follows its first."""
+_HEARD_KEPT = 64
+"""Hosts have mostly heard of the same few endings."""
 
 
 class Intake:
@@ -31,21 +30,17 @@ class Intake:
         self._membership = membership
         self._schedule = schedule
         self._planner = planner
-        self._forgotten_until, self._refusals_due = (-1, 0), -math.inf
+        self._heard: dict[Attempt, SaveOutcome] = {}
+        """The endings that ranks have heard under an earlier leader or agent."""
 
-    def note_newly_heard(self, host_status: HostStatus, now: float) -> None:
-        """The host's ranks have been at work under another leader or agent, so a save that lacks them proves nothing.
-
-        The host has yet to repeat which saves they have refused, and it has forgotten those that a leader has ended.
-        """
-        self._refusals_due = now + _REFUSALS_SECONDS
-        staged = [(each.attempt.restores, each.attempt.step) for each in host_status.saves]
-        self._forgotten_until = max([self._forgotten_until, *staged])
+    def note_newly_heard(self, host_status: HostStatus) -> None:
+        """The host's ranks have been at work under another leader or agent."""
+        for save in filter(None, (self._ledger.live.get(each.attempt) for each in host_status.saves)):
+            save.barrier.is_taken_over = True
 
     def hear(self, host_status: HostStatus, decided: Set[Attempt], now: float) -> list[bytes]:
         """Return the digests of the layouts that the host must send. The record has the `decided` attempts."""
         self._planner.layouts.update(host_status.layouts)
-        self._forgotten_until = max(self._forgotten_until, host_status.forgotten_until)
         self._missing.note_status(host_status, now)
         if not self._ledger.is_accepted:  # a new leader continues the old leader's schedule of commits
             self._schedule.last_commit = min(self._schedule.last_commit, now - host_status.seconds_since_commit)
@@ -71,6 +66,12 @@ class Intake:
         for attempt in host_status.released:
             if attempt in self._ledger.live:
                 self._ledger.live[attempt].barrier.note_release(host_status.agent)
+        for ending in host_status.past.endings if host_status.past else ():
+            if ending.attempt not in self._heard:
+                self._heard = dict([*self._heard.items(), (ending.attempt, ending.abridged())][-_HEARD_KEPT:])
+        for snapshot in self._ledger.snapshots() if not self._heard.keys().isdisjoint(self._ledger.live) else ():
+            if snapshot.attempt in self._heard:
+                self._note_drop(snapshot)
         return unknown
 
     def hear_watches(self, watches: Sequence[Watch], now: float) -> None:
@@ -83,16 +84,24 @@ class Intake:
             save.bytes_uploaded[watch.agent] = watch.uploaded[1]
 
     def why_never_whole(self, save: LeaderSave, now: float) -> SaveOutcome | None:
-        """Judge a save that lacks ranks, allowing for what the hosts have yet to repeat or have forgotten."""
-        others = [each.barrier for each in self._ledger.live.values()] if now > self._refusals_due else []
-        outcome = save.barrier.why_never_whole(now, self._ledger.record.restores, others, self._ledger.outcomes())
-        if outcome and outcome.overdue and save.is_snapshot and self._missing.awaits_hosts(now):
-            return None  # an earlier leader may have told those hosts that it is whole
-        if outcome and (save.attempt.restores, save.attempt.step) <= self._forgotten_until:
-            # The ranks that are missing may have skipped it in an outage, which is no fault of the program's.
-            is_unequal = outcome.has_unequal_restores and save.attempt.restores < self._forgotten_until[0]
-            return msgspec.structs.replace(outcome, is_invalid=False, has_unequal_restores=is_unequal)
+        """Judge a save that lacks ranks, unless a host that has yet to find this leader may know better."""
+        if ending := self._heard.get(save.attempt):
+            return ending
+        ledger, others = self._ledger, [each.barrier for each in self._ledger.live.values()]
+        outcomes = [*ledger.outcomes(), *self._heard.values()]
+        outcome = save.barrier.why_never_whole(now, ledger.record.restores, others, outcomes)
+        if outcome and save.is_snapshot and self._missing.awaits_hosts(now):
+            return outcome if self._membership.departed and not outcome.overdue else None
         return outcome
+
+    def _note_drop(self, snapshot: LeaderSave) -> None:
+        """Some host has dropped its part of a whole snapshot. That ends it, unless a mirror may stand in."""
+        membership, record = self._membership, self._ledger.record
+        if self._heard[snapshot.attempt].status == "held":
+            snapshot.outcome = "held"
+        may_be_mirrored = membership.wants_mirror and membership.digest != record.roster
+        if not (snapshot.barrier.is_complete or may_be_mirrored or rules.why_undone(record, snapshot.attempt)):
+            snapshot.refusal = SaveOutcome(snapshot.attempt, "failed", DROPPED)
 
     def _note_skip(self, attempt: Attempt, now: float) -> None:
         for each in self._ledger.snapshots():

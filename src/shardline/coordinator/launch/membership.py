@@ -5,11 +5,12 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 from shardline.coordinator.records.rules import Intent
-from shardline.format.records import Launch, ResumePoint, RetentionChange
+from shardline.format.records import Attempt, Launch, ResumePoint, RetentionChange
 from shardline.limits import CONTROL_SECONDS, SILENT_WORKER_SECONDS
 from shardline.plan.ranks import name_absent
 from shardline.protocol.coordinator_api import LaunchMember, Watch
 from shardline.protocol.group_api import FindCombiner
+from shardline.protocol.past import Past
 from shardline.rpc.config import split_named
 
 _STALL_SECONDS = 1.0
@@ -31,6 +32,8 @@ class _Agent:
     alive_at: float = -math.inf
     """When it last got an answer after which it has called again."""
     last_status: int = 0
+    past: Past | None = None
+    """What its ranks had done where this leader could not see it."""
 
 
 class Membership:
@@ -143,11 +146,17 @@ class Membership:
     def is_first_status(self, agent: int, number: int) -> bool:
         return self._agents[agent].last_status == 0 < number
 
-    def note_status(self, agent: int, number: int) -> bool:
+    def note_status(self, agent: int, number: int, past: Past | None = None) -> bool:
         """Return whether it is the newest that has come from this agent, which must have been heard."""
         known = self._agents[agent]
-        known.last_status = max(known.last_status, number)
-        return number == known.last_status
+        if is_newest := number >= known.last_status:
+            known.last_status, known.past = number, past or known.past
+        return is_newest
+
+    def would_know_of(self, attempt: Attempt, rank: int) -> bool:
+        """Whether the rank's host would have reported that attempt to this leader, had the rank made it by then."""
+        agent = self._agents.get(self._agent_of[rank]) if rank in self._agent_of else None
+        return agent is not None and not (agent.past and agent.past.may_include(attempt))
 
     def place(self, members: Iterable[LaunchMember], agent: int) -> None:
         """Note that this agent speaks for those of these workers that have been added."""

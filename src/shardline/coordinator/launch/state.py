@@ -123,16 +123,16 @@ class LaunchState:
                 continue
             membership.hear_agent(status.agent, now, status.address)
             is_first = status.members and membership.is_first_status(status.agent, status.number)
-            if not membership.note_status(status.agent, status.number):
+            if not membership.note_status(status.agent, status.number, status.past):
                 continue
             if status.members:
                 replies[place] = HostStatusReply(session, epoch, run_has_checkpoints=has_checkpoints)
                 self._admit(status, replies[place], fenced, now)
             if launch and (launch.adopted or not fenced):
-                if is_first and any(member.epoch for member in status.members):
-                    intake.note_newly_heard(status, now)
                 if unknown := intake.hear(status, decided, now):
                     replies[place] = msgspec.structs.replace(replies[place], unknown_layouts=unknown)
+                if is_first and any(member.epoch for member in status.members):
+                    intake.note_newly_heard(status)
             self.archiving.hear(status)
             if status.restores:
                 self._restores.hear(status)

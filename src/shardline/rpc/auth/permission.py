@@ -85,7 +85,7 @@ def _carried_by(request: Message) -> Sequence[Message]:
 
 def _only_reads(request: Message) -> bool:
     if isinstance(request, api.HostStatus):
-        writes = request.saves or request.refusals or request.rewinds or request.has_archive
+        writes = request.saves or request.refusals or request.past or request.rewinds or request.has_archive
         return not writes and all(each.read_only for each in request.members)
     return isinstance(request, _READS)
 

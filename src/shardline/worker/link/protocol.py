@@ -14,6 +14,7 @@ from shardline.format.records import Attempt, Pin, SaveOutcome
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus, Withdrawal
 from shardline.protocol.messages import Message
+from shardline.protocol.past import Past
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.runtime import clock
 from shardline.worker.save.attempts import Attempts
@@ -76,6 +77,7 @@ class WorkerProtocol:
         self._committed_steps: deque[int] = deque(maxlen=_COMMITS_REMEMBERED)
         """The steps committed since the last restore."""
         self._refusals: deque[api.Refused] = deque(maxlen=_REFUSALS_REPEATED)
+        self._past = Past()
 
     @property
     def last_not_skipped(self) -> Save | None:
@@ -193,6 +195,7 @@ class WorkerProtocol:
                     self._note_commit(outcome, wall_time)
                 elif outcome.status == "failed":  # the agent may have decided that alone, and die without telling
                     self._refusals.append(api.Refused(outcome))
+                self._past = self._past.with_ending(outcome)
                 self._conclude(outcome)
             case api.Decided(outcome):
                 self._attempts.learn(outcome.attempt)
@@ -236,7 +239,7 @@ class WorkerProtocol:
     def repeat(self) -> None:
         """Tell a new agent all that its predecessor was told."""
         self.member.connections += 1
-        self._send(api.Hello(self._launch, self.member, clock.monotonic_offset(), self.archive), None)
+        self._send(api.Hello(self._launch, self.member, clock.monotonic_offset(), self.archive, self._past), None)
         for flight in self.flights.all():
             if flight.staged:
                 flight.is_sent, (staged, arena) = True, flight.staged
@@ -321,6 +324,7 @@ class WorkerProtocol:
         flight = Flight(save, *self._attempts.begin(save.step, is_snapshot, generation), self._sequence)
         flight.has_all_ranks = self.member.world_size == 1
         flight.previous, self._last_attempt = self._last_attempt, flight.attempt
+        self._past = self._past.with_call(flight.attempt)
         if is_snapshot:
             self._last_snapshot = flight
         else:
