@@ -238,3 +238,43 @@ def test_status_says_at_once_that_two_disks_of_a_clone_have_stopped_the_start() 
         assert await story.steps() == [1]
 
     tell(script, Shape(domains=6), is_audited=False)
+
+
+@pytest.mark.parametrize("name", ["node0", "spare"])
+def test_force_does_not_hand_the_store_to_a_clone_s_node_that_answers_alone(name: str) -> None:
+    async def script(story: Story) -> None:
+        story.start(*story.servers)
+        assert await story.restore() == 0  # with no checkpoint to give up, nobody is asked to agree
+        disk = rehearsed(story.image("node0"), story.cluster.random)
+        story.kill(*story.servers)
+        story.start("coordinator0")
+        drive = start_stray(story, COPY, name, disk)
+        await asyncio.sleep(10)
+        with pytest.raises(UnavailableError, match=f"Only {name} answers"):
+            await story.recover(force=True, seconds=1)
+        assert disk and is_unchanged(drive, disk)
+        story.kill(COPY)
+        story.restart(*story.servers)
+        await story.commit()
+
+    tell(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize("is_catalog_behind", [False, True])
+def test_a_store_goes_on_from_one_node_that_has_moved(is_catalog_behind: bool) -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        backup = story.backup()
+        story.restart("coordinator0")
+        await story.commit()
+        story.kill(*story.servers)
+        start_stray(story, "moved", "node0", story.image("node0"))
+        if is_catalog_behind:
+            story.put_back(backup)
+            start_stray(story, "new", "new", Folder(), "new:7100")
+        story.start("coordinator0")
+        await asyncio.sleep(10)
+        assert (await story.recover(force=True)).is_done
+        assert await story.restore() == 2
+
+    tell(script, Shape(domains=2), is_audited=False)

@@ -75,15 +75,19 @@ def plan(catalog: Copies, holders: Holders, force: bool) -> RecoveryPlan:
 
 
 def from_elsewhere(catalog: Copies, holders: Holders, addresses: dict[str, str]) -> list[str]:
-    """Name the holders of a term that is known only at addresses which it does not list, as a clone's may be."""
+    """Name the holders of a term that is known only at addresses which it does not list, as a clone's may be.
+
+    A store that has moved looks the same, but one node alone does not show that.
+    """
     found = {each[STORE_KEY] for each in holders.values() if STORE_KEY in each}
     listed = {each: store_in(each).nodes.items() & addresses.items() for each in found}
     local = [each for each in found if any(holders[name].get(STORE_KEY) == each for name, _ in listed[each])]
-    if STORE_KEY in catalog and store_in(catalog[STORE_KEY]).nodes.items() & addresses.items():
+    if STORE_KEY in catalog and (len(holders) == 1 or store_in(catalog[STORE_KEY]).nodes.items() & addresses.items()):
         local.append(catalog[STORE_KEY])
     foreign = [each for each in found if local and not any(_has(ours.lineage, each) for ours in local)]
     names = [name for name, each in holders.items() if each.get(STORE_KEY) in foreign]
-    return names if len(names) < majority.majority_of(len(holders)) else []  # otherwise that store has moved here
+    has_moved_here = len(names) >= max(majority.majority_of(len(holders)), 2)
+    return [] if has_moved_here else names
 
 
 def _has_another_history(copies: Copies, terms: Sequence[Term]) -> bool:

@@ -33,6 +33,11 @@ class Recovering:
         clones = recovery.from_elsewhere(self._records.copies, holders, addresses)
         replicas = [each for each in answering if each.node.name not in clones]
         holders = {name: each for name, each in holders.items() if name not in clones}
+        if not replicas:
+            raise UnavailableError(
+                f"nothing was changed. Only {clones[0]} answers, at a new address and with records that the catalog "
+                "does not know, so it may come from a clone. If not, start a second node, which may be empty"
+            )
         if not (self._records.copies or any(holders.values())):
             raise UnavailableError("no storage node that answers has a record, so there is nothing to recover from")
         plan = recovery.plan(self._records.copies, holders, self._request.force)
