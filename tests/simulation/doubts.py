@@ -19,8 +19,14 @@ LOST, CLONE, FORGOTTEN = "lost catalog", "node of a clone at a leader's start", 
 class Doubts:
     def __init__(self, cluster: Cluster, majorities: Majorities, voters: Callable[[], list[str]]) -> None:
         self.causes: dict[str, None] = {}
+        self._has_stopped_the_store = False
         self._cluster, self._majorities, self._voters = cluster, majorities, voters
         self._last_ended = -TRANSFER_SECONDS
+
+    @property
+    def needs_recovery(self) -> bool:
+        """A clone's node costs one only if a leader has heard it at its start."""
+        return bool(self.causes.keys() - {CLONE}) or self._has_stopped_the_store
 
     def judge(self, sender: str) -> None:
         """Call this when a process says that the catalog is lost."""
@@ -28,6 +34,7 @@ class Doubts:
         if self._is_term_forgotten():
             self.causes[FORGOTTEN] = None
         if any(cluster.excuses(cause, True) for cause in self.causes):
+            self._has_stopped_the_store |= sender == cluster.leader()
             return
         is_recent = cluster.loop.now - self._last_ended < TRANSFER_SECONDS
         if not cluster.excuses("late word of a lost catalog", is_recent and sender != cluster.leader()):
@@ -35,8 +42,9 @@ class Doubts:
 
     def note_write(self) -> None:
         """Call this when a leader has written a new record."""
+        self._has_stopped_the_store = False
         lasts: dict[str, Callable[[], bool]] = {
-            LOST: self._does_a_node_know_more,
+            LOST: self._may_a_node_know_more,
             CLONE: lambda: self._cluster.is_alive(COPY),
             FORGOTTEN: self._is_term_forgotten,
         }
@@ -48,8 +56,11 @@ class Doubts:
         files = (durable_note(self._cluster.drives[name].root, key) for name in nodes)
         return [note_in(file.data) for file in files if file and not file.is_rotten]
 
-    def _does_a_node_know_more(self) -> bool:
-        """What an earlier term than the catalog's has left must stop nothing."""
+    def _may_a_node_know_more(self) -> bool:
+        """What an earlier term than the catalog's has left must stop nothing.
+
+        A leader that has yet to notice the loss still sends the nodes what it had written.
+        """
         catalog = self._majorities.catalog
         if STORE_KEY not in catalog:
             return True
@@ -57,7 +68,6 @@ class Doubts:
         return any(
             each.term != catalog[STORE_KEY].term or each.key not in catalog or catalog[each.key].version < each.version
             for each in lost
-            if each in self._notes(list(self._cluster.nodes), each.key)
         )
 
     def _is_term_forgotten(self) -> bool:

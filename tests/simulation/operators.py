@@ -246,8 +246,7 @@ class Operator:
     def _must_force(self) -> bool:
         """With `--force` the operator may give up commits. So it is used only if the catalog or some node has all."""
         is_harmless = self.has_started_all_nodes or not self._auditor.may_lose_catalog
-        is_in_doubt = bool(self._auditor.doubts.causes.keys() - {CLONE})
-        return is_harmless and self._auditor.majorities.needs_force(is_in_doubt)
+        return is_harmless and self._auditor.majorities.needs_force(self._auditor.doubts.needs_recovery)
 
     async def _recover(self) -> None:
         force = self._cluster.excuses("too many voters have lost their records", self._must_force())

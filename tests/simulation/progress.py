@@ -238,11 +238,16 @@ class Progress:
     async def _stays_calm(self) -> None:
         """A store that nobody uses writes nothing, so writes show that its processes are fighting."""
         await asyncio.sleep(_CALM_SECONDS)
-        revision, rescued = self._cluster.etcd.revision, self._rescued()
+        revision, rescued, unended = self._cluster.etcd.revision, self._rescued(), self._launches(have_ended=False)
         await asyncio.sleep(_CALM_SECONDS)
         writes = self._cluster.etcd.revision - revision - _RESCUE_WRITES * len(self._rescued() - rescued)
+        writes -= len(unended & self._launches(have_ended=True))  # their hosts have vanished a minute ago
         if writes >= 3:
             self._fail("calm", f"{writes} writes to the catalog in {_CALM_SECONDS:g} idle seconds")
+
+    def _launches(self, have_ended: bool) -> set[str]:
+        runs = self._auditor.runs.values()
+        return {each.token for run in runs for each in run.launches if each.has_ended == have_ended}
 
     def _rescued(self) -> set[SaveId]:
         runs = self._auditor.runs.values()

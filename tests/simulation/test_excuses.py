@@ -8,6 +8,8 @@ from typing import cast
 import pytest
 
 from shardline.errors import CatalogLostError, ShardlineError
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Drain
 from shardline.protocol.query_api import Checkpoints, ListCheckpoints
 from shardline.rpc.client import Client
 from simulation.auditor import Auditor
@@ -53,6 +55,23 @@ def test_a_lost_catalog_excuses_nothing_once_it_is_recovered(is_emptied: bool) -
         assert cluster.violations.pop().name == "storm: false catalog loss"
 
     cluster.loop.run(script())
+
+
+def test_a_catalog_stays_lost_while_a_write_that_it_has_lost_is_on_its_way_to_the_nodes() -> None:
+    async def script(story):
+        await story.begin()
+        etcd, backup = story.cluster.etcd, story.backup()
+        story.set_disks(story.cluster.nodes, is_hung=True)
+        drain = asyncio.create_task(story.call(Drain("node0", True), Done, seconds=0))
+        await asyncio.sleep(1)
+        etcd.keys = backup
+        story.auditor.reread_catalog()
+        story.auditor.doubts.note_write()  # as for another run, before the leader has noticed
+        story.set_disks(story.cluster.nodes, is_hung=False)
+        await asyncio.gather(drain, asyncio.sleep(10), return_exceptions=True)
+        assert await story.steps() is None and story.cluster.excused["lost catalog"]
+
+    tell(script, Shape(domains=3))
 
 
 def test_a_leader_that_has_found_its_catalog_sound_tells_no_waiting_caller_that_it_is_lost() -> None:
