@@ -19,3 +19,6 @@ The restart then read for 11.8 s over delayed links, and returned that step afte
 A restore must wait for a staged save until its deadline, which is 60 s in a drill. So 45 s for the whole restart contradicted the documents. To give the save up sooner would lose a step whose host is still sending it.
 The drill keeps its 45 s, and stops that clock only while a host that it has slowed down is uploading its share of a `save`, for one deadline at most. A snapshot, a healthy host's upload, the commit and the reading all count as before.
 The seed passes with that on 54ce7dca. `test_a_drill_allows_a_restart_more_time_only_for_a_slow_host_s_share_of_a_save` shows that the same delay still fails for a snapshot, or on another host.
+
+**Second reading.** A reader who did not write this bound accepts it. Unlike the refused one, it has no number that comes from the seed: the release 2346c71 already promised that a restore may wait until such a save's deadline.
+It is looser in that one situation, and as strict in all others. So the seed passes because the check changed, and the restart still takes 49 s. The drill reads the agent's own state, so an upload that hangs on a slowed host is excused too, for up to 60 s.
