@@ -52,6 +52,8 @@ STATUS_SECONDS = 30.0
 class Operator:
     def __init__(self, cluster: Cluster, history: History, auditor: Auditor, models: list[Model]) -> None:
         self.flushes = self.has_started_all_nodes = False
+        self.may_be_draining: set[str] = set()
+        """A drain that got no answer may take effect until a later request has overtaken it."""
         self._cluster, self._history, self._auditor, self._models = cluster, history, auditor, models
         self._random = cluster.random
         self._commands: list[asyncio.Task[object]] = []
@@ -96,7 +98,7 @@ class Operator:
 
     async def drain(self, name: str) -> None:
         async def drain() -> None:
-            await self._ask(api.Drain(name, True))
+            await self._set_draining(name, True)
 
         await self._process.spawn(self._command(drain))
 
@@ -112,8 +114,10 @@ class Operator:
 
     async def undo_drains(self) -> None:
         async def undo() -> None:
-            for name in self._auditor.store.draining:
-                await self._leader.call(api.Drain(name, False), Done)
+            for name in sorted({*self._auditor.store.draining, *self.may_be_draining}):
+                with contextlib.suppress(NotFoundError, RefusedError):  # it has never joined, or is drained
+                    await self._leader.call(api.Drain(name, False), Done)
+                self.may_be_draining.discard(name)
 
         await self._process.spawn(self._command(undo))
 
@@ -237,7 +241,13 @@ class Operator:
         draining = self._auditor.store.draining
         name = self._random.choice(draining or list(self._cluster.nodes))
         self._auditor.asked_to_drain.add(name)
-        await self._ask(api.Drain(name, not draining))
+        await self._set_draining(name, not draining)
+
+    async def _set_draining(self, name: str, is_draining: bool) -> None:
+        try:
+            await self._ask(api.Drain(name, is_draining))
+        finally:
+            self.may_be_draining.add(name)
 
     async def _maintenance(self) -> None:
         domain = self._random.choice(list(self._cluster.nodes.values()))

@@ -88,7 +88,8 @@ class Progress:
 
         async def why_not_seated() -> str:
             await self._operator.undo_drains()
-            seated = set(map(self._cluster.nodes.get, await self._operator.able_voters() or ()))
+            voters = set(await self._operator.able_voters() or ()) - self._operator.may_be_draining
+            seated = set(map(self._cluster.nodes.get, voters))
             return " ".join(f"{domain} has no voter." for domain in self._domains() if domain not in seated)
 
         await self._within("serving", CALL_SECONDS, why_not_serving)

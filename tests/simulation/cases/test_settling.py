@@ -83,3 +83,24 @@ def test_a_store_is_calm_though_it_records_the_ends_of_vanished_launches(has_wri
         cluster.violations.clear()
 
     tell(script, Shape(domains=3, hosts=2))
+
+
+def test_no_aftermath_begins_while_an_interrupted_drain_is_on_its_way_into_the_catalog() -> None:
+    async def script(story: Story) -> None:
+        async def lose_another_domain(_: Progress) -> None:
+            await asyncio.sleep(5)
+            story.kill("node2")
+            await story.commit()
+
+        cluster, history, auditor = story.cluster, story.history, story.auditor
+        assert auditor
+        await story.begin()
+        operator, cluster.etcd.write_seconds = Operator(cluster, history, auditor, [MODEL]), 4
+        drain = asyncio.create_task(operator.drain("node0"))
+        await asyncio.sleep(0.1)
+        drain.cancel()
+        cluster.etcd.write_seconds = 0
+        await Progress(cluster, history, auditor, operator, MODEL).check([], "dead", Aftermath(lose_another_domain, 1))
+        assert await story.steps() == [1, 2]
+
+    tell(script, Shape(domains=3))
