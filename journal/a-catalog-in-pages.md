@@ -9,4 +9,5 @@
 | **Read pages as they are, and then ask whether any key has changed** | Chosen. If no key was written since the first page and the count is the same, none was deleted either. Only a newer leader writes meanwhile, so the reader loses nothing by giving up. |
 
 A page has 256 keys. etcd cannot limit it by bytes, so after a failure the next scan takes half as many, down to 8. A catalog of one page still takes one request.
-`tests/contract/test_catalog.py` checks both rules on a real etcd, with a timeout that the test makes up. No catalog that really takes 8 s was built.
+`tests/contract/test_catalog.py` checks both rules on a real etcd, with a timeout that the test makes up.
+`tests/simulation/cases/test_slow_catalog.py` starts two coordinators on 300 runs that take 24 s to read. One must lead, know every run and commit, and the test fails if a scan has no pages. No real etcd that takes 8 s was built.

@@ -44,7 +44,9 @@ def test_a_client_that_has_given_up_in_the_queue_is_not_served() -> None:
 
     with server.listen("127.0.0.1:0") as listener:
         with socket.create_connection(listener.getsockname()) as impatient:
-            impatient.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 60))  # Closing awaits its ACK.
+            impatient.setsockopt(
+                socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 60)
+            )  # Closing awaits its ACK.
         with socket.create_connection(listener.getsockname()) as patient:
             assert asyncio.run(first_served(listener)) == patient.getsockname()
 

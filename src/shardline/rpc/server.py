@@ -105,7 +105,7 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
 
 
 def _has_given_up(sock: socket.socket) -> bool:
-    """A client that has waited too long connects anew. Greeting its old connections would make the queue ever longer."""
+    """A client that has waited too long connects anew. Greeting its old connections would keep the queue long."""
     try:
         return not sock.recv(1, socket.MSG_PEEK)
     except OSError as error:
