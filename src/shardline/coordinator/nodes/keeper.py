@@ -82,11 +82,13 @@ class NodeKeeper:
             versions = registry.version_of(save), registry.nodes_version(), slow
             if versions != located.versions and began >= located.good_until:
                 is_complete = registry.is_complete(save)
-                copies = await consult(registry.nodes.values(), save, segments, partial(FragmentMap.copies, slow=slow))
-                located.holders = registry.name_holders(copies)
+                located.holders = await consult(
+                    registry.nodes.values(), save, segments, partial(FragmentMap.copies, slow=slow)
+                )
                 located.is_complete, located.versions = is_complete, versions
                 located.good_until = began + _LOCATING_RATIO * (clock.now() - began)
-        return [Placement(segments[each], located.holders[each], "", located.is_complete) for each in numbers]
+        pairs = zip(numbers, registry.name_holders(located.holders[each] for each in numbers), strict=True)
+        return [Placement(segments[number], holders, "", located.is_complete) for number, holders in pairs]
 
     async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> None:
         """A node may have lost its disk since it acknowledged its fragments."""

@@ -10,8 +10,8 @@ leader must not take it for lost or for safe. Code that cannot wait for that cal
 import asyncio
 import logging
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
-from functools import cache, partial
-from itertools import count, starmap
+from functools import partial
+from itertools import count
 from typing import Any, TypeVar
 
 from shardline.coordinator.nodes.admission import Admission
@@ -307,10 +307,9 @@ class NodeRegistry:
         return self._named_addresses().get(address, address)
 
     def name_holders(self, holders: Iterable[Iterable[tuple[int, str]]]) -> list[list[tuple[int, str]]]:
-        """Name the address in each pair of index and address. Few pairs differ, so equal ones are one object."""
+        """Name the address in each pair of index and address."""
         names = self._named_addresses()
-        name = cache(lambda index, address: (index, names.get(address, address)))
-        return [list(starmap(name, each)) for each in holders]
+        return [[(index, names.get(address, address)) for index, address in each] for each in holders]
 
     def _named_addresses(self) -> dict[str, str]:
         """A node that is down may have left its address to another, so those that are up come last, and win."""
