@@ -11,6 +11,7 @@ The guards against the first guessed from the steps that hosts still held, so a 
 - A worker gives its own to a new agent in `Hello`. In a folder or a bucket, the leader and an agent die together.
 - A snapshot that lacks ranks gets the ending that some rank has heard. A whole one ends only if no mirror can stand in for the dropped part, since a deposed leader's word must not cost a held snapshot.
 - Four verdicts blame a program for absent ranks: unequal restores, a rank that went on, one that closed, and the deadline. Each needs an absent rank that the leader `would_know_of`. The deadline blames nobody for a save that began under another leader, since the outage may have used up its time.
+- No verdict blames a program for the try of a rank that has missed a deadline. Shardline gave that try its number, and the other ranks made the same call under the one before.
 
 Six endings are enough, since a rank that hears nothing waits for one outcome in each of three arenas at most. A rank that is further behind gets a failure with no blame.
 
@@ -26,8 +27,17 @@ The guards for hosts that have *not* called stay ([one](bugs/half-told-snapshot-
 | One mark for the launch, of restores and then step | Ranks that are a restore behind stay under it for ever. That is why the old guard needed its exception. |
 | Count calls in place of steps | Ranks that have once left out a call count differently from then on. |
 
+**A wrong first form** had no rule for late ranks. A rank that had waited out an outage missed two deadlines, and both its late tries then counted as faults, which stopped the job. The old guess had hidden that.
+The same flaw needed no change of leader: a rank that had rolled back was stopped if a late one took over a second to follow.
+
 **Found on the way.** A status shared its members with the agent while it waited to be sent, so it could show a restore and lack the save before it. They are now copied.
+And without mirrors, a new leader dropped a sound snapshot for a later one whose damaged part a host had already dropped. The restart got neither.
+
+**The search.** A script drew cases from the product of 7 decisions, the 6 ways to tell some of three hosts, 5 sequels such as a rollback, which hosts are late and for how long, and 7 faults: none, the death of the told or the other agents, the loss of a told or another host, a crash, and an outage beyond the deadline. SEARCH
+
+**Cost.** A healthy host's past is 199 bytes, sent once to each leader, and takes 4 µs to decode. A call costs its rank 3 µs more. Both are from `timeit` on one core.
 
 **What is left.** If only a lost host has heard of an ending, the other ranks wait until `save_deadline` or a restart. That job has lost ranks anyway.
+Without mirrors, the sound snapshot is still dropped if every host that knows of the damage is silent for the new leader's first 10 s.
 
 **Test.** `tests/simulation/cases/test_endings.py`. Nine of its first 39 cases failed before the rule.

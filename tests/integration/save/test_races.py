@@ -23,7 +23,7 @@ from harness import (
 from proxy import GET, PUT, before_nodes, holding
 from trainer import Trainer
 
-from shardline import InvalidInputError, LaunchError, PinExpiredError, UnavailableError
+from shardline import LaunchError, PinExpiredError, UnavailableError
 
 LARGER_THAN_THE_WINDOW = (4096, 5000)
 
@@ -205,12 +205,9 @@ def test_a_late_rank_s_state_is_not_mixed_with_one_that_the_others_reached_after
         assert job.ranks[1].steps() == [1]  # this answer comes behind the news of the abort
         assert job.ranks[0].restore({}) == 1
         retrained, late = job.begin(2, ranks=[0]), job.begin(2, tensor_of(666), ranks=[1])
-        for outcome in outcome_of(late), outcome_of(retrained):
-            assert outcome.status == "failed" and "restores: 0 on rank 1; 1 on rank 0" in outcome.reason
+        assert "lacked rank 0 when the launch restored" in outcome_of(late).reason
         assert job.ranks[1].restore({}) == 1
-        with pytest.raises(InvalidInputError, match="different numbers of restores"):
-            job.begin(3, ranks=[0])
-        job.commit(2)
+        assert outcome_of(retrained + job.begin(2, ranks=[1])) == COMMITTED
     healthy.assert_restores("rolled-back", 2)
 
 

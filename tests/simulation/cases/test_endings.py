@@ -5,11 +5,13 @@ from itertools import product
 
 import pytest
 
+from shardline.agent.save.sealed import CopyLostError
+from shardline.agent.save.upload import Uploader
 from simulation.cases.test_from_memory import start
 from simulation.cases.test_half_told import keep_the_outcome_from
 from simulation.cases.test_outages import change_leader, cut_off
 from simulation.cases.test_serving import heal
-from simulation.cases.test_snapshots import FOR_GOOD, outcomes
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes, restored_step
 from simulation.cluster import Shape
 from simulation.programs import Action
 from simulation.scenario import play
@@ -57,6 +59,66 @@ def test_all_ranks_soon_hear_the_same_and_a_sound_job_gets_no_error(decision, se
         assert await job.changed.until(lambda: job.is_over or job.errors, 40) and not job.errors
         assert job.outcomes[-3:] == ["committed"] * 3 and len(statuses_of(history, 2)) == 1
         assert not any("different numbers" in each or "went on to" in each for each in job.outcomes)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("lost", ["host0", "host1"])
+@pytest.mark.parametrize("decision", DECISIONS)
+def test_a_restart_without_one_host_gets_the_snapshot_only_if_it_was_held(decision, lost):
+    async def script(cluster, history):
+        job = await half_tell(cluster, history, decision, [0], [FOR_GOOD])
+        cluster.power_off(lost), job.kill(), change_leader(cluster)
+        assert await restored_step(cluster, history) == 1 + (decision == "held")
+
+    play(script, SHAPE)
+
+
+def test_a_snapshot_that_one_host_has_dropped_does_not_take_the_place_of_the_one_before(monkeypatch):
+    async def fail_on_rank_0(self, part, digest):
+        if (part.ranks, part.attempt.step) == ([0], 2):
+            await asyncio.sleep(0.3)
+            raise CopyLostError("Its memory is damaged.")
+        return await seal(self, part, digest)
+
+    async def script(cluster, history):
+        actions = [Action("snapshot"), Action("snapshot", 3), FOR_GOOD]
+        await outcomes(job := start(cluster, history, cluster.hosts, actions, mirror=False), 1)
+        keep_the_outcome_from(cluster, "host1", 2)
+        await asyncio.sleep(8)
+        cluster.memory_losses.append((cluster.loop.now, "host0"))
+        change_leader(cluster)
+        await outcomes(job, 2)
+        job.kill()
+        assert await restored_step(cluster, history) == 1
+
+    seal = Uploader.seal
+    monkeypatch.setattr(Uploader, "seal", fail_on_rank_0)
+    play(script, SHAPE)
+
+
+def test_a_rank_that_has_waited_for_a_leader_is_not_blamed_for_the_deadlines_that_it_has_missed():
+    async def script(cluster, history):
+        then = [Action("snapshot", 2, waits=False), Action("snapshot"), Action("snapshot"), FOR_GOOD]
+        job = await half_tell(cluster, history, "held", [0], then, save_deadline=10)
+        cluster.kill("coordinator0")
+        await asyncio.sleep(20)
+        cluster.start("coordinator0")
+        await outcomes(job, 5)
+        assert not job.errors and job.outcomes[-3:] == ["held"] * 3
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("verb", ["snapshot", "save"])
+def test_a_rank_that_has_rolled_back_is_not_blamed_for_one_that_has_missed_a_deadline(verb):
+    async def script(cluster, history):
+        quick = [Action(verb, only_by=0), Action("restore", only_by=0), Action(verb, waits=False, only_by=0)]
+        late = [Action(verb, only_by=1), Action("restore", 3, only_by=1), Action(verb, only_by=1)]
+        actions = [Action("save"), *quick, *late, Action("save", 1)]
+        job = start(cluster, history, cluster.hosts[:2], actions, save_deadline=10)
+        assert await job.changed.until(lambda: job.is_over or job.errors, 40) and not job.errors
+        assert job.outcomes[-3:] == ["committed"] * 2
 
     play(script, SHAPE)
 

@@ -4,13 +4,17 @@ import asyncio
 
 import pytest
 
+from shardline.agent.save import mirror
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import HostSaveState
 from shardline.agent.save.upload import Uploader
+from shardline.coordinator.records import rules
+from shardline.errors import RefusedError, UnavailableError
 from shardline.protocol.coordinator_api import UploadGrant, UploadResult
-from simulation.cases.test_outages import hold_step_2, restart, step_of
+from simulation.cases.test_from_memory import upload_seconds  # noqa: F401 (a fixture)
+from simulation.cases.test_outages import change_leader, flush, hold_step_2, restart, step_of
 from simulation.cases.test_slow_hosts import most_steps_at_risk, newest, train
-from simulation.cases.test_snapshots import MODEL
+from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
 from simulation.cluster import Cluster, Shape
 from simulation.etcd import MEMBERS
 from simulation.history import History
@@ -104,3 +108,40 @@ def test_a_rescue_begins_anew_for_nodes_that_return_if_that_is_sooner(
 
     upload, sent = Uploader.upload, dict[int, int]()
     play(script, Shape(domains=7, hosts=3))
+
+
+@pytest.mark.parametrize("then", ["it begins", "it is refused", "the leader dies"])
+def test_a_commit_that_waits_to_turn_to_another_snapshot_keeps_only_one_arena(then, monkeypatch, request) -> None:
+    async def fail_step_2(client, launch, status, *rest):
+        if status.attempt.step == 2:
+            raise UnavailableError("The connection was lost.")
+        await send(client, launch, status, *rest)
+
+    def refuse_step_1(run, token, attempt, *rest):
+        if attempt.step == 1:
+            raise RefusedError("Not this one.")
+        return open_save(run, token, attempt, *rest)
+
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("snapshot", pause) for pause in (0, 1, 30, 0, 0)]
+        await outcomes(job := start(cluster, history, [*actions, FOR_GOOD]), 1)
+        nodes, leaders = set(cluster.nodes.values()), set(cluster.coordinators)
+        assert await outcomes(job, 2) == ["held", "staged"]
+        flush(cluster, 2)
+        await asyncio.sleep(1)
+        cluster.network.cuts[:] = [(leaders, nodes), ({"host1"}, leaders)]  # only step 1 can do without host1
+        await asyncio.sleep(8)
+        cluster.network.cuts.pop(), cluster.network.retransmit()
+        assert (await outcomes(job, 5))[2:] == ["held"] * 3
+        if then == "the leader dies":
+            change_leader(cluster)
+        seconds[0] = 0
+        end(cluster), job.kill()
+        assert await restored_step(cluster, history) == 5
+
+    seconds, send = request.getfixturevalue("upload_seconds"), mirror.send
+    monkeypatch.setattr(mirror, "send", fail_step_2)
+    if then == "it is refused":
+        open_save = rules.open_save
+        monkeypatch.setattr(rules, "open_save", refuse_step_1)
+    play(script, Shape(domains=3, hosts=2))

@@ -310,7 +310,7 @@ class SaveBarrier:
         other_kind = msgspec.structs.replace(self.attempt, is_snapshot=not self.attempt.is_snapshot)
         if other_kind in [each.attempt for each in others] + [each.attempt for each in outcomes]:
             reason = f"At step {step} some ranks called `snapshot`, and others `save` or `commit`. All must call alike."
-            return SaveOutcome(self.attempt, "failed", reason, is_invalid=True)
+            return SaveOutcome(self.attempt, "failed", reason, is_invalid=not self._is_late)
         if restores > self.attempt.restores and len(self._staged) < self._world_size:
             self._restored_until = self._restored_until or now + _RESTORED_SECONDS
             if now >= self._restored_until:
@@ -379,7 +379,12 @@ class SaveBarrier:
 
     def _is_left_out_by(self, absent: Iterable[int]) -> bool:
         """Whether it is proven that one of these ranks has not made the call. Only then is the program at fault."""
-        return any(self._membership.would_know_of(self.attempt, rank) for rank in absent)
+        return not self._is_late and any(self._membership.would_know_of(self.attempt, rank) for rank in absent)
+
+    @property
+    def _is_late(self) -> bool:
+        """Whether all its ranks have missed the attempt before, in which the others may have made the same call."""
+        return self._late_until is not None
 
     def _why_restores_differ(self, now: float, outcomes: Iterable[SaveOutcome]) -> SaveOutcome | None:
         """Fail a save whose ranks have made more or fewer restores than the rest, since it can never be complete.

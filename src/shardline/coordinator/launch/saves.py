@@ -235,7 +235,9 @@ class Saves:
         if adopted := self.ledger.record.adopted:  # A fence may have come in this round, and later ones cannot commit.
             whole = [each for each in whole if each.sequence <= adopted]
         needless = [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, mirrored, now)
-        idle = [each for each in needless if not (each is opened or each is self._advancing or each.committing)]
+        # A commit gets one arena, also while it waits for the record to turn from one snapshot to another.
+        due = self._advancing if self._advancing and self._advancing.is_snapshot else opened
+        idle = [each for each in needless if not (each is due or each.committing)]
         for snapshot in self.lending.spare(idle):
             self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))
 
@@ -255,6 +257,9 @@ class Saves:
             self._advancing = chosen
             await self._step(chosen, opens=True)
             self._advancing = None
+            if (left := self.ledger.record.open) and not self.ledger.opened():  # dropped for one that was refused
+                closing = SaveOutcome(left.attempt, "failed")
+                await self.ledger.update(lambda run: rules.abort_save(run, self.ledger.launch.token, closing))
 
     async def _fail(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         """A failure that the leader decides is final only once the catalog has it, since we may have been deposed.

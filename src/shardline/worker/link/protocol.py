@@ -397,7 +397,7 @@ class WorkerProtocol:
             # This clears the faults of earlier snapshots, but not those of saves and background commits.
             others = (each for each in self._faults if not (each.attempt.is_snapshot and each.sequence))
             self._faults = deque(others, _FAULTS_MAX)
-        elif outcome.has_unequal_restores and not flight.is_late:  # a late rank may only be a rollback behind
+        elif outcome.has_unequal_restores:
             self._unequal_restores = outcome.reason
         elif outcome.is_invalid:
             self._faults.append(flight)
