@@ -123,6 +123,7 @@ class SnapshotChecks:
         self._cluster, self._history = cluster, history
         self._fenced: dict[Launch, float] = {}
         self._ended: dict[Launch, float] = {}
+        self._took_over: dict[Launch, float] = {}
         self._adopted: dict[Launch, Version] = {}
         """For a fenced launch, its snapshot that the job has restored from memory, and so has not moved on from."""
         self._adoptions: dict[tuple[Launch, Launch, int], Version] = {}
@@ -161,6 +162,7 @@ class SnapshotChecks:
             if before.writer_epoch == record.epoch != run.writer_epoch:
                 self._fenced.setdefault(launch, now)
             if record.epoch == run.writer_epoch != before.writer_epoch:
+                self._took_over.setdefault(launch, now)
                 self._note_adoption(launch)
             for pin in record.pins:
                 self._adoptions = {
@@ -370,8 +372,10 @@ class SnapshotChecks:
         wiped = {host for time, host in losses if began <= time <= restore.ended}
         # A later snapshot may have been held, on other hosts, and have replaced this one before any rank heard so.
         versions = (each for each in self._history.versions.values() if each.launch.run == old.run)
-        versions = (each for each in versions if each.launch.seniority >= old.seniority)
-        later = {(each.launch, one.attempt) for each in versions for one in each.calls if one.began > call.began}
+        writers = {old, *(each for each, at in self._took_over.items() if at < restore.ended)}
+        calls = ((each.launch, one) for each in versions if each.launch in writers for one in each.calls)
+        calls = ((launch, each) for launch, each in calls if each.is_snapshot and launch.seniority >= old.seniority)
+        later = {(launch, each.attempt) for launch, each in calls if each.began > call.began}
         for launch, attempt in {(old, call.attempt), *later}:
             holders = [self._copies[launch.name, attempt, rank].keys() for rank in range(launch.world_size)]
             copies = min(len(launch.hosts), 2 if call.status == "held" else 1)
