@@ -361,7 +361,7 @@ class Drill:
         cluster.hosts = [each for each in well if {each} not in cut_off] or ["spare"]
         job = Job(cluster, self._history, self._model, Program([Action("restore")], self._random.randint(1, 4)))
         cluster.hosts = hosts
-        await self._until("restart", CALL_SECONDS, lambda: job.is_over, self._does_a_slow_host_upload_a_save)
+        await self._until("restart", CALL_SECONDS, lambda: job.is_over, self._does_a_slow_host_upload_an_only_copy)
         if plot.loss == "host and partner" and not (plot.node_delay or plot.loses_domain):
             # The time runs only while there is a leader, and silence counts only once the restart waits.
             since = max(lost_at, job.launch.started, self._history.last_election, self._leader_resumed_at)
@@ -372,12 +372,13 @@ class Drill:
         if job.errors:
             self._fail("restart", job.errors[0])
 
-    def _does_a_slow_host_upload_a_save(self) -> bool:
-        """A save has no second copy, and a restart must wait for it until its deadline, as docs/limits.md says."""
+    def _does_a_slow_host_upload_an_only_copy(self) -> bool:
+        """A save or a snapshot that is only staged has no mirror, and a restart must wait for it (docs/limits.md)."""
         cluster = self._cluster
         slow = (host for host in cluster.hosts if cluster.network.slow_senders.get(host))
         parts = (part for host in slow for launch in launches_on(cluster, host) for part in launch.saves.parts())
-        return any(part.state is StateOnHost.UPLOADING and not part.attempt.is_snapshot for part in parts)
+        sent = (part for part in parts if part.state is StateOnHost.UPLOADING)
+        return any(not part.attempt.is_snapshot or (part.status and part.status.outcome == "staged") for part in sent)
 
     async def _fail_leader(self, plot: Plot) -> None:
         cluster = self._cluster
@@ -472,16 +473,16 @@ class Drill:
         return ends
 
     async def _until(
-        self, what: str, seconds: float, is_done: Callable[[], bool], awaits_a_save: Callable[[], bool] = bool
+        self, what: str, seconds: float, is_done: Callable[[], bool], awaits_an_upload: Callable[[], bool] = bool
     ) -> None:
-        """The time in which it `awaits_a_save` does not count, up to one deadline."""
+        """The time in which it `awaits_an_upload` does not count, up to one deadline."""
         cluster, began = self._cluster, self._cluster.loop.now
         deadline = began + _SAVE_DEADLINE
         while not is_done():
             if cluster.loop.now - began > seconds:
                 self._fail(what, f"it is not over after {seconds:.1f} s")
             await asyncio.sleep(0.1)
-            began = min(began + 0.1 * awaits_a_save(), deadline)
+            began = min(began + 0.1 * awaits_an_upload(), deadline)
         cluster.waits[what] = max(cluster.waits.get(what, 0), cluster.loop.now - began)
 
     def _fail(self, what: str, detail: str) -> None:

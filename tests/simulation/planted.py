@@ -23,7 +23,7 @@ BUGS = {
     "no-redundancy-check": Bug(
         "unsafe commit",
         "coordinator/launch/commit.py",
-        {"await context.keeper.confirm(stored_as, [*segments, *manifest])": "pass"},
+        {"await context.keeper.confirm(stored_as, [*segments, *manifest], is_rushed)": "pass"},
     ),
     "sealed-early-without-fsync": Bug(
         "unsafe commit",
@@ -31,7 +31,7 @@ BUGS = {
         {"            partial.file.sync()": "            partial.next_blocks or partial.file.sync()"},
     ),
     "manifest-not-checked": Bug(
-        "unsafe commit", "coordinator/launch/commit.py", {"[*segments, *manifest])": "segments)"}
+        "unsafe commit", "coordinator/launch/commit.py", {"[*segments, *manifest], is_rushed)": "segments)"}
     ),
     "stale-surveys-trusted": Bug(
         "unsafe commit", "coordinator/nodes/registry.py", {"if job.done() and node.up": "if node.up"}

@@ -91,8 +91,8 @@ class Keeper(Protocol):
     ) -> list[Placement]:
         """Say where these segments are. With `numbers`, pass all of the save's data segments, and get just those."""
 
-    async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> None:
-        """Raise `DataLossError` unless these are still safe enough to commit."""
+    async def confirm(self, save: SaveId, segments: Sequence[Segment], is_rushed: Callable[[], bool] = bool) -> None:
+        """Raise `DataLossError` unless these are still safe enough to commit. While it `is_rushed`, await no node."""
 
     async def drop_orphans(self, save: SaveId, segments: Sequence[Segment]) -> None:
         """Sooner or later delete all else of this committed save, as far as the storage allows."""

@@ -36,9 +36,9 @@ def test_the_commit_of_the_held_snapshot_does_not_begin_the_wait_for_a_lost_host
     play(script, SHAPE)
 
 
-@pytest.mark.parametrize("is_later_one_lost", [False, True])
-def test_a_commit_waits_for_a_lost_node_only_if_it_holds_up_no_rescue(is_later_one_lost, monkeypatch):
-    """Step 2 is uploaded and step 3 staged. If only step 2 can commit, it must outlast the node's restart."""
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_commit_waits_for_a_lost_node_only_if_it_holds_up_no_rescue(is_lost, monkeypatch):
+    """Step 2 is uploaded. If step 3 is not held, it may be lost, and so step 2 must outlast the node's restart."""
 
     async def script(cluster, history):
         def is_manifest(sender, message):
@@ -46,16 +46,16 @@ def test_a_commit_waits_for_a_lost_node_only_if_it_holds_up_no_rescue(is_later_o
 
         delay_uploads(monkeypatch, {2: 3})
         actions = [Action("save"), Action("snapshot"), Action("snapshot", 1), FOR_GOOD]
-        await outcomes(job := start(cluster, history, OLD, actions, commit_every=0.01, mirror=False), 3)
+        await outcomes(job := start(cluster, history, OLD, actions, commit_every=0.01, mirror=not is_lost), 3)
         await Story(cluster, history, None).until_sent(is_manifest, cluster.processes["node2"].pause)
         cluster.kill("node2")
-        if is_later_one_lost:
+        if is_lost:
             cluster.power_off("host1")
         job.kill()
         await asyncio.sleep(8)
-        assert [each.attempt.step for each in history.commits] == ([1] if is_later_one_lost else [1, 3])
+        assert [each.attempt.step for each in history.commits] == ([1] if is_lost else [1, 3])
         cluster.start("node2")
         restart = start(cluster, history, ["host2"], [Action("restore")])
-        assert await step_of(restart, history, 15) == (2 if is_later_one_lost else 3)
+        assert await step_of(restart, history, 15) == (2 if is_lost else 3)
 
     play(script, SHAPE)

@@ -15,7 +15,7 @@ from simulation.cluster import Cluster, Shape
 from simulation.drills import Drill, Plot, _FailedError
 from simulation.faults import slow_down
 from simulation.history import History
-from simulation.programs import Action
+from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 
 SHAPE = Shape(domains=3, hosts=4)
@@ -129,6 +129,19 @@ def test_a_drill_allows_a_restart_more_time_only_for_a_slow_host_s_share_of_a_sa
             await Drill(cluster, history, MODEL)._restart(Plot("slow host"), cluster.loop.now)
         assert len(cluster.violations) == ((verb, slow_host) != ("save", "host1"))
         cluster.violations.clear()
+
+    play(script, SHAPE)
+
+
+def test_it_allows_that_for_a_snapshot_with_no_mirrors_too(monkeypatch):
+    async def script(cluster, history):
+        program = Program([Action("save"), Action("snapshot"), FOR_GOOD], 4, mirror=False, uses_all_hosts=True)
+        await outcomes(job := Job(cluster, history, MODEL, program), 2)
+        time_uploads(monkeypatch, [0, 50, 0, 0])
+        slow_down(cluster, "host1", "sending", 0.01)
+        job.kill()
+        await Drill(cluster, history, MODEL)._restart(Plot("slow host"), cluster.loop.now)
+        assert history.restores[-1].version.step == 2
 
     play(script, SHAPE)
 

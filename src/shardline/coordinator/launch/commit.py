@@ -20,7 +20,13 @@ CommitRule = Callable[[Run, Checkpoint, tuple[str, ...], bytes], None]
 
 
 async def commit(
-    context: LeaderContext, run: str, launch: Launch, save: LeaderSave, reports: list[UploadResult], rule: CommitRule
+    context: LeaderContext,
+    run: str,
+    launch: Launch,
+    save: LeaderSave,
+    reports: list[UploadResult],
+    rule: CommitRule,
+    is_rushed: Callable[[], bool],
 ) -> None:
     """This is a task of its own, so that the hosts still hear of a fence or a held snapshot while it waits."""
     assert save.plan and save.upload
@@ -34,7 +40,7 @@ async def commit(
     keepers = [(report.warm_address, len(report.segments)) for report in reports]
     timeline = _learn_from_timeline(context, save.barrier)
     manifest = await context.manifest_store.store(stored_as, Manifest(segments, plan.page_index, keepers, timeline))
-    await context.keeper.confirm(stored_as, [*segments, *manifest])
+    await context.keeper.confirm(stored_as, [*segments, *manifest], is_rushed)
 
     checkpoint = Checkpoint(
         stored_as.serial,

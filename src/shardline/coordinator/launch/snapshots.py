@@ -101,6 +101,12 @@ class Schedule:
         surer = _threatened_before(chosen, held, now) or self._surer_than(chosen, uncommitted, now)
         return surer if surer and surer.failed_uploads <= chosen.failed_uploads else chosen
 
+    def holds_up_a_rescue(self, opened: LeaderSave, uncommitted: Sequence[LeaderSave], now: float) -> bool:
+        """Whether this is a snapshot, and a later one must commit anyway, which is held by hosts that stay."""
+        later = (each for each in uncommitted if opened.sequence < min(self._requested, each.sequence))
+        is_passed = any(each.outcome == "held" and is_at_hand(each, now) and not each.stopping_agents for each in later)
+        return self.is_rescue and opened.is_snapshot and is_passed
+
     def _surer_than(self, snapshot: LeaderSave, uncommitted: Sequence[LeaderSave], now: float) -> LeaderSave | None:
         """Return a snapshot that can do without the host which holds this one up, if there is such a host."""
         if snapshot.lost_ranks(now, FALLBACK_SECONDS):

@@ -166,7 +166,8 @@ class Uploads:
         return len(self._context.keeper.targets().domains_by_node())
 
     def _begin_commit(self, save: LeaderSave, reports: list[UploadResult]) -> None:
-        token, intent = self._ledger.launch.token, self._membership.intent(save.barrier.resumed)
+        ledger = self._ledger
+        token, intent = ledger.launch.token, self._membership.intent(save.barrier.resumed)
         # A snapshot that the job may have gone back from must not retire the checkpoint that it went back to.
         is_rescue = save.is_snapshot and (
             self._schedule.is_rescue or save.attempt.restores < self._ledger.record.restores
@@ -176,9 +177,12 @@ class Uploads:
             marked = msgspec.structs.replace(checkpoint, is_rescue=is_rescue)
             rules.commit_save(run, token, marked, warnings, intent, plan_digest)
 
+        def is_rushed() -> bool:
+            return self._schedule.holds_up_a_rescue(save, ledger.uncommitted_snapshots(), clock.now())
+
         async def run() -> SaveOutcome | None:
             try:
-                await commit(self._context, self._ledger.launch.run, self._ledger.record, save, reports, rule)
+                await commit(self._context, ledger.launch.run, ledger.record, save, reports, rule, is_rushed)
             except Exception as error:
                 return failure_of(save.attempt, error)
             return None

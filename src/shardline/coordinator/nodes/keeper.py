@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import OrderedDict
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -90,17 +90,18 @@ class NodeKeeper:
         pairs = zip(numbers, registry.name_holders(located.holders[each] for each in numbers), strict=True)
         return [Placement(segments[number], holders, "", located.is_complete) for number, holders in pairs]
 
-    async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> None:
+    async def confirm(self, save: SaveId, segments: Sequence[Segment], is_rushed: Callable[[], bool] = bool) -> None:
         """A node may have lost its disk since it acknowledged its fragments."""
         registry, give_up = self._registry, math.inf
         while not await registry.confirm(save, segments):
-            if clock.now() > (give_up := min(give_up, clock.now() + _CONFIRM_SECONDS)):
+            if is_rushed() or clock.now() > (give_up := min(give_up, clock.now() + _CONFIRM_SECONDS)):
                 down = ", ".join(sorted(name for name, node in registry.nodes.items() if not node.up)[:_NAMES_MAX])
                 raise DataLossError(
                     "Storage nodes were lost during the save, and it could not survive the loss of another failure "
                     f"domain. {f'These are down: {down}.' if down else 'A node has lost fragments that it had taken.'}"
                 )
             await asyncio.sleep(_CONFIRM_PAUSE_SECONDS)
+        self.tolerances.note_confirmed(save)
 
     async def drop_orphans(self, save: SaveId, segments: Sequence[Segment]) -> None:
         """upkeep/garbage.py does that for every save."""

@@ -68,6 +68,10 @@ class Tolerances:
                 ]
             await asyncio.sleep(RETRY_SECONDS)
 
+    def note_confirmed(self, save: SaveId) -> None:
+        """Take the check before a commit for its first count. It has no versions, so `ls` waits for the exact one."""
+        self._counts[save] = _Count((-1, -1), 1, tuple(node for node in self._registry.nodes.values() if not node.up))
+
     def is_readable(self, save: SaveId) -> bool:
         """Whether the nodes that are up now have all of this checkpoint, going by its last count."""
         if (count := self._counts.get(save)) is None:

@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from shardline.errors import DataLossError, ShardlineError
 from shardline.format.records import SaveId
@@ -43,7 +43,7 @@ class ObjectKeeper:
         """A segment's id gives its object's name."""
         return [Placement(segments[number], []) for number in (range(len(segments)) if numbers is None else numbers)]
 
-    async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> None:
+    async def confirm(self, save: SaveId, segments: Sequence[Segment], is_rushed: Callable[[], bool] = bool) -> None:
         """This also catches hosts that have written elsewhere, as to local folders with the same path."""
         folder = layout.save(save.run, save.serial)
         sizes = {f"{folder}/{name}": size for name, size in (await self._tier.for_saves.list(folder)).sizes.items()}

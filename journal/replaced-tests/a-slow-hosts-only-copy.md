@@ -1,0 +1,7 @@
+# A drill's restart, and a slow host's only copy of a snapshot
+
+A drill [stops the restart's clock](timer-after-a-readers-rescue.md#the-bound-that-follows-from-the-limits) while a host that it has slowed down uploads its share of a save.
+A snapshot that is only staged has no mirror either, and [the limits](../../docs/limits.md#snapshots) have a restart wait for its rescue while that gets further. At 10 s for each payload, one such upload can take 40 s.
+
+So the clock now stops for that upload too, within the same bound of one deadline. A held snapshot, and one with no outcome, count as before.
+`test_it_allows_that_for_a_snapshot_with_no_mirrors_too` fails with the old check, and the test before it shows that the same delay still fails for a held one.
