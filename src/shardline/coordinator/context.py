@@ -28,6 +28,9 @@ class RunMeasurements:
 
 
 class LeaderContext:
+    is_private = False
+    """Whether its launches are recorded only in its own memory."""
+
     def __init__(
         self, records: RunRecords, keeper: Keeper, manifest_store: ManifestStore, client: Client, background: TaskScope
     ) -> None:
@@ -52,6 +55,10 @@ class LeaderContext:
     async def addresses_left(self, launch: LaunchId) -> Set[str]:
         """Where agents have said that they listen, without a leader. On servers they find one as quickly."""
         return frozenset()
+
+    async def why_apart(self) -> str:
+        """Call this as a restore begins. Say so if some launch may hold a snapshot that this coordinator cannot see."""
+        return ""
 
     def clock_jump(self, run: str) -> int:
         """Return the `clock_jump` of a commit that is made now.

@@ -2,6 +2,7 @@
 
 - A launch that saves follows the run's leader, and takes the lead if that does not answer.
 - A read-only launch never does. Its hosts meet at a post of their own, or, if they may not write, not at all.
+  They give that post up at the first restore for which a job's leader is within reach.
 - A launch that can save no more is served like that too, since it may still restore.
 - One that the run has forgotten is told so by a private coordinator.
 - A leader that the storage fails is as good as gone, except to a launch that takes snapshots. That stays with it while
@@ -24,6 +25,7 @@ from shardline.errors import (
     UnavailableError,
 )
 from shardline.format.records import Launch, Run
+from shardline.format.run_log import Entry
 from shardline.hosting import door
 from shardline.hosting.cards import Card
 from shardline.hosting.network import ADDRESS_VARIABLE
@@ -282,6 +284,8 @@ class Follower(LeaderClient):
         while True:
             post = await self._readers.look()
             entry = None if post.term else await self._run_log.newest()
+            if entry and self._has_joined_privately(entry):
+                return await self._host_privately()
             known = unpack_seat(entry.seat) if entry else post.seat
             if known and await self._reach(known):
                 return known
@@ -292,8 +296,22 @@ class Follower(LeaderClient):
             if post.seat:
                 await asyncio.sleep(self._patience_with(post.seat, None))
             await self._let_others_go_first()
-            if seat := await self._offices.host_readers(self._launch, self._readers, Post(post.term, known)):
+            seen = Post(post.term, known)
+            if seat := await self._offices.host_readers(self._launch, self._readers, seen, self._give_way):
                 return seat
+
+    def _has_joined_privately(self, entry: Entry) -> bool:
+        """The storage may take writes again by now, but no other coordinator knows of such a launch."""
+        party = self._party()
+        return party.world_size == 1 and entry.number > 0 and not (party.is_joining or self._record_in(entry.run))
+
+    async def _give_way(self, leader: Seat) -> bool:
+        """The post goes before its coordinator does, so that all hosts look for the leader next."""
+        with contextlib.suppress(*_MAY_NOT_WRITE):
+            if await self._reach(leader):
+                await self._readers.remove()
+                return True
+        return False
 
     async def _host_privately(self) -> Seat:
         seat = await self._offices.host_privately(self._launch)

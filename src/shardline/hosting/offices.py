@@ -27,6 +27,9 @@ _OPENING_SECONDS = 60.0
 _TOKENS_KEPT = 4
 """For each run. A peer that has not met the newest coordinator yet still calls with an earlier one's."""
 
+GiveWay = Callable[[Seat], Awaitable[bool]]
+"""Is given the run's leader, and says whether the readers' own coordinator must end in its favour."""
+
 
 class Coordinator(Protocol):
     async def serve(self, listener: socket.socket, token: str) -> None:
@@ -46,7 +49,9 @@ class Coordinators(Protocol):
 
     async def take_over(self, objects: Objects, run: str, seen_term: int, seat: str) -> Coordinator | None: ...
 
-    async def beside(self, objects: Objects, run: str, may_write: bool) -> Coordinator: ...
+    async def beside(
+        self, objects: Objects, run: str, may_write: bool, give_way: GiveWay | None = None
+    ) -> Coordinator: ...
 
     def is_void(self, run: Run, launch: Launch) -> bool: ...
 
@@ -103,10 +108,10 @@ class Offices:
 
         return await self._open(launch, seen.seat, begin)
 
-    async def host_readers(self, launch: LaunchId, post: ReadersPost, seen: Post) -> Seat | None:
+    async def host_readers(self, launch: LaunchId, post: ReadersPost, seen: Post, give_way: GiveWay) -> Seat | None:
         async def begin(seat: Seat) -> Coordinator | None:
             is_ours = await post.take(seen.term, seat)
-            return await self.coordinators.beside(self.objects, launch.run, True) if is_ours else None
+            return await self.coordinators.beside(self.objects, launch.run, True, give_way) if is_ours else None
 
         return await self._open(launch, seen.seat, begin, tidy=post.remove)
 

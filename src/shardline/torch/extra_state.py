@@ -1,7 +1,7 @@
 """Transformer Engine unpickles its modules' extra state, so whoever can commit a step could run code in the trainer.
 
 In a process that has imported it, restored extra state is therefore read once with a fixed list of names, before any
-module gets it. That check never changes the bytes.
+module gets it. The bytes themselves are never changed.
 """
 
 import contextlib
@@ -18,7 +18,6 @@ import torch
 from shardline import InvalidInputError
 from shardline.torch.dcp.nesting import Outline
 from shardline.torch.dcp.unpickling import ZIP_MAGIC, StateUnpickler
-from shardline.torch.storage_names import rename_storages
 from shardline.torch.tensors import bytes_of
 
 _ENGINE = "transformer_engine"
@@ -81,29 +80,14 @@ def names_of_no_pickles(name: str, own: Any) -> set[str]:
 
 def names_of_other_modules(name: str, owner: object) -> set[str]:
     """Return the names of the extra state of those modules that have nothing of Transformer Engine's in them."""
-    return {key for key, module in _modules(name, owner) if not any(map(_is_engines, module.modules()))}
-
-
-def without_addresses(tensors: Mapping[str, torch.Tensor], owners: Mapping[str, object]) -> dict[str, torch.Tensor]:
-    """Return the extra state of the engine's modules among `owners`, such that equal states have equal bytes."""
-    names = (key for owner in owners.items() for key, module in _modules(*owner) if _is_engines(module))
+    if not has_engine() or not isinstance(owner, torch.nn.Module):
+        return set()
+    left_out = "", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"  # A `state_dict()` does not name wrappers.
     return {
-        name: torch.frombuffer(rename_storages(tensors[name].cpu().numpy().tobytes()), dtype=torch.uint8)
-        for name in names
-        if _is_plainly_a_pickle(tensors.get(name))
+        ".".join(each for each in (name, *path.split("."), "_extra_state") if each not in left_out)
+        for path, module in owner.named_modules(remove_duplicate=False)
+        if not any(kind.__module__.startswith(_ENGINE) for each in module.modules() for kind in type(each).__mro__)
     }
-
-
-def _modules(name: str, owner: object) -> Iterator[tuple[str, torch.nn.Module]]:
-    """Each comes with the name of its extra state."""
-    if has_engine() and isinstance(owner, torch.nn.Module):
-        left_out = "", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"  # A `state_dict()` does not name wrappers.
-        for path, module in owner.named_modules(remove_duplicate=False):
-            yield ".".join(each for each in (name, *path.split("."), "_extra_state") if each not in left_out), module
-
-
-def _is_engines(module: torch.nn.Module) -> bool:
-    return any(kind.__module__.startswith(_ENGINE) for kind in type(module).__mro__)
 
 
 def _extra_states(name: str, value: Any) -> Iterator[tuple[str, Any]]:

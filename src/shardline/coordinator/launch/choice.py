@@ -47,6 +47,9 @@ class Choice:
     def warning(self) -> str:
         return " ".join(list(self.rescue.warnings.values())[-2:]) or self._warning
 
+    def warn(self, warning: str) -> None:
+        self._warning = warning
+
     def look(self, now: float) -> Offer | Otherwise:
         is_over = self.rescue.is_over(self._own.membership.reaches_the_store(now), now, self._want == "held")
         if self._want == "commit" or (self._want == "early" and is_over):

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.choice import Choice, Offer, Otherwise
 from shardline.coordinator.launch.rescue import Launches
 from shardline.coordinator.launch.saves import Saves
@@ -35,11 +36,10 @@ class _Asked(NamedTuple):
 
 
 class Restores:
-    def __init__(self, saves: Saves, launches: Launches, hindrance: Callable[[], str]) -> None:
-        """`hindrance` says why the record cannot change, if so."""
+    def __init__(self, saves: Saves, launches: Launches, context: LeaderContext) -> None:
         self._saves, self._ledger, self._membership = saves, saves.ledger, saves.membership
         self._launches = launches
-        self._why_no_change = hindrance
+        self._context = context
         self._asked: dict[int, _Asked] = {}
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._choices: dict[int, Choice] = {}
@@ -93,7 +93,7 @@ class Restores:
         return [self._choices[number] for number in sorted(self._unanswered() & self._choices.keys())]
 
     def _why_restores_wait(self) -> str:
-        return self._why_no_change() if self._asked or self._tentative() or not self._launch else ""
+        return self._context.records.fence.hindrance() if self._asked or self._tentative() or not self._launch else ""
 
     async def _answer(self, number: int) -> bool:
         """Pin the restore and return True, unless it must wait for the work that other launches had in flight."""
@@ -103,7 +103,7 @@ class Restores:
         is_next = asked.cursor is not None and asked.cursor.commit is not None
         if is_known or is_late or is_next or asked.rewinds or (first and not first.awaits_rescue):
             found: Offer | Otherwise = Otherwise.COMMIT
-        elif (found := self._look(number, asked.want, asked.step)) is Otherwise.WAIT:
+        elif (found := await self._look(number, asked.want, asked.step)) is Otherwise.WAIT:
             return False
         token, overwrite = self._ledger.launch.token, self._membership.may_overwrite()
 
@@ -125,8 +125,9 @@ class Restores:
     async def _follow(self, pin: Pin) -> None:
         """By default a restore ends as if it had waited for the rescue first, and with "held" once all have read."""
         token, number = self._ledger.launch.token, pin.number
+        next_want: Want = "held" if pin.round + 1 < _ROUNDS_MAX else "commit"
         if pin.want == "early":
-            if (found := self._look(number, "commit", None)) is not Otherwise.COMMIT:
+            if (found := await self._look(number, "commit", None)) is not Otherwise.COMMIT:
                 return
         elif (refusal := self._verdict_of_ranks(pin)) is not None:
             await self._ledger.update(lambda run: rules.settle_pin(run, token, number, refusal), caller_repeats=True)
@@ -134,14 +135,17 @@ class Restores:
         elif self._is_still_held(pin):
             self._choices.pop(number, None)
             return
-        elif (found := self._look(number, "held" if pin.round + 1 < _ROUNDS_MAX else "commit", None)) is Otherwise.WAIT:
+        elif (found := await self._look(number, next_want, None)) is Otherwise.WAIT:
             return
         await self._record(number, found, lambda held, warning, run: rules.pin_anew(run, token, number, held, warning))
         self._choices.pop(number, None)
 
-    def _look(self, number: int, want: Want, step: int | None) -> Offer | Otherwise:
+    async def _look(self, number: int, want: Want, step: int | None) -> Offer | Otherwise:
         if number not in self._choices:
+            why_apart = await self._context.why_apart()
             self._choices[number] = Choice(self._launches, self._saves, want, step, clock.now())
+            if why_apart and want == "held":
+                self._choices[number].warn(why_apart)
         return self._choices[number].look(clock.now())
 
     async def _record(

@@ -57,6 +57,7 @@ class LaunchState:
         self._inherited_launches = context.inherited_launches
         self._records = context.records
         self._keeper = context.keeper
+        self._is_private = context.is_private
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
         self._membership = Membership(self._launch.world_size if self._launch else 0)
@@ -65,7 +66,7 @@ class LaunchState:
         self.archiving = Archiving(self.saves.ledger, self._membership, context.records, self._has_news.set)
         self._owner_assignments: dict[tuple[int, int], OwnerAssignment] = {}
         self._background = TaskScope()
-        self._restores = Restores(self.saves, launches, lambda: context.records.fence.hindrance())
+        self._restores = Restores(self.saves, launches, context)
         self._began = self._agents_heard = self._workers_heard = clock.now()
         self._is_known_to_hosts = self._has_had_workers = self._is_watched = False
         self._absent_ranks, self._absent_until = "", 0.0
@@ -93,7 +94,7 @@ class LaunchState:
         self._agents_heard = clock.now()
         if self._wants_whole(host_status):
             return HostStatusReply(self._view.session, host_status.epoch, wants_whole=True)
-        if not host_status.epoch and host_status.members and not self._launch:
+        if host_status.members and not self._launch and (not host_status.epoch or self._may_begin_again(host_status)):
             self._has_had_workers |= not all(member.left for member in host_status.members)
             if not self._has_had_workers:  # An outage leaves many such launches, and each would cost a write.
                 return HostStatusReply(self._view.session, 0)
@@ -106,6 +107,11 @@ class LaunchState:
                 caller_repeats=True,
             )
         return self.book([host_status])[0]
+
+    def _may_begin_again(self, status: HostStatus) -> bool:
+        """A private record ends with its agent. A reader of one rank needs none of it, unless the run has gone too."""
+        first, run = status.members[0], self._records.run(self._id.run)
+        return self._is_private and first.read_only and first.world_size == 1 and status.epoch <= run.next_epoch
 
     def book(self, statuses: Sequence[HostStatus]) -> list[HostStatusReply]:
         """Take statuses that need no change to the record. All that have no members get the very same reply."""

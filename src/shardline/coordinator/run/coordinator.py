@@ -24,6 +24,8 @@ from shardline.format.records import RUN_KEY_PREFIX
 from shardline.format.run_log import Entry
 from shardline.format.store import RecordCopy
 from shardline.hosting import cards
+from shardline.hosting.offices import GiveWay
+from shardline.hosting.seats import unpack_seat
 from shardline.objects.interface import Objects
 from shardline.objects.opening import make_store, require_conditional_creation
 from shardline.objects.patient import PATIENCE_SECONDS
@@ -46,19 +48,44 @@ _IDLE_LOOK_SECONDS = 0.02
 
 
 class _Context(LeaderContext):
+    records: LogRecords
+
     def __init__(
-        self, objects: Objects, records: LogRecords, keeper: ObjectKeeper, client: Client, background: TaskScope
+        self,
+        run_log: RunLog,
+        records: LogRecords,
+        keeper: ObjectKeeper,
+        client: Client,
+        background: TaskScope,
+        give_way: GiveWay | None,
     ) -> None:
         super().__init__(records, keeper, ManifestStore(records, keeper), client, background)
-        self._objects = objects
+        self._objects, self._give_way = run_log.objects, give_way
+        self.is_private = isinstance(run_log, PrivateLog)
 
     async def addresses_left(self, launch: LaunchId) -> set[str]:
         return await cards.addresses_left(self._objects, launch)
 
+    async def why_apart(self) -> str:
+        """A guest answers its readers only if the leader is out of their reach, or has no work that they must see."""
+        if (records := self.records).is_leader:
+            return ""
+        await records.confirm()
+        unseen, leader = records.unseen(), unpack_seat(records.entry.seat)
+        if unseen and leader and self._give_way and await self._give_way(leader):
+            records.end(UnavailableError("the run's leader serves this launch from now on"))
+            raise records.failure
+        for launch in (each for each in reversed(unseen) if each.takes_snapshots):
+            return (
+                f"A restore did not wait for any snapshot that launch {launch.token!r} holds. It sees only commits, "
+                "since it cannot reach that job's coordinator, or could not write to the run."
+            )
+        return ""
+
 
 class RunCoordinator:
-    def __init__(self, run_log: RunLog, entry: Entry, coordinator: int) -> None:
-        self._log = run_log
+    def __init__(self, run_log: RunLog, entry: Entry, coordinator: int, give_way: GiveWay | None = None) -> None:
+        self._log, self._give_way = run_log, give_way
         self._background, self._tidying = TaskScope(), TaskScope()
         self._records = LogRecords(run_log, entry, coordinator, self._background)
         self._keeper = ObjectKeeper(run_log.objects, self._background)
@@ -81,11 +108,11 @@ class RunCoordinator:
         return cls(run_log, entry, coordinator) if entry.leader == coordinator else None
 
     @classmethod
-    async def beside(cls, objects: Objects, run: str, may_write: bool) -> Self:
+    async def beside(cls, objects: Objects, run: str, may_write: bool, give_way: GiveWay | None = None) -> Self:
         """Return one that deposes nobody. It serves verbs, imports, and the launches that cannot save."""
         coordinator = clock.new_id() or 1
         run_log = RunLog(objects, run) if may_write else PrivateLog(objects, run, coordinator)
-        return cls(run_log, await run_log.newest(), coordinator)
+        return cls(run_log, await run_log.newest(), coordinator, give_way)
 
     is_void = staticmethod(rules.is_void)
 
@@ -144,7 +171,7 @@ class RunCoordinator:
     async def running(self, client: Client) -> AsyncIterator[None]:
         """Within this, `handle` answers. The `client` is for asking agents about their warm caches."""
         records = self._records
-        context = _Context(self._log.objects, records, self._keeper, client, self._background)
+        context = _Context(self._log, records, self._keeper, client, self._background, self._give_way)
         self._handlers = RunHandlers(context, PIN_SECONDS, self._hand_back)
         records.on_record = self._follow
         try:

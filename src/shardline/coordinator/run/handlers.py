@@ -15,7 +15,7 @@ from shardline.coordinator.run.records import LogRecords
 from shardline.coordinator.status import copies, hosts
 from shardline.coordinator.status.activity import Activity, describe_checkpoint
 from shardline.errors import DataLossError, NotFoundError, RefusedError, UnavailableError
-from shardline.format.records import Checkpoint, Launch, Run, SaveId
+from shardline.format.records import Checkpoint, Run, SaveId
 from shardline.format.run_log import Entry
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api, query_api, restore_api
@@ -102,13 +102,8 @@ class RunHandlers(handlers.Handlers):
         if draft != records.entry:
             await records.change(adopt, caller_repeats=True)
 
-    def _unseen(self, run: Run) -> list[Launch]:
-        """The launches of a leader out of reach whose hosts may hold work that can still commit."""
-        others = (each for each in run.launches if not self._records.serves(each.token))
-        return [each for each in others if rules.may_have_staged_work(run, each) or rules.has_left_unsaved(run, each)]
-
     def _require_none_unseen(self, run: Run, what: str) -> None:
-        if unseen := self._unseen(run):
+        if unseen := self._records.unseen():
             raise UnavailableError(
                 f"Run {run.name!r} {what}: launch {unseen[-1].token!r} has not ended, and none of its hosts answers. "
                 "Use a machine that reaches them. If no agent runs there any more, what they held is gone"
@@ -118,7 +113,7 @@ class RunHandlers(handlers.Handlers):
         """As launch/keeping.py explains, a step must not be kept while a job may hold a snapshot of it."""
         run = self._records.run(request.run)
         is_ahead = bool(rules.find_step(run, request.step)) and request.step > run.checkpoints[-1].step
-        if is_ahead and not self._records.is_leader and any(each.takes_snapshots for each in self._unseen(run)):
+        if is_ahead and not self._records.is_leader and any(each.takes_snapshots for each in self._records.unseen()):
             await roll_call.call_roll(self._records, [self._records.entry.leader], ROLL_CALL_SECONDS)
             if self._records.entry.leader not in roll_call.silent_in(self._records.entry):
                 raise RefusedError(

@@ -16,9 +16,10 @@ from typing import Self, TypeVar
 
 from shardline.catalog.run_log import RunLog
 from shardline.coordinator.election.confirmation import SharedCheck
+from shardline.coordinator.records import rules
 from shardline.coordinator.records.interface import CALLER_SECONDS, copy_of
 from shardline.errors import AuthenticationError, InvalidInputError, ShardlineError, StorageError, UnavailableError
-from shardline.format.records import Run
+from shardline.format.records import Launch, Run
 from shardline.format.run_log import Entry
 from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.protocol.agent_api import STORAGE_FAILS
@@ -88,6 +89,12 @@ class LogRecords:
 
     def serves(self, token: str) -> bool:
         return self.entry.coordinator_of(token) == self.id
+
+    def unseen(self) -> list[Launch]:
+        """The launches of other coordinators whose hosts may hold work that can still commit."""
+        run = self.entry.run
+        others = (each for each in run.launches if not self.serves(each.token))
+        return [each for each in others if rules.may_have_staged_work(run, each) or rules.has_left_unsaved(run, each)]
 
     def hindrance(self) -> str:
         why = str(self._error or f"The storage at {self._log.objects.address} is slow, or does not answer.")

@@ -1,0 +1,76 @@
+"""In a bucket, a read-only launch that finds no leader has a coordinator of its own."""
+
+import asyncio
+
+import pytest
+
+from shardline.objects.opening import make_store
+from simulation.programs import Action
+from simulation.serverless.cluster import FAR_HOSTS, READ_ONLY_HOST
+from simulation.serverless.story import tell
+
+HOLD_STEP_2 = Action("restore"), Action("save"), Action("snapshot"), Action("save", 9999)
+HELD, HELD_LATER = Action("restore", is_held=True), Action("restore", 15, is_held=True)
+
+
+def is_warned(story):
+    return any("sees only commits" in text for *_, text in story.cluster.trace)
+
+
+@pytest.mark.parametrize("job_begins_at", [5, 14.5])
+@pytest.mark.parametrize("hosts", [["host0"], ["host2"], ["host2", "host3"]])
+def test_a_reader_that_has_joined_before_the_job_gets_its_held_snapshot(hosts, job_begins_at):
+    async def script(story):
+        reader = story.job(HELD, HELD_LATER, ranks=len(hosts), hosts=hosts, read_only=True)
+        await asyncio.sleep(job_begins_at)
+        story.job(*HOLD_STEP_2, ranks=2, hosts=["host0", "host1"])
+        await story.finish(reader, 20)
+        assert story.restored(reader) == [None] * len(hosts) + [2] * len(hosts) and not is_warned(story)
+
+    tell(script, hosts=4)
+
+
+def test_it_waits_for_that_job_s_rescue():
+    async def script(story):
+        reader = story.job(Action("restore"), Action("restore", 15), hosts=["host2"], read_only=True)
+        await asyncio.sleep(5)
+        job = story.job(*HOLD_STEP_2, ranks=2, hosts=["host0", "host1"])
+        await asyncio.sleep(9)
+        story.cluster.slow_mounts |= {"host0": 1, "host1": 1}
+        job.kill()
+        await story.finish(reader, 120)
+        assert story.restored(reader) == [None, 2]
+
+    tell(script, hosts=3)
+
+
+@pytest.mark.parametrize("hosts", [FAR_HOSTS, [READ_ONLY_HOST], ["host2", "host3"], ["host3", "host2"]])
+def test_one_that_cannot_join_the_job_s_coordinator_gets_the_last_commit_and_a_warning(hosts):
+    async def script(story):
+        await make_store(story.cluster.bucket.client())
+        story.cluster.network.cuts.append(({"host3"}, {"host0", "host1"}))
+        reader = story.job(HELD, HELD_LATER, ranks=len(hosts), hosts=hosts, read_only=True, timeout=120)
+        await asyncio.sleep(5)
+        assert not is_warned(story)
+        story.job(*HOLD_STEP_2[:2], *[Action("snapshot", 5)] * 30, ranks=2, hosts=["host0", "host1"])
+        await story.finish(reader, 60)
+        assert story.restored(reader) == [None] * len(hosts) + [1] * len(hosts) and is_warned(story)
+
+    tell(script, hosts=4)
+
+
+@pytest.mark.parametrize("host", [READ_ONLY_HOST, "host1"], ids=["read-only key", "full for a moment"])
+def test_a_reader_that_could_not_write_outlasts_its_agent(host):
+    async def script(story):
+        await story.commit(hosts=["host0"])
+        await asyncio.sleep(5)
+        story.cluster.quota_objects = 1
+        reader = story.job(Action("restore"), Action("restore", 15), hosts=[host], read_only=True)
+        await story.until(lambda: story.restored(reader) == [1], 10, "the first restore")
+        story.cluster.quota_objects = None
+        story.cluster.kill(f"agent@{host}")
+        await story.commit(hosts=["host0"])
+        await story.finish(reader)
+        assert story.restored(reader) == [1, 2]
+
+    tell(script)
