@@ -110,6 +110,7 @@ The leader now asks during that commit, and in the simulator the restore returns
 
 **One `rack-default` took 101 s,** and lost no step. The rack went just as a mirror ended. Its logs were not kept, and the same moment gave 40 s and one lost step when it was repeated.
 The time fits three uploads: of the newest snapshot, of the held one when a mirror to the lost rack looked slow, and of the newest again. That is a guess.
+Four more runs at moments from 0.74 to 0.79, on two cores, took 33.6 to 37.3 s. A reading of the leader found no timer of 60 s on that path: its three are for readers, hung-up workers and drains, and a launch's idle time is not reached while its hosts call.
 
 ## What the scaling distorts
 
