@@ -33,7 +33,7 @@ The same flaw needed no change of leader: a rank that had rolled back was stoppe
 **Found on the way.** A status shared its members with the agent while it waited to be sent, so it could show a restore and lack the save before it. They are now copied.
 And without mirrors, a new leader dropped a sound snapshot for a later one whose damaged part a host had already dropped. The restart got neither.
 
-**The search.** A script drew cases from the product of 7 decisions, the 6 ways to tell some of three hosts, 5 sequels such as a rollback, which hosts are late and for how long, and 7 faults: none, the death of the told or the other agents, the loss of a told or another host, a crash, and an outage beyond the deadline. SEARCH
+**The search.** A script drew cases from the product of 7 decisions, the 6 ways to tell some of three hosts, 5 sequels such as a rollback, which hosts are late and for how long, and 7 faults: none, the death of the told or the other agents, the loss of a told or another host, a crash, and an outage beyond the deadline. Of its 5,880 cases, 700 ran on the final rule. One gave ranks `skipped` and `failed` for the same snapshot, and two showed the loss without mirrors that is left.
 
 **Cost.** A healthy host's past is 199 bytes, sent once to each leader, and takes 4 µs to decode. A call costs its rank 3 µs more. Both are from `timeit` on one core.
 

@@ -118,7 +118,7 @@ def test_a_rank_that_has_rolled_back_is_not_blamed_for_one_that_has_missed_a_dea
         actions = [Action("save"), *quick, *late, Action("save", 1)]
         job = start(cluster, history, cluster.hosts[:2], actions, save_deadline=10)
         assert await job.changed.until(lambda: job.is_over or job.errors, 40) and not job.errors
-        assert job.outcomes[-3:] == ["committed"] * 2
+        assert job.outcomes[-2:] == ["committed"] * 2
 
     play(script, SHAPE)
 
