@@ -7,6 +7,7 @@ import pytest
 from shardline.agent.save import memory
 from shardline.errors import NotFoundError, NotSavedError, RefusedError
 from shardline.limits import MIB
+from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Remove
 from simulation.cases.test_kept import call
@@ -19,6 +20,7 @@ from simulation.outages import begin_outage
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
 from simulation.snapshot_checks import bytes_held_on, launches_on
+from simulation.stories import Story, tell
 
 SHAPE = Shape(domains=3, hosts=3)
 
@@ -185,3 +187,23 @@ def test_a_second_reader_does_not_wait_again() -> None:
         await asyncio.wait_for(step_of(restart(cluster, history, read_only=True), history, 20), 5)
 
     play(script, SHAPE)
+
+
+def test_a_restore_gives_silent_hosts_up_though_a_rank_that_was_closing_is_silent_too() -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        story.cluster.hosts = ["host0", "host1"]
+        job = story.job(Action("restore"), Action("snapshot"), Action("restore", 5, ends=0), ranks=2)
+        await asyncio.sleep(2)
+        story.job(FOR_GOOD, host="host2")
+        await asyncio.sleep(1)
+        story.cluster.power_off("host2")
+        await story.until_sent(
+            lambda _, message: isinstance(message, HostStatus) and any(each.is_closing for each in message.members),
+            lambda: None,
+        )
+        story.cluster.power_off("host0")
+        await story.finish(job, 30)
+        assert len(story.restored(job)) == 3
+
+    tell(script, SHAPE)

@@ -176,8 +176,8 @@ class Membership:
         return any(self._is_in_touch(each, now) for each in self._cut_off_from_nodes)
 
     def reaches_the_store(self, now: float) -> bool:
-        """Whether the launch is whole and has workers left, whose hosts all reach both the leader and the nodes."""
-        agents = set(map(self._agent_of.__getitem__, self.members.keys() - self.departed))
+        """Whether the launch is whole and has workers that may read, whose hosts all reach the leader and the nodes."""
+        agents = set(map(self._agent_of.__getitem__, self.members.keys() - self.departed - self.closing))
         is_heard = self.digest is not None and bool(agents) and not self.silent_among(agents, now, CONTROL_SECONDS)
         return is_heard and not self.is_cut_off_from_nodes(now)
 
