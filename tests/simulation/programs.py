@@ -346,6 +346,11 @@ class Job:
         return self._model.state(axis, rank.number, self._program.world_size, version)
 
 
+def taken_names(jobs: list[Job]) -> list[str]:
+    """Those under which the store must admit nobody else."""
+    return [job.launch.name for job in jobs if job.launch.admitted < math.inf and job.launch.is_remembered]
+
+
 class Scheduler:
     """Keeps one job running, and now and then lets another loose on the same run."""
 
@@ -376,8 +381,8 @@ class Scheduler:
                     program.actions[0].is_held = self._has_snapshots and random.random() < 0.6
                 case "forgets restore":
                     program.actions, program.first_step = program.actions[1:5], random.choice([0, 0, 100])
-                case "old name" if admitted := [job.launch for job in self.jobs if job.launch.admitted < math.inf]:
-                    program.reuses = random.choice(admitted).name
+                case "old name" if names := taken_names(self.jobs):
+                    program.reuses = random.choice(names)
                 case "counts from zero":
                     program.counts_from_zero = True
                 case "idles":

@@ -20,7 +20,7 @@ from shardline.rpc.client import Client
 from simulation.faults import among
 from simulation.loop import Loop
 from simulation.objects import FakeBucket, Weather
-from simulation.programs import Action
+from simulation.programs import Action, taken_names
 from simulation.serverless import endings
 from simulation.serverless.cluster import FAR_DESK, READ_ONLY_HOST
 from simulation.serverless.faults import next_request
@@ -362,5 +362,18 @@ def test_a_long_outage_of_the_storage_costs_no_held_snapshot_and_stops_no_job(di
             assert story.restored(await story.commit(seconds=60))[0] >= held[-1] > 1
         else:
             assert (await story.finish(job, 200))[-1] == "held" and story.steps()[-1] == 51
+
+    tell(script)
+
+
+def test_a_reader_that_cannot_write_leaves_its_name_free():
+    async def script(story):
+        first = await story.commit()
+        await story.finish(reader := story.job(Action("restore"), hosts=[READ_ONLY_HOST], read_only=True))
+        assert taken_names(story.jobs) == [first.launch.name]
+        await story.finish(story.job(reuses=reader.launch.name))
+        refused = story.job(reuses=first.launch.name)
+        await story.until(lambda: refused.is_over, 30, "the refusal")
+        assert refused.errors[0].startswith("LaunchError")
 
     tell(script)
