@@ -97,6 +97,7 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | snapshot would replace a kept step | The same | It needs the catalog to have listed that step as kept since the snapshot began, and the leader to have refused its commit for that reason before the restore ended. |
 | catalog lost under a snapshot | A commit out of order, but never a restart from an older step | It covers only what began before the loss. |
 | snapshot kept for an operator | A dead job's snapshot that stays in memory, since its commit would replace a kept step | The agent's ten minutes are over. |
+| snapshot pinned by a silent reader | A dead job's older snapshot that stays in memory | The catalog no longer has the pin. It needs the reader to have lost an agent, or the leader to have changed. |
 | skip after a mirror that failed | A skip with no snapshot in flight | A later snapshot is held. |
 | an arena is kept for a second writer | A skipped snapshot or save | It needs a newer launch that may save to have asked for `"held"` beside the job, and ends with the job's first commit after that restore and its pin. |
 | snapshot kept while a lost host may return | Memory that is not given back | The missing part is back. If the snapshot was never whole, also once 35 s have passed beyond ten minutes, or beyond the job's `save_deadline` if that is longer. |

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline import Shard
-from shardline.format.records import Attempt, Status
+from shardline.format.records import Attempt, Held, Status
 
 _POSITION_BITS = 24
 
@@ -178,6 +178,8 @@ class History:
         self.commits: list[Commit] = []
         self.pinned_until: dict[tuple[Launch, int], float] = {}
         """By the launch and number of a restore. The store cannot tell a lost host from one that still reads."""
+        self.lent: dict[tuple[Launch, int], Held] = {}
+        """The snapshot that each of those restores has pinned, unless it can read a commit."""
         self.last_election = 0.0
 
     def version(self, launch: Launch, restores: int, step: int) -> Version:

@@ -165,6 +165,9 @@ class SnapshotChecks:
                 self._took_over.setdefault(launch, now)
                 self._note_adoption(launch)
             for pin in record.pins:
+                self._history.lent.pop((launch, pin.number), None)
+                if pin.held and not (pin.checkpoint or pin.refusal):
+                    self._history.lent[launch, pin.number] = pin.held
                 self._adoptions = {
                     key: each for key, each in self._adoptions.items() if key[1:] != (launch, pin.number)
                 }

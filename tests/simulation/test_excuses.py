@@ -11,12 +11,13 @@ from shardline.errors import CatalogLostError, ShardlineError
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Drain
 from shardline.protocol.query_api import Checkpoints, ListCheckpoints
+from shardline.protocol.restore_api import GetManifestHeader
 from shardline.rpc.client import Client
 from simulation.auditor import Auditor
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.copies import COPY, rehearsed
 from simulation.disk import Drive, Folder, Mount
-from simulation.drills import keeps_a_last_copy
+from simulation.drills import Drill, keeps_a_last_copy
 from simulation.etcd import MEMBERS
 from simulation.history import History
 from simulation.loop import Loop
@@ -159,3 +160,23 @@ def test_a_stopping_agent_is_excused_only_while_it_has_the_last_copy_of_a_strand
         assert cluster.is_alive(f"agent@{first}") and keeps_a_last_copy(cluster, first)
 
     tell(script, Shape(domains=3, hosts=4))
+
+
+def test_a_dead_job_keeps_an_old_snapshot_only_as_long_as_a_silent_reader_has_pinned_it() -> None:
+    async def script(story):
+        await story.begin()
+        cluster, drill = story.cluster, Drill(story.cluster, story.history, MODEL)
+        job = story.job(Action("restore"), Action("snapshot"), Action("snapshot", 5), Action("save", 999), host="host0")
+        await asyncio.sleep(2)
+        story.job(Action("restore", is_held=True), host="host1", read_only=True)
+        await story.until_sent(lambda _, message: isinstance(message, GetManifestHeader), lambda: None)
+        cluster.power_off("host1")
+        await asyncio.sleep(5)
+        job.kill()
+        await asyncio.sleep(50)
+        assert await story.steps() == [1, 3] and not drill._holders()
+        assert cluster.excused.pop("snapshot pinned by a silent reader") == 1
+        await asyncio.sleep(50)
+        assert not drill._holders() and not +cluster.excused
+
+    tell(script, Shape(domains=3, hosts=2, pin_seconds=100))
