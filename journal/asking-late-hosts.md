@@ -43,7 +43,7 @@ If that port was taken, or the host had a new address, nobody asked the agent. O
 All other processes get the same messages and read the same storage in both, so they decide the same. A store that lets the restart go on within T in the first history gives up a living part in the second. That holds for every T, and a plain partition shows it as well as a new address does.
 So there must be a T, or a restart never ends after the loss of a host and its partner. Ours is 10 s, and docs/limits.md states it. `test_an_agent_at_another_address_that_cannot_use_the_storage_is_given_up_with_a_warning` is the second history.
 
-The proof covers a little less than we leave. An agent with a new address and no storage might still reach a fellow agent at its old address, which could pass the word on. That is not built: each part would have to list all hosts, and it fails if the fellows have moved too.
+The proof covers less than we leave. An agent at a new address whose first two requests to the storage outlast the wait is given up too, though one request might have arrived in time. An agent with a new address and no storage might still reach a fellow agent at its old address, which could pass the word on. That is not built: each part would have to list all hosts, and it fails if the fellows have moved too.
 
 | Option | Why not |
 |---|---|
