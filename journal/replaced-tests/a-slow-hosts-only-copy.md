@@ -5,3 +5,6 @@ A snapshot that is only staged has no mirror either, and [the limits](../../docs
 
 So the clock now stops for that upload too, within the same bound of one deadline. A held snapshot, and one with no outcome, count as before.
 `test_it_allows_that_for_a_snapshot_with_no_mirrors_too` fails with the old check, and the test before it shows that the same delay still fails for a held one.
+
+**Second reading.** A reader who did not write the change accepts it, by reading. It is looser in that one situation, for the same reason as with a save: the limits do not let a restart fall back to an old commit for a host that is still sending.
+A restart does leave a slow host out once a recent held snapshot is committed. The drills may now miss a break of that, which the scripted cases in `test_sick_hosts.py` still check.

@@ -9,3 +9,6 @@ The first is in `cases/test_lasting_causes.py`, and the others are in `cases/tes
 | A writer restores a live job's snapshot and closes. The job replaces that, and the writer's processes then save with another Checkpointer. | [That excuse](replaced-before-adoption.md) covered only read-only launches. | It covers a writer too, if that has exited and the catalog had its end before the fence. |
 | Those processes had gone back to an older step before they closed. | Every restore of the job counted as an adoption. | A new Checkpointer inherits only the last, as [the manual](../../docs/api.md#continuing-a-run) says. |
 | In a crash loop, a newer launch's snapshot is held after its workers have died, and replaces an adopted one. Both holders of a part are then lost. | Only a later snapshot of the same launch could stand in. | That of a launch which has taken the run over can too, if each part had as many copies as a held one needs. All of one part must still be lost. |
+
+**Second reading.** A reader who did not write the changes accepts them, by reading. The first is stricter for readers, and the others follow from the limits.
+The last was too wide at first: any call of a newer launch stood in, even a refused one on a single host. It now takes a snapshot of a launch that has taken the run over.
