@@ -12,3 +12,6 @@ The worst took 45.0 s: 20.6 s to join, and then 12.2 and 11.3 s for the restores
 
 Joining and the first restore gain no time, and neither does a second restore in a run without silent hosts. `test_a_readers_second_restore_may_wait_for_silent_hosts_again_and_for_nothing_else` shows that.
 Giving each restore 45 s would have followed the documents too, and would have been much weaker.
+
+**Second reading: refused.** It gives 10 s more for a wait that the known issues call a bug, with the expected failure `test_a_second_reader_does_not_wait_again`. If that wait ever breaks the bound, the check is right to fail.
+Nor has the old check been shown wrong: no seed fails it, and the case needs a pause of 28 s that no aftermath makes. Joining and both restores keep their 45 s.
