@@ -67,7 +67,6 @@ Progress has these bounds, in virtual time. The run prints the longest waits tha
 | A restart after a loss in a drill; `close`, `flush` and the exit of agents that are told to stop | 45 s |
 | A restart after the loss of a host and its partner, counted while there is a leader | 15 s |
 
-A reader's two restores share one bound, but for the 10 s in which the second [waits again for silent hosts](replaced-tests/a-readers-second-wait.md).
 After the storm, a restore may ask storage for 1.25 times its checkpoint, or twice while faults last. A few blocks at the borders of the hosts' shares come on top.
 
 ## Excuses

@@ -15,3 +15,5 @@ Giving each restore 45 s would have followed the documents too, and would have b
 
 **Second reading: refused.** It gives 10 s more for a wait that the known issues call a bug, with the expected failure `test_a_second_reader_does_not_wait_again`. If that wait ever breaks the bound, the check is right to fail.
 Nor has the old check been shown wrong: no seed fails it, and the case needs a pause of 28 s that no aftermath makes. Joining and both restores keep their 45 s.
+
+So the change and its test were taken back. The store waits less instead: [one read-only launch waits only once](../bugs/unreported-save-is-missed.md#what-it-costs) for hosts that may hide a save.

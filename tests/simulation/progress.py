@@ -10,10 +10,9 @@ from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from shardline.coordinator.records.rules import has_left_unsaved, may_have_staged_work
-from shardline.format.records import STORE_KEY, Run, SaveId
+from shardline.format.records import STORE_KEY, SaveId
 from shardline.format.segments import Segment
-from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS, LOST_HOST_SECONDS
+from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS
 from simulation.auditor import Auditor
 from simulation.cluster import ROOT, Cluster
 from simulation.disk import Drive, Mount
@@ -22,7 +21,6 @@ from simulation.faults import next_message
 from simulation.history import History
 from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program
-from simulation.snapshot_checks import launches_on
 
 CALL_SECONDS = 45.0
 """For joining, a restore or a commit: a transfer that a fault has silenced (30 s), and then a change of leader."""
@@ -102,15 +100,13 @@ class Progress:
         await self._within("seats", CALL_SECONDS, why_not_seated)
         self._auditor.forget_commands()
 
-    async def _within(
-        self, what: str, seconds: float, why_not: Callable[[], Awaitable[str]], uncounted: Callable[[], float] = float
-    ) -> None:
+    async def _within(self, what: str, seconds: float, why_not: Callable[[], Awaitable[str]]) -> None:
         loop, began = self._cluster.loop, self._cluster.loop.now
         while reason := await why_not():
-            if loop.now - began - uncounted() > seconds:
+            if loop.now - began > seconds:
                 self._fail(what, f"after {seconds:g} s: {reason}")
             await asyncio.sleep(0.5)
-        self.waits[what] = max(self.waits.get(what, 0), loop.now - began - uncounted())
+        self.waits[what] = max(self.waits.get(what, 0), loop.now - began)
 
     def _fail(self, what: str, detail: str) -> None:
         self._cluster.violate("progress", what, detail)
@@ -165,11 +161,11 @@ class Progress:
         )
         times = READS_MAX if self._cluster.phase == "all healed" else _READS_MAX_IN_TROUBLE
         reader = self._start(actions, True)
-        await self._until_read(reader, CALL_SECONDS)
+        await self._until_over("restore", reader, CALL_SECONDS)
         if self._was_pin_too_short(reader):  # a new launch must then succeed, in what is left of the same time
             self._check_reads(before, self._model, len(actions), times)
             seconds, before = reader.launch.started + CALL_SECONDS - self._cluster.loop.now, self._auditor.blocks_read
-            await self._until_read(reader := self._start(actions, True), seconds)
+            await self._until_over("restore", reader := self._start(actions, True), seconds)
         if reader.errors:
             self._fail("restore", reader.errors[0])
         self._check_reads(before, self._model, len(actions), times)
@@ -187,26 +183,6 @@ class Progress:
 
                 await self._within("commit", CALL_SECONDS, why_not)
             writer.stop()
-
-    async def _until_read(self, reader: Job, seconds: float) -> None:
-        """The bound is for one restore. Each of a reader's waits anew for silent hosts, as docs/limits.md says."""
-        has_silent_hosts = self._has_silent_hosts(reader.launch.run)
-
-        def second_wait() -> float:
-            calls = (each for each in self._history.restores if (each.launch, each.number) == (reader.launch, 1))
-            so_far = max((self._cluster.loop.now - each.began for each in calls), default=0)
-            return min(so_far, LOST_HOST_SECONDS) * has_silent_hosts
-
-        await self._until_over("restore", reader, seconds, second_wait)
-
-    def _has_silent_hosts(self, name: str) -> bool:
-        """Whether a launch that may have left work has a host on which no agent speaks for it any more."""
-        run = self._auditor.runs.get(name, Run(name))
-        awaited = {
-            each.token for each in run.launches if may_have_staged_work(run, each) or has_left_unsaved(run, each)
-        }
-        speaking = Counter(each.id.token for host in self._cluster.hosts for each in launches_on(self._cluster, host))
-        return not awaited <= {each.name for each in self._history.launches if speaking[each.name] >= len(each.hosts)}
 
     def _was_pin_too_short(self, reader: Job) -> bool:
         """Some seeds cut the pin from 600 s to 4, which is less than a request takes to give up on a silent route."""
@@ -230,11 +206,11 @@ class Progress:
         program = Program(actions, self._random.randint(2, 4), read_only)
         return Job(self._cluster, self._history, self._model, program)
 
-    async def _until_over(self, what: str, job: Job, seconds: float, uncounted: Callable[[], float] = float) -> None:
+    async def _until_over(self, what: str, job: Job, seconds: float) -> None:
         async def why_not() -> str:
             return "" if job.is_over else f"{job.launch} is {'joining' if job.action < 0 else 'waiting'}"
 
-        await self._within(what, seconds, why_not, uncounted)
+        await self._within(what, seconds, why_not)
 
     def _lose_domain(self, machine: str = "") -> None:
         machine = machine or self._random.choice(self._domains())

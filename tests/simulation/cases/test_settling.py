@@ -1,7 +1,6 @@
 """An aftermath's faults stay within the promises only if the store has got over the storm when they strike."""
 
 import asyncio
-from types import SimpleNamespace
 
 import pytest
 
@@ -105,31 +104,3 @@ def test_no_aftermath_begins_while_an_interrupted_drain_is_on_its_way_into_the_c
         assert await story.steps() == [1, 2]
 
     tell(script, Shape(domains=3))
-
-
-@pytest.mark.parametrize(
-    ("is_a_host_silent", "pause", "passes"), [(True, 28, True), (True, 38, False), (False, 47, False)]
-)
-def test_a_readers_second_restore_may_wait_for_silent_hosts_again_and_for_nothing_else(
-    monkeypatch: pytest.MonkeyPatch, is_a_host_silent: bool, pause: float, passes: bool
-) -> None:
-    async def script(story: Story) -> None:
-        async def probe(progress: Progress) -> None:
-            cluster.processes["coordinator0"].pause()
-            cluster.loop.call_later(pause, cluster.processes["coordinator0"].resume)
-            monkeypatch.setattr(progress, "_random", SimpleNamespace(randrange=lambda _: 1, randint=min))
-            await progress._probe(saves=0)
-
-        cluster, history, auditor = story.cluster, story.history, story.auditor
-        assert auditor
-        await story.begin()
-        if is_a_host_silent:
-            story.job(Action("save", 999), host=(host := cluster.hosts.pop()))
-            await asyncio.sleep(1)
-            cluster.power_off(host)
-        progress = Progress(cluster, history, auditor, Operator(cluster, history, auditor, [MODEL]), MODEL)
-        await progress.check([], "slow", Aftermath(probe, 1))
-        assert [each.name for each in cluster.violations] == ["slow: restore"] * (not passes)
-        cluster.violations.clear()
-
-    tell(script, Shape(domains=3, hosts=2))
