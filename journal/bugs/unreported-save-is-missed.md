@@ -17,5 +17,6 @@ The tests are in `tests/simulation/cases/test_serving.py`.
 
 ## What it costs
 
-If a job's agents are all killed with it, and none has reported a worker's end, the first restart within ten minutes waits 10 s. So does each read-only restore before it, and `flush` fails meanwhile.
+If a job's agents are all killed with it, and none has reported a worker's end, the first restart within ten minutes waits 10 s. So does the first restore of each read-only launch before it, and `flush` fails meanwhile.
+At first every one of a reader's restores waited, which with a slow change of leader brought two restores to [the edge of the simulator's bound](../replaced-tests/a-readers-second-wait.md). Each still waits if the hosts may hold a snapshot that the leader lacks.
 A save with a `save_deadline` above ten minutes is not waited for after ten minutes of silence. Each restore beside a live job sends that job's hosts one more view. Protocol: `LaunchView` gains `summons`.

@@ -207,3 +207,27 @@ def test_a_restore_gives_silent_hosts_up_though_a_rank_that_was_closing_is_silen
         assert len(story.restored(job)) == 3
 
     tell(script, SHAPE)
+
+
+@pytest.mark.parametrize("has_called_again", [False, True])
+def test_one_reader_waits_only_once_for_hosts_that_stay_silent(has_called_again: bool) -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        job = story.job(Action("restore"), Action("save", 30), FOR_GOOD, host="host1")
+        await asyncio.sleep(1)
+        cut_off(story.cluster, ["host1"])
+        reader = story.job(Action("restore"), Action("restore", 25), host="host0", read_only=True)
+        await asyncio.sleep(15)
+        if has_called_again:
+            heal(story.cluster)
+        await asyncio.sleep(10)
+        cut_off(story.cluster, ["host1"])
+        await asyncio.sleep(6)
+        job.kill()
+        await asyncio.sleep(7)
+        assert reader.is_over != has_called_again
+        heal(story.cluster)
+        await story.finish(reader)
+        assert story.restored(reader) == [1, 1 + has_called_again]
+
+    tell(script, SHAPE)

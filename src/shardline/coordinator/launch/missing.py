@@ -31,6 +31,8 @@ class Missing:
         self._hosts_due: float | None = None
         """None unless the launch began under another leader. With snapshots, it is infinite until a host calls."""
         self._are_hosts_given_up = False
+        self._given_up_by: set[str] = set()
+        """The read-only launches that have waited in vain since a host last called."""
 
     def resume(self, now: float) -> None:
         run, record = self._ledger.run, self._ledger.record
@@ -45,6 +47,7 @@ class Missing:
 
     def note_watch(self) -> None:
         self._are_hosts_given_up = False
+        self._given_up_by.clear()
 
     @property
     def are_holders_unheard(self) -> bool:
@@ -63,9 +66,9 @@ class Missing:
         is_void = rules.is_void(self._ledger.run, self._ledger.record)
         return is_unheard and not is_void and (self.awaits_hosts(now) or bool(self._ledger.uncommitted_snapshots()))
 
-    def may_hide_a_save(self, before: float) -> bool:
+    def may_hide_a_save(self, before: float, waiter: str = "") -> bool:
         """Whether all ranks may have staged a save by then that no host has reported. Any one host would know of it."""
-        if not rules.may_have_staged_work(self._ledger.run, self._ledger.record):
+        if waiter in self._given_up_by or not rules.may_have_staged_work(self._ledger.run, self._ledger.record):
             return False
         return not (self._are_hosts_given_up or self._membership.has_some_host_told(before))
 
@@ -87,6 +90,10 @@ class Missing:
     def give_up_hidden_work(self) -> None:
         """A restart goes on without word from the hosts. Others need not wait either, until some host calls."""
         self._are_hosts_given_up = True
+
+    def spare_reader(self, token: str) -> None:
+        """Its later restores need not wait again. Other readers must, since one may choose the step for a restart."""
+        self._given_up_by.add(token)
 
     def give_up(self, doomed: Iterable[LeaderSave], reason: str) -> None:
         for snapshot in doomed:

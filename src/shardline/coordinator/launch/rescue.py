@@ -47,7 +47,7 @@ class Rescue:
         others = {
             token: saves for token, saves in launches().items() if token != own and not saves.ledger.record.read_only
         }
-        self._waits = {token: _Wait(saves, step, is_read_only, now) for token, saves in others.items()}
+        self._waits = {token: _Wait(saves, own, step, is_read_only, now) for token, saves in others.items()}
 
     @property
     def hindrance(self) -> str:
@@ -80,7 +80,7 @@ class Rescue:
         hosts = own.membership.hosts.values() if own and not own.ledger.record.read_only else ()
         for token, wait in list(self._waits.items()):
             if launches.get(token, wait.saves) is not wait.saves:  # its hosts must report everything again
-                self._waits[token] = wait = _Wait(launches[token], wait.step, wait.is_read_only, now)
+                self._waits[token] = wait = _Wait(launches[token], self._own, wait.step, wait.is_read_only, now)
             wait.own_agents = own.membership.addresses if own else frozenset
             wait.wants_held = wants_held
             if not wait.goes_on(is_heard, hosts, now):
@@ -95,8 +95,8 @@ class Rescue:
 class _Wait:
     """A restore's wait for the saves and snapshots of one other launch."""
 
-    def __init__(self, saves: Saves, step: int | None, is_read_only: bool, now: float) -> None:
-        self.saves, self.step, self.is_read_only = saves, step, is_read_only
+    def __init__(self, saves: Saves, own: str, step: int | None, is_read_only: bool, now: float) -> None:
+        self.saves, self._own, self.step, self.is_read_only = saves, own, step, is_read_only
         self.hindrance = ""
         self._began = self._news_due_at = now
         self._streak = Streak()
@@ -155,12 +155,15 @@ class _Wait:
         """Whether to wait on for hosts that have yet to tell this leader what they hold."""
         saves = self.saves
         may_hide_work = saves.missing.may_hide_work(now) and not self._have_others_told_all()
-        if not (may_hide_work or saves.missing.may_hide_a_save(self._began)):
+        may_hide_a_save = saves.missing.may_hide_a_save(self._began, self._own)
+        if not (may_hide_work or may_hide_a_save):
             return False
         if not self._has_waited(now):
             return True
         if not self.is_read_only:
             saves.missing.give_up_hidden_work()
+        elif may_hide_a_save and self._own:
+            saves.missing.spare_reader(self._own)
         if saves.missing.are_holders_unheard and not saves.ledger.uncommitted_snapshots():
             why = saves.search.why_given_up(now) or "Its hosts do not answer."
             self._given_up = saves.missing.give_up_hosts(why, for_good=not self.is_read_only)
