@@ -4,4 +4,4 @@ In seed 60100904, with no servers, a reader restored while the quota was full, a
 The simulator looked for that commit under the job's own name, and reported that it was known before it was stored. It was stored, under the reused name.
 
 No store can refuse a name that it could not record, or that it has forgotten after 64 later launches. Such a job is an ordinary new launch.
-So the slip now draws from the names that the record has. No check has changed, and a job that is admitted under one of those still fails as this seed did. `test_a_reader_that_cannot_write_leaves_its_name_free` shows both kinds of name.
+So the slip now draws from the names that the record has ever had, unless 64 launches may have followed. No check has changed, and a job that is admitted under one of those still fails as this seed did. `test_a_reader_that_cannot_write_leaves_its_name_free` shows both kinds of name.

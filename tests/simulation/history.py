@@ -40,8 +40,6 @@ class Launch:
     read_only: bool = False
     epoch: int = 0
     """As the catalog has it. A launch that is slow to join may have started before one with a lower epoch."""
-    is_remembered: bool = False
-    """Whether the catalog has its name now. It forgets old launches, and never has a reader that cannot write."""
     hosts: set[str] = field(default_factory=set)
     leaving: float = math.inf
     """When a rank first began to close, or hung up on its agent, which looks like its death."""

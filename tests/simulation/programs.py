@@ -22,6 +22,7 @@ from simulation.worker import Worker
 
 _DEFAULT_SECONDS = 600.0
 _MISNUMBERED_BY = 1000
+_NAMES_KEPT = 64
 
 
 class Model(NamedTuple):
@@ -346,9 +347,14 @@ class Job:
         return self._model.state(axis, rank.number, self._program.world_size, version)
 
 
-def taken_names(jobs: list[Job]) -> list[str]:
-    """Those under which the store must admit nobody else."""
-    return [job.launch.name for job in jobs if job.launch.admitted < math.inf and job.launch.is_remembered]
+def taken_names(history: History, jobs: list[Job]) -> list[str]:
+    """Those under which the store must admit nobody else. It cannot record a reader that cannot write."""
+
+    def may_be_forgotten(old: Launch) -> bool:
+        return sum(each.run == old.run and not 0 < each.epoch <= old.epoch for each in history.launches) >= _NAMES_KEPT
+
+    recorded = (job.launch for job in jobs if job.launch.admitted < math.inf and job.launch.epoch)
+    return [each.name for each in recorded if not may_be_forgotten(each)]
 
 
 class Scheduler:
@@ -381,7 +387,7 @@ class Scheduler:
                     program.actions[0].is_held = self._has_snapshots and random.random() < 0.6
                 case "forgets restore":
                     program.actions, program.first_step = program.actions[1:5], random.choice([0, 0, 100])
-                case "old name" if names := taken_names(self.jobs):
+                case "old name" if names := taken_names(self._history, self.jobs):
                     program.reuses = random.choice(names)
                 case "counts from zero":
                     program.counts_from_zero = True

@@ -149,7 +149,7 @@ class SnapshotChecks:
         for kept, until in (before, now), (run, math.inf):
             self._kept_until |= {(run.name, step): until for step in set(kept.kept_steps) - set(kept.periodic_steps)}
             for record in (each for each in kept.launches if each.token in launches):
-                launches[record.token].epoch, launches[record.token].is_remembered = record.epoch, kept is run
+                launches[record.token].epoch = record.epoch
                 self._history.pinned_until |= {(launches[record.token], pin.number): until for pin in record.pins}
         imports = {record.epoch for record in run.launches if record.token not in launches}
         if run.writer_epoch != before.writer_epoch and run.writer_epoch in imports:  # it has restored nothing

@@ -370,7 +370,7 @@ def test_a_reader_that_cannot_write_leaves_its_name_free():
     async def script(story):
         first = await story.commit()
         await story.finish(reader := story.job(Action("restore"), hosts=[READ_ONLY_HOST], read_only=True))
-        assert taken_names(story.jobs) == [first.launch.name]
+        assert taken_names(story.history, story.jobs) == [first.launch.name]
         await story.finish(story.job(reuses=reader.launch.name))
         refused = story.job(reuses=first.launch.name)
         await story.until(lambda: refused.is_over, 30, "the refusal")
