@@ -24,3 +24,5 @@ The history checker found both of these in a folder. `tests/simulation/cases/tes
 **Cause.** Such a launch is recorded only in its agent's memory.
 
 **The rule.** A reader of one rank that the run's record lacks gets a private coordinator, which begins its record again. It agrees with no other rank there, and its pins never held anything. That writes nothing, so it cannot bring back a run that was removed.
+
+**That rule first went too far.** The independent check deleted a run by hand and trained afresh under the same name, while a follower with a read-only key was busy. The follower began again with its place in the old run, and skipped the new run's first commits in silence. A follower therefore does not begin again, and raises as it did before. `test_a_follower_that_cannot_write_does_not_carry_its_place_into_a_new_run_of_that_name` fails without that condition. The cost is that such a follower still ends with its agent.

@@ -4,10 +4,14 @@ import asyncio
 
 import pytest
 
+from shardline.errors import LaunchError
+from shardline.format.following import Cursor
 from shardline.objects.opening import make_store
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from simulation.programs import Action
 from simulation.serverless.cluster import FAR_HOSTS, READ_ONLY_HOST
-from simulation.serverless.story import tell
+from simulation.serverless.story import RUN, tell
+from simulation.worker import Worker
 
 HOLD_STEP_2 = Action("restore"), Action("save"), Action("snapshot"), Action("save", 9999)
 HELD, HELD_LATER = Action("restore", is_held=True), Action("restore", 15, is_held=True)
@@ -72,5 +76,25 @@ def test_a_reader_that_could_not_write_outlasts_its_agent(host):
         await story.commit(hosts=["host0"])
         await story.finish(reader)
         assert story.restored(reader) == [1, 2]
+
+    tell(script)
+
+
+def test_a_follower_that_cannot_write_does_not_carry_its_place_into_a_new_run_of_that_name():
+    async def script(story):
+        await story.commit(2, hosts=["host0"])
+        process, state = story.cluster.new_process("follower", READ_ONLY_HOST), story.model.state(0, 0, 1, 0)
+
+        async def read_first():
+            worker = Worker(story.cluster, process, LaunchId(RUN, "follower"), LaunchMember(1, 0, 1, True), 60)
+            await worker.join()
+            return worker, (await worker.follow(state, Cursor(1))).checkpoint
+
+        worker, read = await process.spawn(read_first())
+        await asyncio.sleep(30)
+        await story.remove_run(by_hand=True)
+        await story.commit(3, hosts=["host0"])
+        with pytest.raises(LaunchError, match="forgotten"):
+            await process.spawn(worker.follow(state, Cursor(1, read.number, read.step)))
 
     tell(script)

@@ -109,9 +109,13 @@ class LaunchState:
         return self.book([host_status])[0]
 
     def _may_begin_again(self, status: HostStatus) -> bool:
-        """A private record ends with its agent. A reader of one rank needs none of it, unless the run has gone too."""
+        """A private record ends with its agent. A reader of one rank needs none of it, unless the run has gone too.
+
+        A follower does, since nothing else shows that its place is one in this run, and not in an earlier namesake.
+        """
         first, run = status.members[0], self._records.run(self._id.run)
-        return self._is_private and first.read_only and first.world_size == 1 and status.epoch <= run.next_epoch
+        needs_no_record = first.read_only and first.world_size == 1 and not first.follows
+        return self._is_private and needs_no_record and status.epoch <= run.next_epoch
 
     def book(self, statuses: Sequence[HostStatus]) -> list[HostStatusReply]:
         """Take statuses that need no change to the record. All that have no members get the very same reply."""
