@@ -5,3 +5,5 @@ The simulator looked for that commit under the job's own name, and reported that
 
 No store can refuse a name that it could not record, or that it has forgotten after 64 later launches. Such a job is an ordinary new launch.
 So the slip now draws from the names that the record has ever had, unless 64 launches may have followed. No check has changed, and a job that is admitted under one of those still fails as this seed did. `test_a_reader_that_cannot_write_leaves_its_name_free` shows both kinds of name.
+
+**Second reading.** A reader who did not write the change accepts it, by reading. At first it drew only names that the record still had, and so would have missed a store that forgets too early. That is mended.
