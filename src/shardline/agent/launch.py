@@ -109,6 +109,12 @@ class HostLaunch:
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
 
+    def workers_with_unkept_parts(self) -> list[int]:
+        """The nonces of those with a snapshot that has no files yet, or whose last messages may be unread."""
+        unkept = (part for part in self.saves.own.values() if part.attempt.is_snapshot and not part.home)
+        ranks = {rank for part in unkept for rank in part.stagings}
+        return [nonce for nonce, each in self.workers.items() if not each.member.left or each.member.rank in ranks]
+
     def is_at_rest(self) -> bool:
         """Whether another agent could take the workers over without anything being lost or done twice."""
         is_departure_untold = len(self.present()) < len(self.workers) and (

@@ -116,6 +116,9 @@ class Agent:
         self._context.room.dead_jobs = lambda: {
             name: launch.saves for name, launch in self._launches.items() if not launch.present()
         }
+        self._context.room.workers_with_unkept_parts = lambda: [
+            nonce for launch in self._launches.values() for nonce in launch.workers_with_unkept_parts()
+        ]
 
     def stop(self) -> None:
         """Have `run` return once nothing would be lost. The newest snapshot is committed first."""

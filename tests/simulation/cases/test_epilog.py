@@ -16,6 +16,7 @@ from simulation.cases.test_kept import call
 from simulation.cases.test_outages import change_leader, hold_step_2, restart, step_of, warnings_of
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Cluster, Shape
+from simulation.faults import set_read_only
 from simulation.history import History
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
@@ -191,3 +192,23 @@ def test_foreign_files_are_never_committed(whose: str, tmp_path: Path, monkeypat
             patch.setattr(files, "PROTOCOL_VERSION", 13)
         their_launch = play(leave_files, SHAPE, seed=1)
     play(script, SHAPE)
+
+
+def test_a_snapshot_that_is_sealed_only_after_its_workers_death_outlives_the_agent() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = Job(cluster, history, MODEL, Program([Action("snapshot"), Action("snapshot", 0.5), FOR_GOOD], 1))
+        await outcomes(job, 1)
+        cluster.processes["coordinator0"].pause()
+        await asyncio.sleep(1)
+        job.kill()
+        await asyncio.sleep(1.5)  # the agent sweeps its folder
+        set_read_only(cluster, True)
+        cluster.processes["coordinator0"].resume()
+        await asyncio.sleep(2)
+        assert [part.attempt.step for part in launches_on(cluster, "host0")[0].saves.parts()] == [2]
+        kill_all(cluster, job)
+        set_read_only(cluster, False)
+        assert await step_of(restart(cluster, history), history, 60) == 2
+        await require_empty_folders(cluster)
+
+    play(script, replace(SHAPE, hosts=1))

@@ -15,7 +15,7 @@ import fcntl
 import os
 import shutil
 import stat
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -81,12 +81,15 @@ class HostFolder:
         locked = {each.name for each in files if self._is_locked(each)}
         return [each for each in files if not {each.name, each.stem} <= locked]
 
-    def sweep(self) -> None:
-        """This may free gigabytes of memory, so it does not belong on the event loop."""
+    def sweep(self, spared: Collection[int]) -> None:
+        """This may free gigabytes of memory, so it does not belong on the event loop.
+
+        The `spared` owners count as alive, since a part can link only to an arena that still has its name.
+        """
         for path in self.unused_files():
             # With this lock in hand, an agent that has only just made the file fails to lock it, and tries again.
             lock = self._lock(path, os.O_RDONLY, fcntl.LOCK_EX)
-            if lock or not self._is_locked(path.with_suffix("")):
+            if lock or not (path.stem in map(str, spared) or self._is_locked(path.with_suffix(""))):
                 path.unlink(missing_ok=True)
             del lock
 

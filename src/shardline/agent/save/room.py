@@ -35,6 +35,7 @@ class Room:
     def __init__(self, folders: Folders, warm_cache: WarmCache) -> None:
         self.folders = folders
         self.dead_jobs: Callable[[], Mapping[LaunchId, DeadJob]] = dict
+        self.workers_with_unkept_parts: Callable[[], list[int]] = list
         self._warm_cache = warm_cache
         self._prefix = f"mirror-{clock.new_name(4)}-"
         self._background = TaskScope()
@@ -113,4 +114,4 @@ class Room:
 
     async def _sweep(self) -> None:
         if (folder := self.folders.memory) and folder.unused_files():
-            await in_thread(folder.sweep)
+            await in_thread(folder.sweep, self.workers_with_unkept_parts())
