@@ -5,3 +5,6 @@ In `test_a_late_rank_s_state_is_not_mixed_with_one_that_the_others_reached_after
 The test demanded that both saves fail, and that rank 0 then gets `InvalidInputError`. But both ranks make the same calls in the same order, so under [the rule of proof](../hosts-tell-their-past.md) that error is wrong.
 
 It now demands that the late save fails, and that rank 0's second save commits together with rank 1's second. As before, the restored bytes must be those from after the rollback.
+
+**Second reading.** A reader who did not write the change accepts it, by reading. The old test demanded an error that the known issues called false. The new one is stricter against a mix, since the save that was open beside the late one now commits and is restored.
+`test_endings.py` still demands the error where the restores really differ. The counts by rank in its text are no longer asserted here.
