@@ -7,4 +7,4 @@ The test demanded that both saves fail, and that rank 0 then gets `InvalidInputE
 It now demands that the late save fails, and that rank 0's second save commits together with rank 1's second. As before, the restored bytes must be those from after the rollback.
 
 **Second reading.** A reader who did not write the change accepts it, by reading. The old test demanded an error that the known issues called false. The new one is stricter against a mix, since the save that was open beside the late one now commits and is restored.
-`test_endings.py` still demands the error where the restores really differ. The counts by rank in its text are no longer asserted here.
+`test_outcomes.py` and `test_mistakes.py` still demand the error, with its counts, where the restores really differ.
