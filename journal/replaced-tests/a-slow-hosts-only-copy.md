@@ -8,3 +8,8 @@ So the clock now stops for that upload too, within the same bound of one deadlin
 
 **Second reading.** A reader who did not write the change accepts it, by reading. It is looser in that one situation, for the same reason as with a save: the limits do not let a restart fall back to an old commit for a host that is still sending.
 A restart does leave a slow host out once a recent held snapshot is committed. The drills may now miss a break of that, which the scripted cases in `test_sick_hosts.py` still check.
+
+## While no coordinator has power
+
+A drill may cut the only coordinator's power for 12 s. With a lost host, a staged save and slow links besides, one of 40 such drills took over 45 s, and two took 45 s. Each wait in them is one that the limits demand.
+No store can serve without a coordinator, and the check of outages too starts its 45 s only when those end. So the clock also stops while the drill has all coordinators' machines switched off. Their start and the election count as before.
