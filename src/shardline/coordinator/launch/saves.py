@@ -169,8 +169,10 @@ class Saves:
             return self.uploads.why_it_fails(save) or await self.uploads.open(save)
         elif save.state is StateOnLeader.UPLOADING:
             return await self.uploads.follow(save)
-        elif save.state is StateOnLeader.STAGED and save.barrier.is_complete and not save.outcome:
-            await self.planner.plan_or_catch_up(save, self.ledger.live.values(), self._context.background)
+        elif save.state is StateOnLeader.STAGED and save.barrier.is_complete:
+            # An agent that has replaced a dead one must seal its part anew, and for that it needs the plan.
+            if not (save.outcome and (save.plan or save.barrier.is_sealed(with_mirrors=False))):
+                await self.planner.plan_or_catch_up(save, self.ledger.live.values(), self._context.background)
         return None
 
     async def _collect(self, save: LeaderSave) -> SaveOutcome | None:
