@@ -100,7 +100,7 @@ _SNAPSHOT_BUGS = {
         "coordinator/launch/missing.py",
         {
             "self._hosts_due = math.inf if record.takes_snapshots else now + LOST_HOST_SECONDS": "pass",
-            "return not (self._are_hosts_given_up or self._membership.has_some_host_told(before))": "return False",
+            "return not (self._are_hosts_given_up or ": "return not (True or ",
         },
     ),
     "rescue-retires": Bug(

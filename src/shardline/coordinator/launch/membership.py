@@ -293,9 +293,14 @@ class Membership:
         """Whether the host of one of these ranks may yet report something that happened before then."""
         return not all(self._has_told(rank, before) for rank in ranks)
 
-    def has_some_host_told(self, before: float) -> bool:
-        """Whether the leader has heard of all that some rank had staged by then."""
-        return any(self._has_told(rank, before) for rank, member in self.members.items() if member.epoch or member.left)
+    def has_some_host_told(self, before: float, roster: int | None) -> bool:
+        """Whether the leader has heard of all that some rank had staged by then.
+
+        A member has no epoch here until its host's next status, which an idle host never sends. The roster names it.
+        """
+        are_all_admitted = roster is not None and self.digest == roster
+        admitted = (rank for rank, each in self.members.items() if are_all_admitted or each.epoch or each.left)
+        return any(self._has_told(rank, before) for rank in admitted)
 
     def _has_told(self, rank: int, before: float) -> bool:
         agent = self._agents.get(self._agent_of.get(rank, 0))

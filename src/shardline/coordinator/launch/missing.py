@@ -70,7 +70,7 @@ class Missing:
         """Whether all ranks may have staged a save by then that no host has reported. Any one host would know of it."""
         if waiter in self._given_up_by or not rules.may_have_staged_work(self._ledger.run, self._ledger.record):
             return False
-        return not (self._are_hosts_given_up or self._membership.has_some_host_told(before))
+        return not (self._are_hosts_given_up or self._membership.has_some_host_told(before, self._ledger.record.roster))
 
     def may_yet_hear_of_a_save(self, silent_since: float, now: float) -> bool:
         """Whether hosts that are silent may return with a save, of which the launch's record would warn nobody."""
