@@ -171,7 +171,8 @@ class Saves:
             return await self.uploads.follow(save)
         elif save.state is StateOnLeader.STAGED and save.barrier.is_complete:
             # An agent that has replaced a dead one must seal its part anew, and for that it needs the plan.
-            if not (save.outcome and (save.plan or save.barrier.is_sealed(with_mirrors=False))):
+            awaits_plan = not (save.outcome and (save.plan or save.barrier.is_sealed(with_mirrors=False)))
+            if awaits_plan:
                 await self.planner.plan_or_catch_up(save, self.ledger.live.values(), self._context.background)
         return None
 
