@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from shardline.agent.context import AgentContext
 from shardline.agent.restore.intake import LOOK_SECONDS, Intake
@@ -19,7 +19,7 @@ from shardline.native.library import OnArrival
 from shardline.plan.restore.overlaps import PlannedFetch
 from shardline.protocol.peer_api import GetBlocks, IsWarm, Served, Warm
 from shardline.runtime import clock
-from shardline.runtime.tasks import TaskScope, cancel_all, maybe_in_thread
+from shardline.runtime.tasks import TaskScope, maybe_in_thread
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +29,41 @@ _TIMES_THE_OTHER = 1.5
 
 class _SilentPeerError(UnavailableError):
     pass
+
+
+class _Watch:
+    """Looks at all requests in one go, since waking the agent for each would cost more than a small request does."""
+
+    def __init__(self, scope: TaskScope) -> None:
+        self._scope = scope
+        self._looks: list[Callable[[], None]] = []
+        self._looking: asyncio.Task[None] | None = None
+
+    async def over(self, call: Awaitable[Served], trouble: Callable[[], UnavailableError | None]) -> Served:
+        """Ask `trouble` every `LOOK_SECONDS`. If it gives an error, end the call and raise that."""
+        found: list[UnavailableError] = []
+
+        def look() -> None:
+            if not found and (error := trouble()):
+                found.append(error)
+                deadline.reschedule(-math.inf)
+
+        if not self._looking or self._looking.done():
+            self._looking = self._scope.keep_running(self._keep_looking)
+        self._looks.append(look)
+        try:
+            async with asyncio.timeout(None) as deadline:
+                return await call
+        except TimeoutError as error:
+            raise found.pop() if found else error from None
+        finally:
+            self._looks.remove(look)
+
+    async def _keep_looking(self) -> None:
+        while self._looks:
+            await asyncio.sleep(LOOK_SECONDS)
+            for look in self._looks:
+                look()
 
 
 class PeerClient:
@@ -46,7 +81,8 @@ class PeerClient:
         self._shunned: set[str] = set()
         self._probed: set[str] = set()
         """Peers that were silent and have delivered nothing since. They are not probed a second time."""
-        self._probes = TaskScope()
+        self._background = TaskScope()
+        self._watch = _Watch(self._background)
         self._intake = Intake()
         self._in_flight = Counter[str]()
         self._last_duration: dict[str, float] = {}
@@ -77,7 +113,7 @@ class PeerClient:
                 log.warning("Going around the peer at %s: %s", owner, error)
                 if isinstance(error, _SilentPeerError) and owner not in self._probed:
                     self._probed.add(owner)
-                    self._probes.spawn(self._probe(owner, request.save))
+                    self._background.spawn(self._probe(owner, request.save))
             self._shunned.add(owner)
             return False
         finally:
@@ -91,7 +127,7 @@ class PeerClient:
         self._last_fetched = clock.now()
 
     async def close(self) -> None:
-        await self._probes.close()
+        await self._background.close()
 
     async def _fetch_checked(
         self, owner: str, request: GetBlocks, planned: PlannedFetch, out: memoryview, others: Sequence[str]
@@ -130,36 +166,34 @@ class PeerClient:
         """
         placement = request.segments.placement_at(request.wanted[0][0])
         is_stored = placement.stored_as(request.save) is not None
+
+        def trouble() -> UnavailableError | None:
+            now, started = clock.now(), transfer.began
+            is_needed = transfer.is_moving or set(placement.in_memory_at) - self._shunned == {owner}
+            is_silent = self._intake.is_held_up_by(owner) and (is_stored or not is_needed)
+            # Storage may take longer than any fixed time, so keep waiting while other owners deliver.
+            is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
+            is_outrun = any(now - started > self._seconds_to_beat(each) for each in others)
+            if is_silent or (is_stored and is_stalled) or is_outrun or owner in self._shunned:
+                return (_SilentPeerError if is_silent else UnavailableError)(
+                    f"{transfer.counted} of {transfer.size} bytes after {now - started:.1f} s"
+                )
+            return None
+
         async with self._intake.taking(owner, len(into)) as transfer:
             if owner in self._shunned:
                 raise UnavailableError("it has failed meanwhile")
-            call = asyncio.create_task(
-                self._context.client.call(
-                    owner,
-                    request,
-                    Served,
-                    into=into,
-                    on_arrival=on_arrival,
-                    silence_seconds=TRANSFER_SECONDS if is_stored else LOST_HOST_SECONDS,
-                    on_heard=transfer.hear,
-                    on_connection=transfer.use,
-                )
+            call = self._context.client.call(
+                owner,
+                request,
+                Served,
+                into=into,
+                on_arrival=on_arrival,
+                silence_seconds=TRANSFER_SECONDS if is_stored else LOST_HOST_SECONDS,
+                on_heard=transfer.hear,
+                on_connection=transfer.use,
             )
-            try:
-                while not (await asyncio.wait([call], timeout=LOOK_SECONDS))[0]:
-                    now, started = clock.now(), transfer.began
-                    is_needed = transfer.is_moving or set(placement.in_memory_at) - self._shunned == {owner}
-                    is_silent = self._intake.is_held_up_by(owner) and (is_stored or not is_needed)
-                    # Storage may take longer than any fixed time, so keep waiting while other owners deliver.
-                    is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
-                    is_outrun = any(now - started > self._seconds_to_beat(each) for each in others)
-                    if is_silent or (is_stored and is_stalled) or is_outrun or owner in self._shunned:
-                        raise (_SilentPeerError if is_silent else UnavailableError)(
-                            f"no blocks after {now - started:.1f} s"
-                        )
-            finally:
-                await cancel_all([call])
-            served = call.result()
+            served = await self._watch.over(call, trouble)
         self._last_duration[owner] = clock.now() - transfer.began
         self._context.traffic.bytes_in += len(into)
         return served.checksums
