@@ -44,6 +44,8 @@ _PARTITIONS_WORTHWHILE = 4096
 """The most partitions in one restore, unless they would then be too large, or too few for the hosts."""
 _REPLY_BYTES_MIN = 1 * MIB
 """Below about this, a request costs more than its bytes do."""
+_NEW_READERS_SURCHARGE = 1 / 4
+"""In partitions. journal/what-a-host-pays-per-peer.md has the connections that it saves."""
 _RUNS_AT_ONCE = 1 << 20
 _FALLBACKS = 2
 _TEAM_HOSTS_MAX = 512
@@ -121,6 +123,13 @@ class _Reached(Table):
         steps = np.bincount(self.first, minlength=partitions + 1) - np.bincount(self.stop, minlength=partitions + 1)
         return np.cumsum(steps[:-1])
 
+    def audiences(self, partitions: int) -> Ints:
+        """For each partition, a bit for each part that reads from it. Beyond 63 parts, some share their bits."""
+        flips = np.zeros(partitions + 1, np.int64)
+        for edges in (self.first, self.stop):
+            np.bitwise_xor.at(flips, edges, 1 << self.part % 63)
+        return np.bitwise_xor.accumulate(flips[:-1])
+
 
 _Parts = Sequence[tuple[DemandedRuns, int]]
 """Each with the number of hosts that have it."""
@@ -159,7 +168,8 @@ def share_out(hosts: Sequence[HostDemand], common: Sequence[DemandedRuns] = ()) 
     if (is_heavy := (load > load.sum() / len(hosts)) & (size > BLOCK_BYTES)).any():
         middles = (starts_of(size) + size // (2 * BLOCK_BYTES) * BLOCK_BYTES)[is_heavy]
         runs, number, reached, size, load = _weigh_partitions(shared, np.union1d(cuts, middles), parts)
-    owner, readers = _assign(load, size, len(hosts)), _count_readers(reached, hosts, len(common), len(size))
+    owner = _assign(load, size, reached[reached.part >= len(hosts)].audiences(len(size)), len(hosts))
+    readers = _count_readers(reached, hosts, len(common), len(size))
     columns = (column[number] for column in (owner, readers, *schedule(owner, size)))
     return Partitions(runs.start, runs.stop, number, *columns)
 
@@ -322,17 +332,23 @@ def _count_readers(reached: _Reached, hosts: Sequence[HostDemand], common: int, 
     return readers
 
 
-def _assign(load: Ints, size: Ints, hosts: int) -> Ints:
+def _assign(load: Ints, size: Ints, audiences: Ints, hosts: int) -> Ints:
     """Give each partition, largest first, to the host where it adds least to the imbalance of load and of memory.
 
+    A host that already serves the partition's readers is preferred, since a connection costs more than a request does.
     Many hosts are first divided into teams, and the partitions are dealt to those in turn.
     """
     costs, teams = np.column_stack([load / load.sum(), size / size.sum()]), -(-hosts // _TEAM_HOSTS_MAX)
     totals = [np.zeros((len(range(team, hosts, teams)), 2)) for team in range(teams)]
-    owners = np.empty(len(costs), np.int64)
+    served = [np.zeros(len(each), np.int64) for each in totals]
+    surcharges, owners = _NEW_READERS_SURCHARGE * (costs**2).sum(axis=1), np.empty(len(costs), np.int64)
     for turn, partition in enumerate(np.argsort(-costs.sum(axis=1), kind="stable").tolist()):
         team, cost = turn % hosts % teams, costs[partition]
-        totals[team][member := totals[team].dot(cost).argmin()] += cost
+        imbalance = totals[team].dot(cost)
+        if audience := audiences[partition]:
+            imbalance[served[team] & audience != audience] += surcharges[partition]
+        totals[team][member := imbalance.argmin()] += cost
+        served[team][member] |= audience
         owners[partition] = team + teams * member
     return owners
 
