@@ -67,6 +67,7 @@ class PeerServer:
         self._cutting = asyncio.Semaphore(_CUTS_AT_ONCE)
         self._loading = asyncio.Semaphore(EXTENTS_AT_ONCE)
         self._last_loaded = 0.0
+        self._keepalives_due = clock.now()
         self._failed_keepers = Backoff(KEEP_SECONDS)
         self._watched: set[RestoreId] = set()
         self._background = TaskScope()
@@ -208,7 +209,7 @@ class PeerServer:
         try:
             loads = [self._start_loading(cached, section, segment, located) for section, segment in segments.items()]
             while pending := [load for load in loads if not load.done()]:
-                if (await asyncio.wait(pending, timeout=PEER_KEEPALIVE_SECONDS))[1]:
+                if (await asyncio.wait(pending, timeout=self._until_next_keepalives()))[1]:
                     await reassure(cached.last_load_began)
             for load in loads:
                 load.result()
@@ -217,6 +218,12 @@ class PeerServer:
             cached.users -= 1
             cached.unserved -= request.portion
             cache.settle(cached)
+
+    def _until_next_keepalives(self) -> float:
+        """All waiting readers get theirs in one go, since waking the agent costs more than sending one does."""
+        if (seconds := self._keepalives_due - clock.now()) < PEER_KEEPALIVE_SECONDS / 8:
+            self._keepalives_due = clock.now() + (seconds := PEER_KEEPALIVE_SECONDS)
+        return seconds
 
     def _take(self, request: GetBlocks, segments: dict[int, Segment]) -> CachedPartition | None:
         """Return the partition, or None if there is no room. Then ask the leader for a watermark that makes room."""
