@@ -37,12 +37,15 @@ class Transfer:
     counted_at: float = 0.0
     """When new bytes were last counted."""
     is_done: bool = False
+    blame_for_silence: float = 0.0
+    """The link's idle time that the wait for the peer's next word accounts for. That word clears it."""
     _moved_before: int | None = None
 
     def use(self, connection: Connection | None) -> None:
         self.connection = connection
 
     def hear(self, reply: Message) -> None:
+        self.blame_for_silence = 0
         self.queued_at = clock.now() if isinstance(reply, Queued) else None
         if isinstance(reply, Served) and self.connection:
             self._moved_before = self.connection.bytes_moved()
@@ -58,6 +61,10 @@ class Transfer:
         return self.counted - before
 
     @property
+    def is_served(self) -> bool:
+        return self._moved_before is not None
+
+    @property
     def is_moving(self) -> bool:
         return self.counted > 0 and clock.now() - self.counted_at < SILENT_PEER_SECONDS_MIN
 
@@ -71,7 +78,8 @@ class Intake:
 
     While the link is busy, a peer that sends nothing costs nothing. While it is idle, the peers that owe bytes share
     the blame. So one silent peer is soon given up, and many are waited for, since congestion is then the likelier cause
-    and their blocks would all have to be read again.
+    and their blocks would all have to be read again. Only the blame for sending slowly adds up from one request to the
+    next. A peer that answers at last was busy, and its silence is not held against it.
     """
 
     def __init__(self) -> None:
@@ -111,10 +119,13 @@ class Intake:
         """Call this every `LOOK_SECONDS` while a request to that peer lasts."""
         if (seconds := clock.now() - self._looked_at) >= LOOK_SECONDS / 2:
             self._look(seconds)
-        return self._blame[peer] >= SILENT_PEER_SECONDS_MIN
+        return self._blame_of(peer) >= SILENT_PEER_SECONDS_MIN
 
     def forgive(self, peer: str) -> None:
         self._blame.pop(peer, None)
+
+    def _blame_of(self, peer: str) -> float:
+        return self._blame[peer] + sum(each.blame_for_silence for each in self._transfers if each.peer == peer)
 
     def _give_turns(self) -> None:
         """Many senders at once overflow a link's queue. But where requests are short, their delays must overlap."""
@@ -143,9 +154,12 @@ class Intake:
             elif rates[each] > idle_rate:
                 self.forgive(each.peer)
         if rate <= idle_rate:
-            owing = {each.peer for each in lasting if not each.is_queued}
+            owing = {each.peer: each for each in reversed(lasting) if not each.is_queued}
             share = seconds / max(len(owing) - self._given_up, 1)
-            for peer in owing:
-                self._given_up += self._blame[peer] < SILENT_PEER_SECONDS_MIN <= self._blame[peer] + share
-                self._blame[peer] += share
+            for peer, oldest in owing.items():
+                self._given_up += self._blame_of(peer) < SILENT_PEER_SECONDS_MIN <= self._blame_of(peer) + share
+                if oldest.is_served:
+                    self._blame[peer] += share
+                else:
+                    oldest.blame_for_silence += share
         self._give_turns()
