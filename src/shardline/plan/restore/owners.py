@@ -168,7 +168,8 @@ def share_out(hosts: Sequence[HostDemand], common: Sequence[DemandedRuns] = ()) 
     if (is_heavy := (load > load.sum() / len(hosts)) & (size > BLOCK_BYTES)).any():
         middles = (starts_of(size) + size // (2 * BLOCK_BYTES) * BLOCK_BYTES)[is_heavy]
         runs, number, reached, size, load = _weigh_partitions(shared, np.union1d(cuts, middles), parts)
-    owner = _assign(load, size, reached[reached.part >= len(hosts)].audiences(len(size)), len(hosts))
+    audiences = reached[reached.part >= len(hosts)].audiences(len(size))
+    owner = _assign(load, size, audiences * (size <= SMALL_EXTENT_BYTES), len(hosts))
     readers = _count_readers(reached, hosts, len(common), len(size))
     columns = (column[number] for column in (owner, readers, *schedule(owner, size)))
     return Partitions(runs.start, runs.stop, number, *columns)
@@ -335,7 +336,7 @@ def _count_readers(reached: _Reached, hosts: Sequence[HostDemand], common: int, 
 def _assign(load: Ints, size: Ints, audiences: Ints, hosts: int) -> Ints:
     """Give each partition, largest first, to the host where it adds least to the imbalance of load and of memory.
 
-    A host that already serves the partition's readers is preferred, since a connection costs more than a request does.
+    Prefer a host that already serves the partition's audience, since a connection costs more than a small reply does.
     Many hosts are first divided into teams, and the partitions are dealt to those in turn.
     """
     costs, teams = np.column_stack([load / load.sum(), size / size.sum()]), -(-hosts // _TEAM_HOSTS_MAX)
