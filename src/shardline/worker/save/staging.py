@@ -22,6 +22,7 @@ from shardline.plan.fingerprints import CheckedParts, hashed_by_worker
 from shardline.plan.layout import Holdings, Layout, arena_offsets, owned_parts, sizes_of
 from shardline.rpc.host_channel import Arena
 from shardline.state.recording import Recorder
+from shardline.worker.collecting import without_collections
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.devices import PageLocker
 from shardline.worker.restore.filling import refuse_half_filled
@@ -270,7 +271,7 @@ class Stager:
         self._aside(partial(self._slots[slot].begin_preparing, arena_offsets(sizes_of(owned_parts(layout)))[1]))
 
     def prepare(self, state: State, slot: int = 0) -> None:
-        *_, copy_plan = self._copy_plan_for(state)
+        *_, copy_plan = without_collections(partial(self._copy_plan_for, state))
         self._aside(partial(self._slots[slot].prepare, copy_plan.size, self._page_locker))
 
     def reserve(self, slot: int) -> None:
