@@ -123,13 +123,6 @@ class _Reached(Table):
         steps = np.bincount(self.first, minlength=partitions + 1) - np.bincount(self.stop, minlength=partitions + 1)
         return np.cumsum(steps[:-1])
 
-    def audiences(self, partitions: int) -> Ints:
-        """For each partition, a bit for each part that reads from it. Beyond 63 parts, some share their bits."""
-        flips = np.zeros(partitions + 1, np.int64)
-        for edges in (self.first, self.stop):
-            np.bitwise_xor.at(flips, edges, 1 << self.part % 63)
-        return np.bitwise_xor.accumulate(flips[:-1])
-
 
 _Parts = Sequence[tuple[DemandedRuns, int]]
 """Each with the number of hosts that have it."""
@@ -168,8 +161,7 @@ def share_out(hosts: Sequence[HostDemand], common: Sequence[DemandedRuns] = ()) 
     if (is_heavy := (load > load.sum() / len(hosts)) & (size > BLOCK_BYTES)).any():
         middles = (starts_of(size) + size // (2 * BLOCK_BYTES) * BLOCK_BYTES)[is_heavy]
         runs, number, reached, size, load = _weigh_partitions(shared, np.union1d(cuts, middles), parts)
-    audiences = reached[reached.part >= len(hosts)].audiences(len(size))
-    owner = _assign(load, size, audiences * (size <= SMALL_EXTENT_BYTES), len(hosts))
+    owner = _assign(load, size, _audiences(reached, hosts, len(size)) * (size <= SMALL_EXTENT_BYTES), len(hosts))
     readers = _count_readers(reached, hosts, len(common), len(size))
     columns = (column[number] for column in (owner, readers, *schedule(owner, size)))
     return Partitions(runs.start, runs.stop, number, *columns)
@@ -333,6 +325,16 @@ def _count_readers(reached: _Reached, hosts: Sequence[HostDemand], common: int, 
     return readers
 
 
+def _audiences(reached: _Reached, hosts: Sequence[HostDemand], partitions: int) -> Ints:
+    """For each partition, which hosts of a fixed sample read from it. Each of those has a bit."""
+    audiences = np.zeros(partitions, np.int64)
+    for bit, host in enumerate(np.random.default_rng(0).permutation(len(hosts))[:63].tolist()):
+        parts = [host, *(len(hosts) + part for part in hosts[host].common)]
+        first, stop = reached.part.searchsorted(parts), reached.part.searchsorted(parts, "right")
+        audiences[reached[expand(first, stop - first)[1]].readers(partitions) > 0] |= 1 << bit
+    return audiences
+
+
 def _assign(load: Ints, size: Ints, audiences: Ints, hosts: int) -> Ints:
     """Give each partition, largest first, to the host where it adds least to the imbalance of load and of memory.
 
@@ -346,8 +348,8 @@ def _assign(load: Ints, size: Ints, audiences: Ints, hosts: int) -> Ints:
     for turn, partition in enumerate(np.argsort(-costs.sum(axis=1), kind="stable").tolist()):
         team, cost = turn % hosts % teams, costs[partition]
         imbalance = totals[team].dot(cost)
-        if audience := audiences[partition]:
-            imbalance[served[team] & audience != audience] += surcharges[partition]
+        if audience := int(audiences[partition]):
+            imbalance += np.bitwise_count(audience & ~served[team]) * (surcharges[partition] / audience.bit_count())
         totals[team][member := imbalance.argmin()] += cost
         served[team][member] |= audience
         owners[partition] = team + teams * member
