@@ -163,7 +163,7 @@ def share_out(hosts: Sequence[HostDemand], common: Sequence[DemandedRuns] = ()) 
         runs, number, reached, size, load = _weigh_partitions(shared, np.union1d(cuts, middles), parts)
     owner = _assign(load, size, _audiences(reached, hosts, len(size)) * (size <= SMALL_EXTENT_BYTES), len(hosts))
     readers = _count_readers(reached, hosts, len(common), len(size))
-    columns = (column[number] for column in (owner, readers, *schedule(owner, size)))
+    columns = (column[number] for column in (owner, readers, *schedule(owner, load)))
     return Partitions(runs.start, runs.stop, number, *columns)
 
 
