@@ -13,7 +13,7 @@ from shardline.agent.restore.intake import LOOK_SECONDS, Intake
 from shardline.limits import MIB
 from shardline.plan.restore.fetches import Seat
 from shardline.plan.restore.holders import balanced, handed_to, thinly_read
-from shardline.plan.restore.owners import DUE_MAX, DemandedRuns, Partitions
+from shardline.plan.restore.owners import DUE_MAX, DemandedRuns, HostDemand, Partitions, partitions_for, share_out
 from shardline.protocol.messages import Queued
 from shardline.protocol.peer_api import Served
 
@@ -67,6 +67,50 @@ def test_a_peer_is_given_up_only_for_the_time_that_it_leaves_the_link_idle(monke
         return await watch(link, rates, 20)
 
     assert asyncio.run(play()) == given_up
+
+
+@pytest.mark.parametrize(("is_sending", "is_given_up"), [(False, False), (True, True)])
+def test_slow_sending_adds_up_over_requests_but_late_answers_do_not(monkeypatch, is_sending, is_given_up):
+    time = SimpleNamespace(seconds=0.0)
+    monkeypatch.setattr(intake, "clock", SimpleNamespace(now=lambda: time.seconds))
+
+    async def play():
+        link, verdicts = Intake(), []
+        for _ in range(3):
+            async with link.taking("peer", 0) as transfer:
+                transfer.use(SimpleNamespace(bytes_moved=lambda: 0))
+                for _ in range(6):
+                    if is_sending:
+                        transfer.hear(Served(b""))
+                    time.seconds += LOOK_SECONDS
+                    verdicts.append(link.is_held_up_by("peer"))
+                transfer.hear(Served(b""))
+        return verdicts
+
+    verdicts = asyncio.run(play())
+    assert not any(verdicts[:6]) and any(verdicts) == is_given_up
+
+
+def wanting(starts, size):
+    starts = np.array(starts)
+    return HostDemand(DemandedRuns(starts, starts + size, np.full(len(starts), size)))
+
+
+def test_small_partitions_with_the_same_readers_have_the_same_owners():
+    """Each quarter of the hosts wants every fourth stretch. Owners chosen by load alone would be 32 for each."""
+    hosts = [wanting((np.arange(32) * 4 + host % 4) * 32 * MIB, MIB) for host in range(66)]
+    partitions = share_out(hosts)
+    assert max(len(set(partitions_for(partitions, host.own).owner)) for host in hosts) <= 18
+    assert np.bincount(partitions.owner, partitions.stop - partitions.start).max() <= 1.25 * 128 * MIB / 66
+
+
+def test_an_owner_has_longer_for_a_partition_that_more_hosts_want():
+    hosts = [wanting([0, (1 + host // 2) * 1024 * MIB], 256 * MIB) for host in range(16)]
+    partitions = share_out(hosts)
+    moved = (partitions.stop - partitions.start) * (1 + partitions.readers)
+    firsts = np.unique(partitions.number, return_index=True)[1]
+    rates = np.bincount(partitions.number, moved) / (partitions.due_until - partitions.due_from)[firsts]
+    assert rates.max() <= 1.2 * rates.mean()
 
 
 def partitions_of(count, readers):

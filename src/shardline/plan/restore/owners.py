@@ -356,12 +356,15 @@ def _assign(load: Ints, size: Ints, audiences: Ints, hosts: int) -> Ints:
     return owners
 
 
-def schedule(owner: Ints, size: Ints) -> tuple[Ints, Ints]:
-    """Spread each owner's partitions over the restore, one after the other and by their sizes."""
-    order, share = np.argsort(owner, kind="stable"), np.bincount(owner, size).astype(np.int64)
-    before = np.empty_like(size)
-    before[order] = starts_of(size[order]) - starts_of(share)[owner[order]]
-    due_from, due_until = (np.round(each / share[owner] * DUE_MAX).astype(np.int64) for each in (before, before + size))
+def schedule(owner: Ints, load: Ints) -> tuple[Ints, Ints]:
+    """Spread each owner's partitions over the restore, one after the other and by their loads.
+
+    So the owner sends at an even rate, although some partitions have far more readers than others.
+    """
+    order, share = np.argsort(owner, kind="stable"), np.bincount(owner, load).astype(np.int64)
+    before = np.empty_like(load)
+    before[order] = starts_of(load[order]) - starts_of(share)[owner[order]]
+    due_from, due_until = (np.round(each / share[owner] * DUE_MAX).astype(np.int64) for each in (before, before + load))
     return due_from, due_until
 
 
