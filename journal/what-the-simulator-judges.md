@@ -48,7 +48,7 @@ Half of these seeds' restores of the latest step ask for `"held"`. One of them i
 | held is not saved | A snapshot's outcome was "committed", or a save's was "held" or "staged". |
 | final outcome | A snapshot was committed, though a rank left it out or heard that it had failed or been skipped. |
 | order of commits, fence, rollback | A snapshot was committed after a later call of its launch, after a newer launch's first snapshot, or after its own launch had rewound. |
-| timer | A snapshot from before its launch's last restore was committed, though no rank had left, no agent was lost or stopped since the uncommitted held snapshot before it, and nobody had asked for it. |
+| timer | A snapshot from before its launch's last restore was committed, though no rank had left, no agent was lost or stopped since the uncommitted held snapshot before it, and nobody had asked for it. For a rescue, all causes since the launch's last commit began count. |
 | retention | A rescued commit retired an ordinary one, or rescued commits piled up. |
 | save skipped for a snapshot | A rank with no save in flight skipped a save, though at most one of its snapshots lacked an outcome, and the last mirror had not failed. Or fewer than three of its snapshots could need an arena. |
 | needless skip, undisturbed snapshots | A rank that had heard every outcome skipped a snapshot. On a healthy store, a snapshot was not held, whether or not commits ran beside it. |
@@ -60,7 +60,7 @@ Progress has these bounds, in virtual time. The run prints the longest waits tha
 
 | What | Bound |
 |---|--:|
-| Joining and restoring; a commit; the calls that the storm left in flight; deleting dead saves | 45 s |
+| Joining and restoring; a commit; the calls that the storm left in flight; deleting dead saves; a voter for every domain | 45 s |
 | The outcome of a save that cannot commit; an answer from `status` | 30 s |
 | As much redundancy as the healthy nodes allow, in domains and in nodes, with `ls` telling the truth about it | 90 s |
 | A restore, after the return of nodes that lost power | 5 s |
@@ -76,7 +76,7 @@ A count that grows after a change of the store deserves a look, since an excuse 
 
 | Excuse | Allows | Until |
 |---|---|---|
-| lost catalog | The request for `recover` | No node is ahead of the catalog, and a leader has written a new record. |
+| lost catalog | The request for `recover` | The catalog lacks no write of its last term or a later one, and a leader has written a new record. |
 | node of a clone at a leader's start | The same | That node has stopped, and a leader has written a new record. |
 | term that no voter has any more | The same | A voter has the catalog's term, and a leader has written a new record. |
 | late word of a lost catalog | The same, passed on by a process that does not lead | 30 s after one of those three has ended. |
@@ -88,16 +88,17 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | pin shorter than a change of route | One more launch for a restore that must succeed, if the seed's pin is 4 s and one of its hosts is cut off from a coordinator | That launch begins. It gets no more time. |
 | wait for a job's own limit | A call that takes more than 45 s (see below) | That job is killed. |
 | drain held up by a save | A drain that is not done | No save is open. |
-| every copy of a part lost or out of reach | A restart from an older step | It covers a snapshot only if holders of one part in two racks (one holder, if it is not mirrored) lost their memory after it began, or were out of reach for 5 s in which a restore, or an agent that was told to stop, was still waiting and could reach the store. |
+| every copy of a part lost or out of reach | A restart from an older step | It covers a snapshot only if holders of one part in two racks (one holder, if it is not mirrored) lost their memory after it began, or were out of reach for 5 s in which that restore, a writer's or an agent that was told to stop was still waiting and could reach the store. A later snapshot that was as safe may stand in for it. |
 | a live job took its snapshot back from a reader | An older step for `"held"` | It needs the job to have been alive, and the restore to have warned of it. |
-| adopted snapshot had been replaced | An older step than the adopted one | Only read-only launches may have restored it, and a later snapshot must have been held before the fence. |
+| adopted snapshot had been replaced | An older step than the adopted one | Every newer writer that restored it must have ended before the fence, and a later snapshot must have been held before the fence. |
 | staged snapshot needs a slow host that is left out | The same, but never for a held snapshot | It needs a fault to have slowed that host, the restart to do without it, and a warning that names it. |
 | no commit possible for five minutes | The same | It needs five minutes in which most nodes ran, the disks of two domains took no writes, and the rest were too few for a commit. |
 | snapshot would replace a kept step | The same | It needs the catalog to have listed that step as kept since the snapshot began, and the leader to have refused its commit for that reason before the restore ended. |
 | catalog lost under a snapshot | A commit out of order, but never a restart from an older step | It covers only what began before the loss. |
 | snapshot kept for an operator | A dead job's snapshot that stays in memory, since its commit would replace a kept step | The agent's ten minutes are over. |
+| snapshot pinned by a silent reader | A dead job's older snapshot that stays in memory | The catalog no longer has the pin. It needs the reader to have lost an agent, or the leader to have changed. |
 | skip after a mirror that failed | A skip with no snapshot in flight | A later snapshot is held. |
-| an arena is kept for a second writer | A skipped snapshot or save | It needs a newer launch that may save to have asked for `"held"` beside the job, and ends with the job's next commit. |
+| an arena is kept for a second writer | A skipped snapshot or save | It needs a newer launch that may save to have asked for `"held"` beside the job, and ends with the job's first commit after that restore and its pin. |
 | snapshot kept while a lost host may return | Memory that is not given back | The missing part is back. If the snapshot was never whole, also once 35 s have passed beyond ten minutes, or beyond the job's `save_deadline` if that is longer. |
 | stopping agent keeps a last copy | An agent that has not exited as a drill begins, and is then killed | It needs a held snapshot that lacks a part, and of which only stopping agents have another. |
 | checkpoint set aside | A dead save on a node | It needs a file in that node's `aside/` that lists the save as committed. |

@@ -13,6 +13,7 @@ from dataclasses import dataclass, replace
 from random import Random
 
 from shardline.admin.client import until_committed
+from shardline.agent.launch import HostLaunch
 from shardline.agent.save.state import HostSaveState, StateOnHost
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX
@@ -51,6 +52,7 @@ _PRELUDES = ["no mirrors", "no mirrors", "host cut off", "agent paused", "agent 
 _PRELUDES += ["slow host", "slow host", "etcd down"]
 GIVE_UP_SECONDS = 15.0
 _HANG_SECONDS = 30.0
+_SAVE_DEADLINE = 60
 _OUTAGE_SHARE = 0.4
 _ABANDON_SECONDS = 35.0
 """Beyond the job's `save_deadline`, for hosts to give up a snapshot that cannot be completed."""
@@ -360,7 +362,7 @@ class Drill:
         cluster.hosts = [each for each in well if {each} not in cut_off] or ["spare"]
         job = Job(cluster, self._history, self._model, Program([Action("restore")], self._random.randint(1, 4)))
         cluster.hosts = hosts
-        await self._until("restart", CALL_SECONDS, lambda: job.is_over)
+        await self._until("restart", CALL_SECONDS, lambda: job.is_over, self._does_a_slow_host_upload_an_only_copy)
         if plot.loss == "host and partner" and not (plot.node_delay or plot.loses_domain):
             # The time runs only while there is a leader, and silence counts only once the restart waits.
             since = max(lost_at, job.launch.started, self._history.last_election, self._leader_resumed_at)
@@ -370,6 +372,14 @@ class Drill:
                 self._fail(what, f"it has taken {seconds:.1f} s")
         if job.errors:
             self._fail("restart", job.errors[0])
+
+    def _does_a_slow_host_upload_an_only_copy(self) -> bool:
+        """A save or a snapshot that is only staged has no mirror, and a restart must wait for it (docs/limits.md)."""
+        cluster = self._cluster
+        slow = (host for host in cluster.hosts if cluster.network.slow_senders.get(host))
+        parts = (part for host in slow for launch in launches_on(cluster, host) for part in launch.saves.parts())
+        sent = (part for part in parts if part.state is StateOnHost.UPLOADING)
+        return any(not part.attempt.is_snapshot or (part.status and part.status.outcome == "staged") for part in sent)
 
     async def _fail_leader(self, plot: Plot) -> None:
         cluster = self._cluster
@@ -398,7 +408,7 @@ class Drill:
             plot.mirror,
             self._random.randint(1, 2),
         )
-        program.save_deadline = 60
+        program.save_deadline = _SAVE_DEADLINE
         return Job(cluster, self._history, self._model, program)
 
     def _heal(self) -> None:
@@ -435,10 +445,24 @@ class Drill:
                 if not (
                     cluster.excuses("snapshot kept while a lost host may return", may_return)
                     or cluster.excuses("snapshot kept for an operator", is_refused and idle_seconds < kept_seconds)
+                    or cluster.excuses("snapshot pinned by a silent reader", self._is_pinned(launch, part))
                 ):
                     holders.append(host)
                     cluster.note(f"{host} still has {part.attempt} of {launch.id}", "drill")
         return holders
+
+    def _is_pinned(self, lender: HostLaunch, part: HostSaveState) -> bool:
+        """A pin lasts until its ranks have been silent for long enough, unless one leader hears them all leave."""
+        cluster, history = self._cluster, self._history
+        epoch = next((each.epoch for each in history.launches if each.name == lender.id.token), 0)
+        snapshot = lender.id.run, epoch, part.status and part.status.sequence
+        for (reader, number), held in history.lent.items():
+            if (reader.run, held.epoch, held.sequence) == snapshot and history.pinned_until[reader, number] == math.inf:
+                lost = {host for at, host in (*cluster.memory_losses, *cluster.agent_deaths) if at > reader.started}
+                lost |= {agent.machine for agent in cluster.told_to_stop}
+                if lost & reader.hosts or history.last_election > reader.started:
+                    return True
+        return False
 
     def _workers(self, job: Job) -> list[Process]:
         return [each for name, each in self._cluster.processes.items() if name.startswith(f"{job.launch}/")]
@@ -463,12 +487,17 @@ class Drill:
         await asyncio.sleep(self._random.uniform(0, 4) * self._cluster.network.latency)
         return ends
 
-    async def _until(self, what: str, seconds: float, is_done: Callable[[], bool]) -> None:
+    async def _until(
+        self, what: str, seconds: float, is_done: Callable[[], bool], awaits_an_upload: Callable[[], bool] = bool
+    ) -> None:
+        """The time in which it `awaits_an_upload` does not count, up to one deadline."""
         cluster, began = self._cluster, self._cluster.loop.now
+        deadline = began + _SAVE_DEADLINE
         while not is_done():
             if cluster.loop.now - began > seconds:
                 self._fail(what, f"it is not over after {seconds:.1f} s")
             await asyncio.sleep(0.1)
+            began = min(began + 0.1 * awaits_an_upload(), deadline)
         cluster.waits[what] = max(cluster.waits.get(what, 0), cluster.loop.now - began)
 
     def _fail(self, what: str, detail: str) -> None:

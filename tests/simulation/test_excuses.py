@@ -8,13 +8,16 @@ from typing import cast
 import pytest
 
 from shardline.errors import CatalogLostError, ShardlineError
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Drain
 from shardline.protocol.query_api import Checkpoints, ListCheckpoints
+from shardline.protocol.restore_api import GetManifestHeader
 from shardline.rpc.client import Client
 from simulation.auditor import Auditor
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.copies import COPY, rehearsed
 from simulation.disk import Drive, Folder, Mount
-from simulation.drills import keeps_a_last_copy
+from simulation.drills import Drill, keeps_a_last_copy
 from simulation.etcd import MEMBERS
 from simulation.history import History
 from simulation.loop import Loop
@@ -53,6 +56,23 @@ def test_a_lost_catalog_excuses_nothing_once_it_is_recovered(is_emptied: bool) -
         assert cluster.violations.pop().name == "storm: false catalog loss"
 
     cluster.loop.run(script())
+
+
+def test_a_catalog_stays_lost_while_a_write_that_it_has_lost_is_on_its_way_to_the_nodes() -> None:
+    async def script(story):
+        await story.begin()
+        etcd, backup = story.cluster.etcd, story.backup()
+        story.set_disks(story.cluster.nodes, is_hung=True)
+        drain = asyncio.create_task(story.call(Drain("node0", True), Done, seconds=0))
+        await asyncio.sleep(1)
+        etcd.keys = backup
+        story.auditor.reread_catalog()
+        story.auditor.doubts.note_write()  # as for another run, before the leader has noticed
+        story.set_disks(story.cluster.nodes, is_hung=False)
+        await asyncio.gather(drain, asyncio.sleep(10), return_exceptions=True)
+        assert await story.steps() is None and story.cluster.excused["lost catalog"]
+
+    tell(script, Shape(domains=3))
 
 
 def test_a_leader_that_has_found_its_catalog_sound_tells_no_waiting_caller_that_it_is_lost() -> None:
@@ -140,3 +160,23 @@ def test_a_stopping_agent_is_excused_only_while_it_has_the_last_copy_of_a_strand
         assert cluster.is_alive(f"agent@{first}") and keeps_a_last_copy(cluster, first)
 
     tell(script, Shape(domains=3, hosts=4))
+
+
+def test_a_dead_job_keeps_an_old_snapshot_only_as_long_as_a_silent_reader_has_pinned_it() -> None:
+    async def script(story):
+        await story.begin()
+        cluster, drill = story.cluster, Drill(story.cluster, story.history, MODEL)
+        job = story.job(Action("restore"), Action("snapshot"), Action("snapshot", 5), Action("save", 999), host="host0")
+        await asyncio.sleep(2)
+        story.job(Action("restore", is_held=True), host="host1", read_only=True)
+        await story.until_sent(lambda _, message: isinstance(message, GetManifestHeader), lambda: None)
+        cluster.power_off("host1")
+        await asyncio.sleep(5)
+        job.kill()
+        await asyncio.sleep(50)
+        assert await story.steps() == [1, 3] and not drill._holders()
+        assert cluster.excused.pop("snapshot pinned by a silent reader") == 1
+        await asyncio.sleep(50)
+        assert not drill._holders() and not +cluster.excused
+
+    tell(script, Shape(domains=3, hosts=2, pin_seconds=100))

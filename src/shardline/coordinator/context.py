@@ -1,13 +1,14 @@
 """What all launches under one leader share."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
 from shardline.coordinator.launch.warm import WarmLookup
 from shardline.coordinator.manifests import ManifestStore
 from shardline.coordinator.records.interface import RunRecords
 from shardline.coordinator.status.traces import RecentTraces
+from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
@@ -27,6 +28,9 @@ class RunMeasurements:
 
 
 class LeaderContext:
+    is_private = False
+    """Whether its launches are recorded only in its own memory."""
+
     def __init__(
         self, records: RunRecords, keeper: Keeper, manifest_store: ManifestStore, client: Client, background: TaskScope
     ) -> None:
@@ -47,6 +51,14 @@ class LeaderContext:
     def node_addresses(self) -> Mapping[str, str]:
         """By name, the nodes that get a lane in a timeline."""
         return {}
+
+    async def addresses_left(self, launch: LaunchId) -> Set[str]:
+        """Where agents have said that they listen, without a leader. On servers they find one as quickly."""
+        return frozenset()
+
+    async def why_apart(self) -> str:
+        """Call this as a restore begins. Say so if some launch may hold a snapshot that this coordinator cannot see."""
+        return ""
 
     def clock_jump(self, run: str) -> int:
         """Return the `clock_jump` of a commit that is made now.

@@ -75,6 +75,7 @@ class Uploads:
         """Open the save in the catalog, which closes any other of this launch, and let the hosts upload."""
         if reason := self._context.keeper.why_saves_are_refused():
             return SaveOutcome(save.attempt, "failed", reason)
+        adopted = self._ledger.record.adopted
         if not (
             plan := await self._planner.plan_or_catch_up(save, self._ledger.live.values(), self._context.background)
         ):
@@ -85,9 +86,13 @@ class Uploads:
             save.upload_deadline = clock.now() + self._membership.save_deadline + extra
         token, intent = self._ledger.launch.token, self._membership.intent(save.barrier.resumed)
         attempt, seconds = save.attempt, save.deadline - clock.now()
-        if serial := await self._ledger.update(
-            lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
-        ):
+
+        def rule(run: Run) -> int | None:
+            if (launch := rules.find_launch(run, token)) and launch.adopted and not adopted:
+                return None  # It was chosen before the fence, so choose again.
+            return rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
+
+        if serial := await self._ledger.update(rule):
             self._ledger.is_accepted, save.upload = True, UploadGrant(save.attempt, serial, plan.digest)
             save.upload_began = save.upload_moved_at = clock.now()
             save.upload_nodes = self._count_nodes()
@@ -161,7 +166,8 @@ class Uploads:
         return len(self._context.keeper.targets().domains_by_node())
 
     def _begin_commit(self, save: LeaderSave, reports: list[UploadResult]) -> None:
-        token, intent = self._ledger.launch.token, self._membership.intent(save.barrier.resumed)
+        ledger = self._ledger
+        token, intent = ledger.launch.token, self._membership.intent(save.barrier.resumed)
         # A snapshot that the job may have gone back from must not retire the checkpoint that it went back to.
         is_rescue = save.is_snapshot and (
             self._schedule.is_rescue or save.attempt.restores < self._ledger.record.restores
@@ -171,9 +177,12 @@ class Uploads:
             marked = msgspec.structs.replace(checkpoint, is_rescue=is_rescue)
             rules.commit_save(run, token, marked, warnings, intent, plan_digest)
 
+        def is_rushed() -> bool:
+            return self._schedule.holds_up_a_rescue(save, ledger.uncommitted_snapshots(), clock.now())
+
         async def run() -> SaveOutcome | None:
             try:
-                await commit(self._context, self._ledger.launch.run, self._ledger.record, save, reports, rule)
+                await commit(self._context, ledger.launch.run, ledger.record, save, reports, rule, is_rushed)
             except Exception as error:
                 return failure_of(save.attempt, error)
             return None
