@@ -97,11 +97,12 @@ def wanting(starts, size):
 
 
 def test_small_partitions_with_the_same_readers_have_the_same_owners():
-    """Each quarter of the hosts wants every fourth stretch. Owners chosen by load alone would be 32 for each."""
-    hosts = [wanting((np.arange(32) * 4 + host % 4) * 32 * MIB, MIB) for host in range(66)]
+    """Each quarter of the hosts wants a quarter of the stretches."""
+    stretches = np.random.default_rng(0).permutation(128) * 32 * MIB
+    hosts = [wanting(np.sort(stretches[host % 4 :: 4]), MIB) for host in range(64)]
     partitions = share_out(hosts)
-    assert max(len(set(partitions_for(partitions, host.own).owner)) for host in hosts) <= 18
-    assert np.bincount(partitions.owner, partitions.stop - partitions.start).max() <= 1.25 * 128 * MIB / 66
+    assert max(len(set(partitions_for(partitions, host.own).owner)) for host in hosts) == 16
+    assert np.bincount(partitions.owner, partitions.stop - partitions.start).max() == 2 * MIB
 
 
 def test_an_owner_has_longer_for_a_partition_that_more_hosts_want():

@@ -122,6 +122,15 @@ def test_a_worker_that_was_left_behind_does_not_copy_the_bytes_of_later_fills(se
     assert restore_with(lambda cluster, launch: pause(cluster, f"{launch}/0", 15), seed).restored == RANKS
 
 
+def test_a_busy_worker_is_not_left_behind_while_another_of_its_host_still_catches_up() -> None:
+    async def keep_one_host_s_workers_busy(cluster: Cluster, launch: str) -> None:
+        await asyncio.gather(pause(cluster, f"{launch}/0", 12), pause(cluster, f"{launch}/1", 6))
+
+    seen = restore_with(keep_one_host_s_workers_busy)
+    assert seen.restored == RANKS
+    assert seen.checkpoints_read == pytest.approx(1)
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_readers_that_are_gone_are_waited_for_once(seed: int) -> None:
     async def kill_one_host_s_workers(cluster: Cluster, launch: str) -> None:
