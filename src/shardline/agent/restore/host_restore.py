@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
@@ -62,6 +63,7 @@ class Reader:
         self.is_finished = self.is_left_behind = False
         self.changed = Notifier()
         self.takes_loans = True
+        self.copied_at = -math.inf
         self._unconfirmed = deque[tuple[list[BlockRun], asyncio.Future[bool]]]()
 
     def fill(self, fill: BlocksReady, arena: SharedMemory | None) -> asyncio.Future[bool]:
@@ -74,6 +76,7 @@ class Reader:
         if self._unconfirmed:
             runs, has_copied = self._unconfirmed.popleft()
             has_copied.set_result(not is_declined)
+            self.copied_at = clock.now()
             self.takes_loans &= not is_declined
             self.runs_copied += [] if is_declined else runs
         if self.is_left_behind:
@@ -216,10 +219,16 @@ class HostRestore:
                 reader.call.answer(plan, None if last else window)
 
     async def _hand_over(self, fill: BlocksReady, readers: list[Reader], arena: SharedMemory | None = None) -> bool:
-        """Have the workers copy the blocks, and return whether all have done so in time."""
+        """Have the workers copy the blocks, and return whether all have done so in time.
+
+        A worker that is left behind has its blocks read again. So the time counts only while none of them copies.
+        """
         copies = {each: each.fill(replace(fill, plan=self._plans[each]), arena) for each in readers}
-        if copies:
-            await asyncio.wait(copies.values(), timeout=_STRAGGLER_SECONDS)
+        since = clock.now()
+        while copies and (await asyncio.wait(copies.values(), timeout=since + _STRAGGLER_SECONDS - clock.now()))[1]:
+            if (last := max((each.copied_at for each in self._readers), default=since)) <= since:
+                break
+            since = last
         for reader, has_copied in copies.items():
             if not has_copied.done() and reader in self._readers:
                 self._readers.remove(reader)
