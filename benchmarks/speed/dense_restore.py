@@ -62,11 +62,16 @@ def main(
     options = f"--size {mib}MiB --workers-per-host {workers_per_host} --writers {8 * workers_per_host} --saves 1"
     options += f" --readers {','.join([str(workers_per_host * hosts) + ':weights' * weights_only] * runs)}"
     options += f" --layers {layers}"
+    workload = Workload(Model.DENSE, mib << 20, 8 * workers_per_host, layers)
+    layout = WorkloadLayout(workers_per_host * hosts, weights_only)
+    needs = [sum(piece.nbytes for piece in workload.pieces(layout, rank)) for rank in range(layout.workers)]
+    needs_by_host = np.reshape(needs, (hosts, -1)).sum(axis=1)
     with TemporaryDirectory(prefix="shardline-") as temporary, ThreadPoolExecutor(1) as thread:
         network.start_store(Path(temporary), nodes)
         bench = thread.submit(network.bench, Path(temporary), machines, options)
         if ailment:
-            judge("The other hosts' links were in use (s)", [_ail(network, machines, mbit, ailment, bench)])
+            seconds = _ail(network, machines, needs_by_host, mbit, ailment, bench)
+            judge("The other hosts' links were in use (s)", [seconds])
         restores = bench.result()["restores"]
         network.stop_all()
     shares = [each["delivered_bytes"] / hosts / rate / each["restore_seconds"] for each in restores]
@@ -75,17 +80,19 @@ def main(
     judge("Bytes taken in over bytes delivered", taken)
     judge("Busiest node over the mean", [each["busiest_node_ratio"] for each in restores])
     judge("Storage read, times over", [each["node_bytes_out"] / each["unique_bytes"] for each in restores])
-    workload = Workload(Model.DENSE, mib << 20, 8 * workers_per_host, layers)
-    layout = WorkloadLayout(workers_per_host * hosts, weights_only)
-    needs = [sum(piece.nbytes for piece in workload.pieces(layout, rank)) for rank in range(layout.workers)]
-    least_seconds = np.reshape(needs, (hosts, -1)).sum(axis=1).max() / rate
+    least_seconds = needs_by_host.max() / rate
     judge("As a share of the neediest host's link", [least_seconds / each["restore_seconds"] for each in restores])
     target = None if ailment else 0.9
     raise typer.Exit(not judge("Bytes delivered, as a share of the hosts' links", shares, at_least=target))
 
 
-def _ail(network: Network, machines: list[str], mbit: float, ailment: Ailment, bench: Future[Any]) -> float:
-    """Return the seconds from when the first of the others has 1% of its bytes until the last has 99%."""
+def _ail(
+    network: Network, machines: list[str], needs: np.ndarray, mbit: float, ailment: Ailment, bench: Future[Any]
+) -> float:
+    """Return the seconds from when the first of the others has 1% of its bytes until the last has 99%.
+
+    If they have taken in all that they need before the ailing host recovers, what they later read for it is left out.
+    """
 
     def set_ailing(is_ailing: bool) -> None:
         if ailment is Ailment.SLOW:
@@ -109,10 +116,11 @@ def _ail(network: Network, machines: list[str], mbit: float, ailment: Ailment, b
     set_ailing(True)
     while sample() and sum(taken[-1]) - sum(taken[-_QUIET_SAMPLES:][0]) > second / 10:
         pass
+    last = len(taken) - 1 if (taken[-1] >= needs[:-1]).all() else -1
     set_ailing(False)
     while sample():
         pass
-    shares = np.array(taken) / taken[-1]
+    shares = np.array(taken) / taken[last]
     return times[np.argmax(shares.min(axis=1) >= 0.99)] - times[np.argmax(shares.max(axis=1) >= 0.01)]
 
 
