@@ -31,6 +31,7 @@ import shardline.torch
 from shardline.limits import MIB
 from shardline.local import LocalStore
 from shardline.rpc.host_channel import stop_agent
+from shardline.torch.dcp.launches import job_of
 
 sys.path.append(str(Path(__file__).parents[2] / "tests"))  # What Megatron needs on the CPU is there.
 
@@ -102,13 +103,17 @@ class _Backend:
 
     def save(self, step: int, state: Any) -> None:
         future: Any = dcp.async_save(state, storage_writer=shardline.torch.StorageWriter(*self._place, step))
-        self.wait = self.close = future.result
+        self.wait = future.result
 
     def commit(self, step: int, state: Any) -> None:
         dcp.save(state, storage_writer=shardline.torch.StorageWriter(*self._place, step))
 
     def restore(self, state: Any) -> None:
         dcp.load(state, storage_reader=shardline.torch.StorageReader(*self._place))
+
+    def close(self) -> None:
+        """DCP closes no writer, and an open one would start its agent again."""
+        job_of(*self._place).leave_all()
 
 
 class Dcp(Torch):

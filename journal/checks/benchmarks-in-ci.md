@@ -9,6 +9,8 @@ No figure is judged. A program that exits with 1 after a miss may do so, but mus
 
 `rivals/trainer_jax.py` and `scale/node_restart.py` measured no goal and backed no figure of the manual, so they are deleted. 6a8171e8 has both.
 
+All 26 runs passed ten times of ten, five at a time on two cores. A round took 190 to 280 s there, and about 330 s of CPU.
+
 ## What CI does not run
 
 | | Why |
