@@ -274,3 +274,25 @@ def test_it_changes_nothing_in_the_record_of_the_store_but_the_voters_the_identi
         assert story.files("node7").keys() >= files.keys()
 
     tell(script, Shape(domains=8, spares=2))
+
+
+def test_a_second_try_does_not_take_the_store_s_record_from_an_old_disk() -> None:
+    async def script(story: Story) -> None:
+        story.start(*story.servers)
+        assert await story.restore() == 0
+        disk = story.image("node1")
+        await story.drain("node2")
+        story.replace_disk("node0")
+        story.replace_disk("node1", disk)
+        story.restart("coordinator0", "node1")
+        await asyncio.sleep(5)
+        recovering = asyncio.create_task(story.recover(force=True))
+        await story.until_sent(
+            lambda _, message: isinstance(message, TakeTerm) and bool(message.former_ids),
+            lambda: story.kill("coordinator0", "node1"),
+        )
+        story.start("coordinator0", "node1")
+        assert (await recovering).is_done
+        assert (await story.status()).drained == ["node2"]
+
+    tell(script, Shape(domains=3))

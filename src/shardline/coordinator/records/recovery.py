@@ -55,7 +55,8 @@ def plan(catalog: Copies, holders: Holders, force: bool) -> RecoveryPlan:
     """The catalog or some holder must have a record."""
     sources = [catalog, *holders.values()]
     histories = [_history(store_copy, sources) for store_copy in _newest_first(sources)]
-    newest = next((each for each in histories if not _was_never_durable(each, holders)), histories[0])
+    own = catalog.get(STORE_KEY) if force else None
+    newest = next((each for each in histories if not _was_never_durable(each, holders, own)), histories[0])
     terms = newest[STORE_KEY].lineage
     newest |= {key: _blank_run(key, newest[STORE_KEY]) for key in catalog if key not in newest}
     left_out = [name for name, each in holders.items() if _has_another_history(each, terms)]
@@ -115,11 +116,17 @@ def _history(store_copy: RecordCopy, sources: Sequence[Copies]) -> dict[str, Rec
     return earlier | _by_key([*held, *(each for each in everything if each.term == term)])
 
 
-def _was_never_durable(history: Copies, holders: Holders) -> bool:
-    """Whether its last term never served here: too many voters lack it, or it lacks a copy that a majority has."""
-    store_copy, voters = history[STORE_KEY], store_in(history[STORE_KEY]).voters
+def _was_never_durable(history: Copies, holders: Holders, own: RecordCopy | None) -> bool:
+    """Whether its last term never served here: too many voters lack it, or it lacks a copy that a majority has.
+
+    A forced recovery judges the catalog's `own` history by the last term that changed anything. Its few nodes may all
+    be behind, and a term that has only begun is no reason to go back to them.
+    """
+    last, voters = history[STORE_KEY], store_in(history[STORE_KEY]).voters
+    if last == own:
+        last = max(history.values(), key=lambda each: (each.is_term_known, each.version))
     caught_up = {name: holders[name] for name in voters if STORE_KEY in holders.get(name, ())}
-    others = {name: each for name, each in caught_up.items() if not _has(each[STORE_KEY].lineage, store_copy)}
+    others = {name: each for name, each in caught_up.items() if not _has(each[STORE_KEY].lineage, last)}
     shared = Counter(each for copies in others.values() for each in copies.values())
     durable = (each for each, count in shared.items() if count >= majority.majority_of(len(voters)))
     return majority.has_recovery_quorum(voters, others) or not all(
