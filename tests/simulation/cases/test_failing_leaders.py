@@ -5,6 +5,8 @@ import asyncio
 import pytest
 
 from shardline.catalog import Catalog
+from shardline.catalog.gateway import encode
+from shardline.runtime import clock
 from shardline.runtime.tasks import in_thread
 from simulation import etcd
 from simulation.cases.test_catalog_copies import PAIR, commit, first_commit
@@ -15,6 +17,7 @@ from simulation.history import History
 from simulation.loop import Loop
 from simulation.network import Pipe
 from simulation.programs import Action, Job, Program
+from simulation.stories import Story, tell
 
 
 async def commit_within(cluster: Cluster, history: History, seconds: float) -> None:
@@ -170,3 +173,23 @@ def test_a_standby_that_reaches_no_node_leaves_the_lead_to_one_that_keeps_beginn
 
     cluster, history = Cluster(Loop(0), PAIR), History()
     cluster.loop.run(script())
+
+
+def test_a_leader_that_is_deposed_as_it_lets_a_drained_node_go_does_not_try_that_again() -> None:
+    async def script(story: Story) -> None:
+        story.start(*story.servers)
+        assert await story.restore() == 0
+        catalog, answer = story.cluster.etcd, story.cluster.etcd.answer
+
+        def depose_at_the_last_write(path: str, request: object) -> tuple[int, object]:
+            if path.endswith("txn") and story.cluster.trace[-1][2] == "node2 is drained":
+                catalog.answer, catalog.keys[b"shardline/leader"] = answer, (b"gone:7000", catalog.revision)
+            elif path.endswith("range") and request == {"key": encode(b"shardline/leader-challenge")}:
+                clock.sleep(5)  # so the term's tasks run on for a while
+            return answer(path, request)
+
+        catalog.answer = depose_at_the_last_write
+        await story.drain("node2")
+        assert catalog.answer == answer
+
+    tell(script, Shape(domains=4, spares=1))

@@ -94,6 +94,10 @@ class Leadership:
     def end(self) -> None:
         self._ended.set()
 
+    def require_unended(self) -> None:
+        if self._ended.is_set():
+            raise UnavailableError("this coordinator no longer leads")
+
     async def confirm(self) -> None:
         """Raise `UnavailableError` if another coordinator leads, or the catalog has lost this leader's last write."""
         await in_thread(self._confirm)
@@ -125,8 +129,7 @@ class Leadership:
         written = self.catalog.get(key)  # a rollback can undo this and leave the leader key as it is
         if leader != self.claim or written is None or written.revision < revision:
             self._ended.set()
-        if self._ended.is_set():
-            raise UnavailableError("this coordinator no longer leads")
+        self.require_unended()
 
     def _defend(self, gives_way_to: Callable[[CandidateInfo], bool]) -> None:
         confirmed, misses = clock.now(), 0

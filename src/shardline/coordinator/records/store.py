@@ -88,6 +88,7 @@ class Records:
 
     async def update_store(self, change: Callable[[Store], None], caller_repeats: bool = False) -> None:
         async with self._turn(STORE_KEY, caller_repeats):
+            self._leadership.require_unended()  # a change that has failed may have left its traces in memory
             change(store := copy_of(self.store))
             if store != self.store:
                 await self._record(self._store_copy(store))
