@@ -66,6 +66,8 @@ class Majorities:
         self._takers: defaultdict[Term, dict[str, bool]] = defaultdict(dict)
         """The nodes that have taken each term, and whether they had a vote then."""
         self._promises: dict[str, tuple[Folder, Promise]] = {}
+        self._before_rot: dict[File, bytes] = {}
+        """A node that runs on keeps the term that it had synced."""
         self._roll_calls: dict[str, float] = {}
         self._is_force_asked_for = False
 
@@ -85,6 +87,8 @@ class Majorities:
         """Call this before a node loses files."""
         self._look_at(node)
         self._promises.pop(node, None)
+        if (file := self._cluster.drives[node].root.durable_file(f"{ROOT}/{TERM_FILE}")) and not file.is_rotten:
+            self._before_rot[file] = file.data
 
     def note_message(self, sender: str, message: Message) -> None:
         match message:
@@ -164,8 +168,9 @@ class Majorities:
 
     def _look_at(self, node: str, has_listed: bool = False) -> None:
         disk = self._cluster.drives[node].root
-        if has_listed and (file := disk.durable_file(f"{ROOT}/{TERM_FILE}")) and not file.is_rotten:
-            self._note_promise(node, disk, msgspec.msgpack.decode(without_crc(file.data) or b"", type=Promise))
+        file = disk.durable_file(f"{ROOT}/{TERM_FILE}") if has_listed else None
+        if file and (data := self._before_rot.get(file) if file.is_rotten else file.data):
+            self._note_promise(node, disk, msgspec.msgpack.decode(without_crc(data) or b"", type=Promise))
         for key in dict.fromkeys([STORE_KEY, *(note.key for note, _ in self._pending)]):
             if (file := durable_note(disk, key)) and not file.is_rotten:
                 held = self._held[key, (note := note_in(file.data)).term]

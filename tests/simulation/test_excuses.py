@@ -8,7 +8,9 @@ from typing import cast
 import pytest
 
 from shardline.errors import CatalogLostError, ShardlineError
+from shardline.node.identity import TERM_FILE
 from shardline.protocol.messages import Done
+from shardline.protocol.node_api import RecordList
 from shardline.protocol.operator_api import Drain
 from shardline.protocol.query_api import Checkpoints, ListCheckpoints
 from shardline.protocol.restore_api import GetManifestHeader
@@ -180,3 +182,19 @@ def test_a_dead_job_keeps_an_old_snapshot_only_as_long_as_a_silent_reader_has_pi
         assert not drill._holders() and not +cluster.excused
 
     tell(script, Shape(domains=3, hosts=2, pin_seconds=100))
+
+
+def test_a_node_has_taken_a_term_though_its_file_has_rotted_before_it_could_say_so() -> None:
+    async def script(story):
+        def rot(sender, _, message):
+            if sender.name == "node0" and isinstance(message, RecordList) and message.origin.term.number == 2:
+                story.auditor.majorities.note_loss("node0")
+                story.cluster.drives["node0"].root.durable_file(f"{ROOT}/{TERM_FILE}").is_rotten = True
+
+        await story.begin()
+        story.cluster.taps.insert(0, rot)
+        story.kill("node1")
+        story.restart("coordinator0")
+        await story.commit()
+
+    tell(script, Shape(domains=3))
