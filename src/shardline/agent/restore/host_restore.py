@@ -36,6 +36,8 @@ T = TypeVar("T")
 _BATCH_BYTES_MAX = 2 * MIB
 _SLOTS = EXTENTS_AT_ONCE * 3 // 2
 """The fetches go on while the workers copy from a few more slots."""
+_SLOTS_FOR_PAIRS = (_SLOTS + EXTENTS_AT_ONCE) // 4
+"""A fetch from nodes has a slot and a buffer. So many of twice the size take as much memory as the usual ones."""
 _BATCHES_AT_ONCE = 4 * EXTENTS_AT_ONCE
 """A loan needs no slot, so each worker can have its next ones waiting."""
 _BORROWERS_MAX = 2
@@ -178,7 +180,8 @@ class HostRestore:
                 if await self._hand_over(fill, self._takers([(each.start, each.stop) for each in fill.ranges])):
                     window.give_back(slot)
 
-        slots, fetching = asyncio.Semaphore(_SLOTS), asyncio.Semaphore(EXTENTS_AT_ONCE)
+        slots = asyncio.Semaphore(_SLOTS_FOR_PAIRS if source.has_pairs else _SLOTS)
+        fetching = asyncio.Semaphore(EXTENTS_AT_ONCE)
         await run_all(map(deliver, _batches(fetches)), min(len(fetches), _BATCHES_AT_ONCE))
 
     async def _lend(self, source: BlockFetcher, fetch: PlannedFetch) -> bool:

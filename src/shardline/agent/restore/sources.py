@@ -36,6 +36,7 @@ from shardline.plan.restore.fetches import (
 from shardline.plan.restore.holders import balanced, handed_to, thinly_read
 from shardline.plan.restore.overlaps import Overlaps, PlannedFetch
 from shardline.plan.restore.owners import DUE_MAX, Partitions, candidates_of, no_partitions, partitions_for
+from shardline.plan.restore.pairs import in_pairs
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import restore_api
 from shardline.protocol.agent_api import Loan
@@ -94,6 +95,8 @@ class BlockFetcher:
         # An owner must give up on a slow reader well before the other readers give up on the owner.
         self._patience = min(KEEP_SECONDS, timeout / 8)
         self.nonce, self._began = clock.new_id(), clock.now()
+        self.has_pairs = False
+        """Whether the planned fetches have up to twice their usual size."""
         self._seat = Seat()
         self._owners = restore_api.Owners(is_ready=False)
         self._partitions: dict[int, Partition] = {}
@@ -147,7 +150,9 @@ class BlockFetcher:
             self._sections = sections_of(owned + direct)
             self._unlocated = await get_segments(self._context.leader, self._save, self._all_sections)
         await self._locate()
-        return fetches
+        paired = in_pairs(fetches, self._is_only_on_nodes)
+        self.has_pairs = paired is not None
+        return paired or fetches
 
     @contextlib.asynccontextmanager
     async def sharing(self, restore: api.RestoreId, ranks: Callable[[], list[int]]) -> AsyncIterator[None]:
@@ -328,6 +333,10 @@ class BlockFetcher:
     def _is_here(self, fetch: Fetch) -> bool:
         segment = self._segments.placement_at(fetch.runs[0][0]).segment
         return not self._is_for_many(fetch) and self._context.warm_cache.find(self._save.run, segment) is not None
+
+    def _is_only_on_nodes(self, fetch: Fetch) -> bool:
+        is_striped = self._segments.placement_at(fetch.runs[0][0]).segment.k > 1
+        return is_striped and not self._is_here(fetch) and not self._holders_of(fetch)
 
     def _holders_of(self, fetch: Fetch) -> list[str]:
         """Return the other hosts whose memory to ask."""
