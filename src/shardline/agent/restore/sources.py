@@ -335,8 +335,8 @@ class BlockFetcher:
         return not self._is_for_many(fetch) and self._context.warm_cache.find(self._save.run, segment) is not None
 
     def _is_only_on_nodes(self, fetch: Fetch) -> bool:
-        is_striped = self._segments.placement_at(fetch.runs[0][0]).segment.k > 1
-        return is_striped and not self._is_here(fetch) and not self._holders_of(fetch)
+        placement = self._segments.placement_at(fetch.runs[0][0])
+        return placement.segment.k > 1 and not placement.in_memory_at
 
     def _holders_of(self, fetch: Fetch) -> list[str]:
         """Return the other hosts whose memory to ask."""
