@@ -149,6 +149,8 @@ class HostRestore:
         ranks = [reader.rank for reader in readers]
         block_fetches = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress, is_shared))
         self._span_recorder.begin("fetching")
+        if source.has_pairs:  # Reads for peers count too, since all buffers in use would come to hold a pair.
+            self._context.reader.limit(self._save, _SLOTS_FOR_PAIRS)
         # A worker that is left behind or has hung up may still copy from a slot, and would get wrong bytes if it were
         # reused. So a slot is reused only after all have confirmed their copy, and there are spare ones.
         window = Window((1 + len(readers)) * _SLOTS)
