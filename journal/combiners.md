@@ -68,6 +68,38 @@ Two tries failed:
 
 I did not build combiners that merge equal reports. Hardly any are equal, since each has its own layout, tally, seal and workers' silences, and the rules need those for each host.
 
+## A first join that collapsed
+
+A first join of 100,000 ranks had taken 38 s on one machine, and [four minutes](#100000-ranks) on one half as fast. On 4 cores the hosts arrive too slowly to show that. So we had both coordinators share a core with three busy loops for 75 s, which left the leader about a tenth of it.
+Then 2,048 hosts of 8 ranks joined, which takes 15 s without the loops. Each row is one run, and adds to the one above.
+
+| | The join (s) | The leader's CPU (s) | Connections greeted | Statuses | Batches of watches | The slowest heartbeat / other job (s) |
+|---|--:|--:|--:|--:|--:|--:|
+| 6a8171e8 | 86, after the loops | 11.1 | 28,746 | 18,169 | 3,807 | 1.3 / 14.3 |
+| Whole batches, and rarer questions | 84, after the loops | 9.6 | 26,599 | 5,768 | 2,119 | 1.1 / 10.5 |
+| No greeting for a client that has gone | 64 | 6.5 | 6,861 | 6,736 | 3,041 | 1.9 / 6.4 |
+| Not kept: 16 new connections in a pass, and not 64 | 74 | 7.3 | 5,130 | 4,957 | 3,157 | 0.9 / 4.6 |
+
+- **The leader greeted clients that had given up.** A host waits 3 s in the kernel's queue, and then connects anew. The leader still gave each old connection a task, keys and a greeting, so the queue stayed long, and it greeted 14 for each host. Now it peeks at a new connection, and closes one that has ended.
+- **Every waiting host asked every 5 s who was absent,** with a whole status, at about 0.2 ms each. By arithmetic, 12,500 hosts take half of a core that way. Only the error at the deadline needs the answer, so a host now asks when half of its remaining time has passed. By itself, that cut the statuses of an undisturbed join of 1,024 hosts from 3,224 to about 2,150.
+- **A group's watches went in two batches.** The combiner's own host asked again before the others had been handed their answers, so it did not wait for them, and the group stayed split. A batch of watches now waits for every host.
+  By itself, at 1,024 hosts, that cut the batches from 198 to 96 at rest, and from 686 to 161 in a first join. That join cost the leader 2.1 s without it, and 1.4 to 1.8 s in three runs with it. At rest and in snapshots the gain was within the noise.
+
+Fewer connections in a pass halved the slowest heartbeat in each of three pairs of runs. But the join took longer in each, and the nodes and agents share that number, so we left it. With four busy loops no version joined before they ended, so a slow enough leader still falls behind.
+Hosts that have timed out then add to its work, since they call through the standby and send their own heartbeats.
+
+## Other tries on the leader
+
+These are single runs with 1,024 hosts on 4 cores, unless a row says otherwise.
+
+| Try | Result |
+|---|---|
+| **A connection lets go of its last request and reply.** | Kept. A collection of garbage walks 30,000 objects after a restore in place of 41,000, and 32,000 after a snapshot in place of 41,000. It takes about 0.02 s either way at this size. |
+| Look for cycles that snapshots leave | There are none. The 52,000 objects that seemed to be so were our own probe's. A launch that ends leaves one cycle, of 8 objects a host. |
+| Name a checkpoint's holders once for all readers | A restore cost 3.5 s against 4.2. But the profile gives that code only 3%, so we took it for noise, and did not keep it. |
+| Huge pages for the heap of the process that plans, at the full size | 11.1 s against 10.1, and 13.9 with Python's objects in that heap too. |
+| **The benchmark's hosts plan their fetches in turn.** | Kept. A hundred hosts in one process had silenced their combiner for over 4 s, so 386 of 768 connected to the leader in a restore. Now none does. That is a change of measure, and no gain. |
+
 ## What is left
 
 These are single runs of `python -m benchmarks.scale` on 32 cores. The first two shared their hardware with other tenants. The third ran under a profiler on a quicker machine, with no fault before its restores.
@@ -113,7 +145,7 @@ This is `python -m benchmarks.scale --writers 100000 --readers 100000 --model fs
 | Its restore | 25 | 12.8 | 0.32 | 0.88 |
 
 **On the slower machine the first join took 273 and 240 s,** with the leader and all cores busy, and our time limit then ended both runs. The second still committed, in 25 s. That machine is only half as fast, so most of that time is repeated work.
-We first blamed a lack of ports, which did stop a run on the quicker machine, and gave each host an address of its own. The second slow run had that already. So the likely cause is calls that time out and connect anew, but we have no profile of a slow run.
+We first blamed a lack of ports, which did stop a run on the quicker machine, and gave each host an address of its own. The second slow run had that already. We later [reproduced such a collapse](#a-first-join-that-collapsed) with fewer hosts and a slowed leader, and removed three of its causes.
 
 ## A group at work
 

@@ -57,7 +57,7 @@ An owner without an answer fails its readers, and each of those then has all of 
 - **A restart gets its pin only once a new leader has planned.** Planning takes over 10 s, and a combiner that waits 2.5 s for the manifest hands its group to another host.
 
 The question for many machines was then the same as before, since without bytes nobody fetches or goes around a peer. Each column is one run of b083ac3d, with all three cures, and with [the leader's lighter bookkeeping](combiners.md#the-leaders-bookkeeping).
-We did not time the cures apart, since a run at the full count costs about 70 core-hours. The machines differ too: the store had 24 nodes of 4 cores in place of 12 of 8, and each rack had 2 cores in place of 4.
+We timed the cures [apart only on one machine](#each-cure-by-itself), since a run at the full count costs about 70 core-hours. The machines differ too: the store had 24 nodes of 4 cores in place of 12 of 8, and each rack had 2 cores in place of 4.
 
 | The slowest rank's seconds | 4,096 onto 3,072 | 16,384 onto 12,288 |
 |---|--:|--:|
@@ -87,6 +87,24 @@ So the first 26 s are the product's fixed cost, against an aim of 20 s for the w
 On one machine of 32 cores, 4,096 ranks on 512 agents in 64 racks resumed on 3,072 in 29.7 s, with no step lost and 10.5 GB found right. That is one run of dad630b0 with `--ranks-per-host 8 --hosts-per-rack 8 --snapshots 2`.
 
 One load still grows with the hosts: while a restart waits, each of them pings eight nodes with 10 kB every 2 s. That took about 70% of a core on the node that we looked at. We left it, since those pings decide whether a snapshot may be given up.
+
+## Each cure by itself
+
+`python -m benchmarks.scale --crash --commits 0 --snapshots 1 --no-faults` loses a rack and the leader, and restores `"held"` on three quarters of the ranks, with no bytes. We took out one cure at a time, by reversing its part of ae552a0f.
+The versions took turns. A figure is the leader's CPU seconds for the join and the restore together, and every run is listed.
+
+| | 4,096 ranks on 4 cores (149a6957) |
+|---|--:|
+| With all three cures | 6.1, 5.0, 6.7 |
+| Without the joined `Locate` | 7.4, 5.3 |
+| With the scan for silent hosts | 7.4, 6.9 |
+| With a pin before the plan | 6.3, 6.6 |
+
+- **The joined `Locate`** turns 768 requests into 90. It saved 1.3 and 0.3 s against the run before it, which is within the noise.
+- **Finding silent hosts without a scan** saved 1.3 and 1.9 s, or about a fifth.
+- **The later pin** gained nothing. A plan of this size takes about 2 s, so no combiner gives up on it.
+
+No version fell behind: the slowest heartbeat was 0.08 s, and a restore took 25 to 36 s, as the hosts' cores allowed. So these runs cannot say which cure ended the collapse. That needs a leader with no time to spare, and readers that fetch bytes and go around their owners.
 
 ## The dense restore
 
