@@ -64,7 +64,7 @@ Progress has these bounds, in virtual time. The run prints the longest waits tha
 | The outcome of a save that cannot commit; an answer from `status` | 30 s |
 | As much redundancy as the healthy nodes allow, in domains and in nodes, with `ls` telling the truth about it | 90 s |
 | A restore, after the return of nodes that lost power | 5 s |
-| A restart after a loss in a drill; `close`, `flush` and the exit of agents that are told to stop | 45 s |
+| A restart after a loss in a drill; `close`, `flush` and the exit of agents that are told to stop, counted while a coordinator has power | 45 s |
 | A restart after the loss of a host and its partner, counted while there is a leader | 15 s |
 
 After the storm, a restore may ask storage for 1.25 times its checkpoint, or twice while faults last. A few blocks at the borders of the hosts' shares come on top.

@@ -12,6 +12,6 @@ A restart does leave a slow host out once a recent held snapshot is committed. T
 ## While no coordinator has power
 
 A drill may cut the only coordinator's power for 12 s. With a lost host, a staged save and slow links besides, one of 40 such drills took over 45 s, and two took 45 s. Each wait in them is one that the limits demand.
-No store can serve without a coordinator, and the check of outages too starts its 45 s only when those end. So the clock also stops while the drill has all coordinators' machines switched off. Their start and the election count as before.
+No store can serve without a coordinator, and the check of outages too starts its 45 s only when those end. So the clock also stops while the drill has all coordinators' machines switched off. Their start and the election count as before. That holds for each of a drill's waits, since a commit for agents that stop took 42 s in the same way.
 
 **Second reading.** The same reader accepts this too, by reading. It gives those drills up to 12 s more, but only time that the drill itself has taken away. No bug of the store can stop the clock, and no document bounds a restore while no coordinator runs.

@@ -362,7 +362,7 @@ class Drill:
         cluster.hosts = [each for each in well if {each} not in cut_off] or ["spare"]
         job = Job(cluster, self._history, self._model, Program([Action("restore")], self._random.randint(1, 4)))
         cluster.hosts = hosts
-        await self._until("restart", CALL_SECONDS, lambda: job.is_over, self._must_a_restart_wait)
+        await self._until("restart", CALL_SECONDS, lambda: job.is_over, self._does_a_slow_host_upload_an_only_copy)
         if plot.loss == "host and partner" and not (plot.node_delay or plot.loses_domain):
             # The time runs only while there is a leader, and silence counts only once the restart waits.
             since = max(lost_at, job.launch.started, self._history.last_election, self._leader_resumed_at)
@@ -372,10 +372,6 @@ class Drill:
                 self._fail(what, f"it has taken {seconds:.1f} s")
         if job.errors:
             self._fail("restart", job.errors[0])
-
-    def _must_a_restart_wait(self) -> bool:
-        cluster = self._cluster
-        return cluster.network.dark.issuperset(cluster.coordinators) or self._does_a_slow_host_upload_an_only_copy()
 
     def _does_a_slow_host_upload_an_only_copy(self) -> bool:
         """A save or a snapshot that is only staged has no mirror, and a restart must wait for it (docs/limits.md)."""
@@ -494,14 +490,15 @@ class Drill:
     async def _until(
         self, what: str, seconds: float, is_done: Callable[[], bool], must_wait: Callable[[], bool] = bool
     ) -> None:
-        """The time in which it `must_wait` does not count, up to one deadline."""
+        """The time in which it `must_wait`, or no coordinator has power, does not count, up to one deadline."""
         cluster, began = self._cluster, self._cluster.loop.now
         deadline = began + _SAVE_DEADLINE
         while not is_done():
             if cluster.loop.now - began > seconds:
                 self._fail(what, f"it is not over after {seconds:.1f} s")
             await asyncio.sleep(0.1)
-            began = min(began + 0.1 * must_wait(), deadline)
+            is_dark = cluster.network.dark.issuperset(cluster.coordinators)
+            began = min(began + 0.1 * (is_dark or must_wait()), deadline)
         cluster.waits[what] = max(cluster.waits.get(what, 0), cluster.loop.now - began)
 
     def _fail(self, what: str, detail: str) -> None:
