@@ -33,7 +33,7 @@ About one fresh seed in 1,400 failed, and a seed costs 3 s of CPU. A run of 12,0
 1. A part outlives its agent through links to its arenas, and a link needs a name. The sweep removed a dead worker's names at once, so a snapshot that was sealed later got no files. On a single host it still counted as held and replaced the one before, and the agent's death then lost both.
    The sweep now spares a worker until its messages are read and its snapshots are linked. Keeping every name while any process has the file open would be simpler, but would leave the warm cache's files behind.
 2. A term at unknown addresses meant either a clone or a store that had moved, and one node out of one was a majority for the move. The catalog then took the clone's history, and an open save was deleted. A checkpoint would have needed consent. One node alone no longer overrules a catalog.
-3. The first recovery had written its term to the catalog, and died before any node had it. The second passed over that term as never durable, and took the store's record from an old disk. A forced recovery now judges the catalog by the last term that changed anything.
+3. The first recovery had written its term to the catalog, and died before any node had it. The second passed over that term as never durable, and took the store's record from an old disk. If no node knows more, a forced recovery now judges the catalog by the last term that changed anything. Our first fix lacked that condition, and a second reader saw that an old catalog then won against nodes with later commits.
 4. Letting a node go removes it from memory before the write. If the write ends the term, the term's tasks may run on for a moment. The store's record now takes no change after that end.
 5. Time counts against silent hosts only while all of the restoring launch's hosts reach the store. An agent that was told to stop had exited before it reported its closing ranks as gone. Ranks that are closing no longer count, as they already did not for pins.
 6. One read-only launch now waits only once for hosts that may hide a save. In the hardest random mixes, 52 of 121 readers had taken over 33 s, and the worst 45 s. Now 13 of 117 do, and the worst takes 40 s. [More time for the check](../replaced-tests/a-readers-second-wait.md) was refused.

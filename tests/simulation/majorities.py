@@ -171,6 +171,8 @@ class Majorities:
         file = disk.durable_file(f"{ROOT}/{TERM_FILE}") if has_listed else None
         if file and (data := self._before_rot.get(file) if file.is_rotten else file.data):
             self._note_promise(node, disk, msgspec.msgpack.decode(without_crc(data) or b"", type=Promise))
+            if file.is_rotten:  # after a restart it has forgotten that promise, and has no vote
+                del self._promises[node]
         for key in dict.fromkeys([STORE_KEY, *(note.key for note, _ in self._pending)]):
             if (file := durable_note(disk, key)) and not file.is_rotten:
                 held = self._held[key, (note := note_in(file.data)).term]

@@ -296,3 +296,27 @@ def test_a_second_try_does_not_take_the_store_s_record_from_an_old_disk() -> Non
         assert (await story.status()).drained == ["node2"]
 
     tell(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize("returning", [[0], [0, 2]])
+def test_a_second_try_on_an_old_catalog_finds_the_commits_that_the_first_has_missed(returning: list[int]) -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        backup = story.backup()
+        story.kill("node1")
+        story.restart("coordinator0")
+        await story.commit()
+        story.kill(*story.servers)
+        story.put_back(backup)
+        story.start("coordinator0", "node1")
+        await asyncio.sleep(5)
+        recovering = asyncio.create_task(story.recover(force=True))
+        await story.until_sent(
+            lambda _, message: isinstance(message, TakeTerm) and bool(message.former_ids),
+            lambda: story.kill("coordinator0", "node1"),
+        )
+        story.start("coordinator0", "node1", *nodes(*returning))
+        assert (await recovering).is_done
+        assert await story.steps() == [1, 2]
+
+    tell(script, Shape(domains=3), is_audited=False)

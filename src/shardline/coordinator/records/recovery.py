@@ -55,7 +55,8 @@ def plan(catalog: Copies, holders: Holders, force: bool) -> RecoveryPlan:
     """The catalog or some holder must have a record."""
     sources = [catalog, *holders.values()]
     histories = [_history(store_copy, sources) for store_copy in _newest_first(sources)]
-    own = catalog.get(STORE_KEY) if force else None
+    knows_all = all(lineage.knows(catalog, key, each.stamp) for held in holders.values() for key, each in held.items())
+    own = catalog.get(STORE_KEY) if force and knows_all else None
     newest = next((each for each in histories if not _was_never_durable(each, holders, own)), histories[0])
     terms = newest[STORE_KEY].lineage
     newest |= {key: _blank_run(key, newest[STORE_KEY]) for key in catalog if key not in newest}
@@ -119,8 +120,8 @@ def _history(store_copy: RecordCopy, sources: Sequence[Copies]) -> dict[str, Rec
 def _was_never_durable(history: Copies, holders: Holders, own: RecordCopy | None) -> bool:
     """Whether its last term never served here: too many voters lack it, or it lacks a copy that a majority has.
 
-    A forced recovery judges the catalog's `own` history by the last term that changed anything. Its few nodes may all
-    be behind, and a term that has only begun is no reason to go back to them.
+    If no node knows more, a forced recovery judges the catalog's `own` history by the last term that changed anything.
+    Its few nodes may all be behind, and a term that has only begun is no reason to go back to them.
     """
     last, voters = history[STORE_KEY], store_in(history[STORE_KEY]).voters
     if last == own:
