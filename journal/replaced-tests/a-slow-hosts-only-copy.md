@@ -15,3 +15,5 @@ A drill may cut the only coordinator's power for 12 s. With a lost host, a stage
 No store can serve without a coordinator, and the check of outages too starts its 45 s only when those end. So the clock also stops while the drill has all coordinators' machines switched off. Their start and the election count as before. That holds for each of a drill's waits, since a commit for agents that stop took 42 s in the same way.
 
 **Second reading.** The same reader accepts this too, by reading. It gives those drills up to 12 s more, but only time that the drill itself has taken away. No bug of the store can stop the clock, and no document bounds a restore while no coordinator runs.
+
+The clock now stops so in all of a drill's waits. The reader accepts that for the same reason, since each of them needs a leader.
