@@ -276,6 +276,18 @@ def test_it_changes_nothing_in_the_record_of_the_store_but_the_voters_the_identi
     tell(script, Shape(domains=8, spares=2))
 
 
+async def force_twice(story: Story, *returning: str) -> None:
+    """The first try hears only node1. Its leader dies when the catalog has its term, and no node has."""
+    await asyncio.sleep(5)
+    recovering = asyncio.create_task(story.recover(force=True))
+    await story.until_sent(
+        lambda _, message: isinstance(message, TakeTerm) and bool(message.former_ids),
+        lambda: story.kill("coordinator0", "node1"),
+    )
+    story.start("coordinator0", "node1", *returning)
+    assert (await recovering).is_done
+
+
 def test_a_second_try_does_not_take_the_store_s_record_from_an_old_disk() -> None:
     async def script(story: Story) -> None:
         story.start(*story.servers)
@@ -285,14 +297,7 @@ def test_a_second_try_does_not_take_the_store_s_record_from_an_old_disk() -> Non
         story.replace_disk("node0")
         story.replace_disk("node1", disk)
         story.restart("coordinator0", "node1")
-        await asyncio.sleep(5)
-        recovering = asyncio.create_task(story.recover(force=True))
-        await story.until_sent(
-            lambda _, message: isinstance(message, TakeTerm) and bool(message.former_ids),
-            lambda: story.kill("coordinator0", "node1"),
-        )
-        story.start("coordinator0", "node1")
-        assert (await recovering).is_done
+        await force_twice(story)
         assert (await story.status()).drained == ["node2"]
 
     tell(script, Shape(domains=3))
@@ -309,14 +314,22 @@ def test_a_second_try_on_an_old_catalog_finds_the_commits_that_the_first_has_mis
         story.kill(*story.servers)
         story.put_back(backup)
         story.start("coordinator0", "node1")
-        await asyncio.sleep(5)
-        recovering = asyncio.create_task(story.recover(force=True))
-        await story.until_sent(
-            lambda _, message: isinstance(message, TakeTerm) and bool(message.former_ids),
-            lambda: story.kill("coordinator0", "node1"),
-        )
-        story.start("coordinator0", "node1", *nodes(*returning))
-        assert (await recovering).is_done
+        await force_twice(story, *nodes(*returning))
         assert await story.steps() == [1, 2]
 
     tell(script, Shape(domains=3), is_audited=False)
+
+
+def test_one_old_disk_does_not_overrule_an_intact_catalog_though_a_first_try_has_made_it_the_only_voter() -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        disk = story.image("node1")
+        story.restart("coordinator0")
+        await story.commit()
+        story.kill(*story.servers)
+        story.replace_disk("node1", disk)
+        story.start("coordinator0", "node1")
+        await force_twice(story)
+        assert await story.steps() == [1, 2]
+
+    tell(script, Shape(domains=3))

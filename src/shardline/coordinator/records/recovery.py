@@ -55,9 +55,9 @@ def plan(catalog: Copies, holders: Holders, force: bool) -> RecoveryPlan:
     """The catalog or some holder must have a record."""
     sources = [catalog, *holders.values()]
     histories = [_history(store_copy, sources) for store_copy in _newest_first(sources)]
-    knows_all = all(lineage.knows(catalog, key, each.stamp) for held in holders.values() for key, each in held.items())
-    own = catalog.get(STORE_KEY) if force and knows_all else None
-    newest = next((each for each in histories if not _was_never_durable(each, holders, own)), histories[0])
+    if force and _are_only_behind(holders, catalog):
+        histories = [_history(catalog[STORE_KEY], sources)]
+    newest = next((each for each in histories if not _was_never_durable(each, holders)), histories[0])
     terms = newest[STORE_KEY].lineage
     newest |= {key: _blank_run(key, newest[STORE_KEY]) for key in catalog if key not in newest}
     left_out = [name for name, each in holders.items() if _has_another_history(each, terms)]
@@ -117,22 +117,29 @@ def _history(store_copy: RecordCopy, sources: Sequence[Copies]) -> dict[str, Rec
     return earlier | _by_key([*held, *(each for each in everything if each.term == term)])
 
 
-def _was_never_durable(history: Copies, holders: Holders, own: RecordCopy | None) -> bool:
-    """Whether its last term never served here: too many voters lack it, or it lacks a copy that a majority has.
-
-    If no node knows more, a forced recovery judges the catalog's `own` history by the last term that changed anything.
-    Its few nodes may all be behind, and a term that has only begun is no reason to go back to them.
-    """
-    last, voters = history[STORE_KEY], store_in(history[STORE_KEY]).voters
-    if last == own:
-        last = max(history.values(), key=lambda each: (each.is_term_known, each.version))
+def _was_never_durable(history: Copies, holders: Holders) -> bool:
+    """Whether its last term never served here: too many voters lack it, or it lacks a copy that a majority has."""
+    store_copy, voters = history[STORE_KEY], store_in(history[STORE_KEY]).voters
     caught_up = {name: holders[name] for name in voters if STORE_KEY in holders.get(name, ())}
-    others = {name: each for name, each in caught_up.items() if not _has(each[STORE_KEY].lineage, last)}
+    others = {name: each for name, each in caught_up.items() if not _has(each[STORE_KEY].lineage, store_copy)}
     shared = Counter(each for copies in others.values() for each in copies.values())
     durable = (each for each, count in shared.items() if count >= majority.majority_of(len(voters)))
     return majority.has_recovery_quorum(voters, others) or not all(
         lineage.knows(history, each.key, each.stamp) for each in durable
     )
+
+
+def _are_only_behind(holders: Holders, catalog: Copies) -> bool:
+    """Whether they know nothing that the catalog lacks, and are too few to show that its later terms never served.
+
+    Their own list of voters decides that. A forced recovery may have cut the catalog's down to one old disk.
+    """
+    copies = (each for held in holders.values() for each in held.values())
+    if STORE_KEY not in catalog or not all(lineage.knows(catalog, each.key, each.stamp) for each in copies):
+        return False
+    caught_up = {name: each[STORE_KEY] for name, each in holders.items() if STORE_KEY in each}
+    newest = max(caught_up.values(), key=lambda each: each.version, default=catalog[STORE_KEY])
+    return not majority.has_recovery_quorum(store_in(newest).voters, caught_up)
 
 
 def _is_corroborated(new: RecordCopy, catalog: Copies, believed: Sequence[Copies]) -> bool:
