@@ -9,6 +9,7 @@ At one failure in 1,400 seeds, no run of 12,000 passes. So we traced each failur
 | 60000639 | 6a8171e8 | replacement | The aftermath struck 60 ms after a drain was undone, when the store still had two voters. | [The simulator waits for the seats](../replaced-tests/seats-before-an-aftermath.md). |
 | 60011149 | 6a8171e8 | A drill's restart | An old snapshot's commit waited 10 s for a lost node, and the rescue of a later one waited behind it. | The store, as below. |
 | 60100904, no servers | 987043db | reported too soon | A job reused the name of a reader that the store had never recorded. | [The slip takes only recorded names](../replaced-tests/a-name-that-was-never-taken.md). |
+| 60103392 | ce9523a2 | silent failure | A rank that came just after its step had failed counted no fault. With ranks late in turn, a job's third save raised nowhere. | A late rank shares the proven fault of the attempt that it missed. |
 
 ## Harder drills
 

@@ -64,3 +64,19 @@ def test_saves_that_lack_a_host_that_is_cut_off_are_not_held_against_the_program
         assert sum("without a word from rank 1" in each for each in job.outcomes) >= 4 and not job.errors
 
     play(script, SHAPE)
+
+
+def test_the_third_save_raises_though_each_rank_was_late_for_one_of_the_two_that_failed() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("restore"), *[Action("save", 2, waits=False, misnumbered_by=2)] * 3]
+        job = Job(cluster, history, Model("main"), Program(actions, 3))
+        for rank in (0, 1):
+            assert await job.changed.until(lambda rank=rank: job.action == rank + 1, 15)
+            await asyncio.sleep(1)
+            (process := cluster.processes[f"{job.launch}/{rank}"]).pause()
+            await asyncio.sleep(2)
+            process.resume()
+        await asyncio.sleep(3)
+        assert ["steps 1 and 2 both failed" in each for each in job.errors] == [True, True]
+
+    play(script, SHAPE)

@@ -10,8 +10,9 @@ from shardline.limits import MIB
 from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Remove
+from simulation.cases.test_from_memory import start
 from simulation.cases.test_kept import call
-from simulation.cases.test_outages import change_leader, cut_off, hold_step_2, restart, step_of, warnings_of
+from simulation.cases.test_outages import change_leader, cut_off, flush, hold_step_2, restart, step_of, warnings_of
 from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Cluster, Shape
@@ -231,3 +232,17 @@ def test_one_reader_waits_only_once_for_hosts_that_stay_silent(has_called_again:
         assert story.restored(reader) == [1, 1 + has_called_again]
 
     tell(script, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A flush asks for no commit until every launch is heard.")
+def test_a_flush_commits_a_live_job_s_snapshot_beside_a_launch_whose_hosts_are_lost() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await outcomes(start(cluster, history, ["host0", "host1"], [Action("save"), Action("snapshot"), FOR_GOOD]), 2)
+        second = start(cluster, history, ["host2"], [FOR_GOOD])
+        assert await second.changed.until(lambda: second.action == 0, 5)
+        cluster.power_off("host2")
+        if isinstance(answer := await flush(cluster), NotSavedError) and len(history.commits) == 1:
+            raise answer
+        assert history.commits[-1].attempt.step == 2
+
+    play(script, SHAPE)

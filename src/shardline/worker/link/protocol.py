@@ -31,6 +31,7 @@ It returns False if no agent can have received the message.
 _REFUSALS_REPEATED = 256
 _FAULTS_MAX = 2
 """One failure may have a passing cause, such as an overflow in one step, so only the second in a row stops a job."""
+_MISSED_FAULTS_KEPT = 256
 _COMMITS_REMEMBERED = 10_000
 
 
@@ -71,6 +72,8 @@ class WorkerProtocol:
         self._closing: Save | None = None
         self._news = api.LaunchNews()
         self._faults: deque[Flight] = deque(maxlen=_FAULTS_MAX)
+        self._missed_faults: deque[Attempt] = deque(maxlen=_MISSED_FAULTS_KEPT)
+        """Attempts that failed by the program's fault without this rank. If it comes late, it shares that fault."""
         """The last saves that failed through the program's fault, since the last commit or restore."""
         self._unequal_restores = ""
         """Names the ranks, if the last save failed because they had made different numbers of restores."""
@@ -199,6 +202,8 @@ class WorkerProtocol:
                 self._conclude(outcome)
             case api.Decided(outcome):
                 self._attempts.learn(outcome.attempt)
+                if outcome.is_invalid:
+                    self._missed_faults.append(outcome.attempt)
 
     def forget_failures(self) -> None:
         """The next `save` will not raise for any save before it."""
@@ -399,8 +404,12 @@ class WorkerProtocol:
             self._faults = deque(others, _FAULTS_MAX)
         elif outcome.has_unequal_restores:
             self._unequal_restores = outcome.reason
-        elif outcome.is_invalid:
+        elif outcome.is_invalid or (outcome.status == "failed" and self._is_late_for_a_fault(flight)):
             self._faults.append(flight)
+
+    def _is_late_for_a_fault(self, flight: Flight) -> bool:
+        missed = msgspec.structs.replace(flight.attempt, number=flight.attempt.number - 1)
+        return flight.is_late and missed in self._missed_faults
 
     def _settle_closing(self, news: SaveOutcome | None = None) -> None:
         if (closing := self._closing) is None or closing._outcome or (newest := self._last_whole) is None:
