@@ -6,7 +6,7 @@ About one fresh seed in 1,400 failed, and a seed costs 3 s of CPU. A run of 12,0
 
 - **A faster harness failed.** The profile is flat: 9% is garbage collection, 6% the hand-over between threads, and no other line has 3%. With no young collections and `SCHED_BATCH`, four seeds took 10.2 and 8.8 s, against 9.6 and 9.6 s. That is noise, so nothing was kept.
 - **Short storms with higher weights** found nothing in about 500 seeds.
-- **Narrow storms worked.** Each lasts 10 s and has only about six kinds of fault, which last long. The leader restarts often, and the operator runs two or three verbs five times as often. Such a seed takes about 1 s. They draw no fault that a plain seed cannot. About 7,000 seeds of all these variants gave the nine failures marked "narrow" below. A scratch script patched the harness for them, so their numbers do not replay from the tree.
+- **Narrow storms worked.** Each lasts 10 s and has only about six kinds of fault, which last long. The leader restarts often, and the operator runs two or three verbs five times as often. Such a seed takes about 1 s. They draw no fault that a plain seed cannot. About 8,000 seeds of all these variants gave the nine failures marked "narrow" below. A scratch script patched the harness for them, so their numbers do not replay from the tree.
 - **Reading** the checks beside the source gave two more, each proved by a case first.
 
 ## The failures
