@@ -72,9 +72,9 @@ class WorkerProtocol:
         self._closing: Save | None = None
         self._news = api.LaunchNews()
         self._faults: deque[Flight] = deque(maxlen=_FAULTS_MAX)
+        """The last saves that failed through the program's fault, since the last commit or restore."""
         self._missed_faults: deque[Attempt] = deque(maxlen=_MISSED_FAULTS_KEPT)
         """Attempts that failed by the program's fault without this rank. If it comes late, it shares that fault."""
-        """The last saves that failed through the program's fault, since the last commit or restore."""
         self._unequal_restores = ""
         """Names the ranks, if the last save failed because they had made different numbers of restores."""
         self._committed_steps: deque[int] = deque(maxlen=_COMMITS_REMEMBERED)
