@@ -39,5 +39,6 @@ And without mirrors, a new leader dropped a sound snapshot for a later one whose
 
 **What is left.** If only a lost host has heard of an ending, the other ranks wait until `save_deadline` or a restart. That job has lost ranks anyway.
 Without mirrors, the sound snapshot is still dropped if every host that knows of the damage is silent for the new leader's first 10 s.
+The cause is that a snapshot is also called `staged` when the wait for a host runs out, and that outcome alone releases the one before. One leader is enough, if the host falls silent before it seals.
 
 **Test.** `tests/simulation/cases/test_endings.py`. Nine of its first 39 cases failed before the rule.

@@ -17,6 +17,7 @@ from simulation.programs import Action
 from simulation.scenario import play
 
 SHAPE = Shape(domains=3, hosts=3)
+LOSES_BOTH = pytest.mark.xfail(strict=True, reason="A wait that runs out releases the snapshot before.")
 DECISIONS = {"held": {}, "failed": {"spoilt_by": 0}, "refused": {"overrun_by": 0}}
 SEQUELS = {
     "nothing": [],
@@ -74,13 +75,20 @@ def test_a_restart_without_one_host_gets_the_snapshot_only_if_it_was_held(decisi
     play(script, SHAPE)
 
 
-def test_a_snapshot_that_one_host_has_dropped_does_not_take_the_place_of_the_one_before(monkeypatch):
+@pytest.fixture
+def damaged_step_2(monkeypatch):
     async def fail_on_rank_0(self, part, digest):
         if (part.ranks, part.attempt.step) == ([0], 2):
             await asyncio.sleep(0.3)
             raise CopyLostError("Its memory is damaged.")
         return await seal(self, part, digest)
 
+    seal = Uploader.seal
+    monkeypatch.setattr(Uploader, "seal", fail_on_rank_0)
+
+
+@pytest.mark.usefixtures("damaged_step_2")
+def test_a_snapshot_that_one_host_has_dropped_does_not_take_the_place_of_the_one_before():
     async def script(cluster, history):
         actions = [Action("snapshot"), Action("snapshot", 3), FOR_GOOD]
         await outcomes(job := start(cluster, history, cluster.hosts, actions, mirror=False), 1)
@@ -92,8 +100,50 @@ def test_a_snapshot_that_one_host_has_dropped_does_not_take_the_place_of_the_one
         job.kill()
         assert await restored_step(cluster, history) == 1
 
+    play(script, SHAPE)
+
+
+@pytest.mark.usefixtures("damaged_step_2")
+@LOSES_BOTH
+def test_a_snapshot_that_a_host_has_yet_to_report_to_a_new_leader_does_not_take_the_place_of_the_one_before():
+    async def script(cluster, history):
+        actions = [Action("snapshot"), Action("snapshot", 3), FOR_GOOD]
+        await outcomes(job := start(cluster, history, cluster.hosts, actions, mirror=False), 1)
+        for host in "host1", "host2":
+            keep_the_outcome_from(cluster, host, 2)
+        await asyncio.sleep(8)
+        cluster.memory_losses.append((cluster.loop.now, "host0"))
+        job.kill()
+        await change_the_leader(cluster, late=[0], seconds=15)
+        await asyncio.sleep(3)
+        assert await restored_step(cluster, history) == 1
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("is_damaged", [False, pytest.param(True, marks=LOSES_BOTH)])
+def test_a_snapshot_that_a_silent_host_has_yet_to_seal_does_not_take_the_place_of_the_one_before(
+    monkeypatch, is_damaged
+):
+    async def script(cluster, history):
+        async def fall_silent(self, part, digest):
+            if (part.ranks, part.attempt.step) == ([0], 2):
+                cut_off(cluster, ["host0"])
+                if is_damaged:
+                    cluster.memory_losses.append((cluster.loop.now, "host0"))
+                    raise CopyLostError("Its memory is damaged.")
+            return await seal(self, part, digest)
+
+        monkeypatch.setattr(Uploader, "seal", fall_silent)
+        actions = [Action("snapshot"), Action("snapshot", 3), FOR_GOOD]
+        job = start(cluster, history, cluster.hosts, actions, mirror=False)
+        assert await job.changed.until(lambda: job.outcomes == ["staged"] * 5, 30)
+        monkeypatch.undo(), heal(cluster)
+        await outcomes(job, 2)
+        job.kill()
+        assert await restored_step(cluster, history) == (1 if is_damaged else 2)
+
     seal = Uploader.seal
-    monkeypatch.setattr(Uploader, "seal", fail_on_rank_0)
     play(script, SHAPE)
 
 
