@@ -33,12 +33,14 @@ The same flaw needed no change of leader: a rank that had rolled back was stoppe
 **Found on the way.** A status shared its members with the agent while it waited to be sent, so it could show a restore and lack the save before it. They are now copied.
 And without mirrors, a new leader dropped a sound snapshot for a later one whose damaged part a host had already dropped. The restart got neither.
 
-**The search.** A script drew cases from the product of 7 decisions, the 6 ways to tell some of three hosts, 5 sequels such as a rollback, which hosts are late and for how long, and 7 faults: none, the death of the told or the other agents, the loss of a told or another host, a crash, and an outage beyond the deadline. Of its 5,880 cases, 700 ran on the final rule. One gave ranks `skipped` and `failed` for the same snapshot, and two showed the loss without mirrors that is left.
+**The search.** A script drew cases from the product of 7 decisions, the 6 ways to tell some of three hosts, 5 sequels such as a rollback, which hosts are late and for how long, and 7 faults: none, the death of the told or the other agents, the loss of a told or another host, a crash, and an outage beyond the deadline. Of its 5,880 cases, 700 ran on the final rule. One gave ranks `skipped` and `failed` for the same snapshot, and two showed the following loss.
+
+**A wait that ran out cost a sound snapshot.** A snapshot is also called `staged` when the wait for a silent host ends, and without mirrors that outcome alone released the one before. If the silent host's part was damaged, the restart got neither. One leader was enough, if the host fell silent before it sealed.
+Without mirrors, older snapshots now stay until this leader has heard from every host that it has sealed the newest. Both deterministic cases failed before. The price is that a job keeps up to three arenas, and then skips snapshots, while that host is silent.
+Asking only for each host's report would leave the case with one leader. Withholding the outcome would leave a job that has lost a host without one. With mirrors nothing changes, since the newest held snapshot stays anyway.
 
 **Cost.** A healthy host's past is 199 bytes, sent once to each leader, and takes 4 µs to decode. A call costs its rank 3 µs more. Both are from `timeit` on one core.
 
 **What is left.** If only a lost host has heard of an ending, the other ranks wait until `save_deadline` or a restart. That job has lost ranks anyway.
-Without mirrors, the sound snapshot is still dropped if every host that knows of the damage is silent for the new leader's first 10 s.
-The cause is that a snapshot is also called `staged` when the wait for a host runs out, and that outcome alone releases the one before. One leader is enough, if the host falls silent before it seals.
 
 **Test.** `tests/simulation/cases/test_endings.py`. Nine of its first 39 cases failed before the rule.

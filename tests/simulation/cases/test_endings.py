@@ -17,7 +17,6 @@ from simulation.programs import Action
 from simulation.scenario import play
 
 SHAPE = Shape(domains=3, hosts=3)
-LOSES_BOTH = pytest.mark.xfail(strict=True, reason="A wait that runs out releases the snapshot before.")
 DECISIONS = {"held": {}, "failed": {"spoilt_by": 0}, "refused": {"overrun_by": 0}}
 SEQUELS = {
     "nothing": [],
@@ -104,7 +103,6 @@ def test_a_snapshot_that_one_host_has_dropped_does_not_take_the_place_of_the_one
 
 
 @pytest.mark.usefixtures("damaged_step_2")
-@LOSES_BOTH
 def test_a_snapshot_that_a_host_has_yet_to_report_to_a_new_leader_does_not_take_the_place_of_the_one_before():
     async def script(cluster, history):
         actions = [Action("snapshot"), Action("snapshot", 3), FOR_GOOD]
@@ -121,7 +119,7 @@ def test_a_snapshot_that_a_host_has_yet_to_report_to_a_new_leader_does_not_take_
     play(script, SHAPE)
 
 
-@pytest.mark.parametrize("is_damaged", [False, pytest.param(True, marks=LOSES_BOTH)])
+@pytest.mark.parametrize("is_damaged", [False, True])
 def test_a_snapshot_that_a_silent_host_has_yet_to_seal_does_not_take_the_place_of_the_one_before(
     monkeypatch, is_damaged
 ):
