@@ -61,7 +61,7 @@ That first version took 8 to 18% more memory with 4.26 GB. An owner's reads for 
 | A node gives the disk all ranges of a request at once (`io_submit`) | 1.96, 1.94, 1.88 | The disk is busy for 1.2 s in place of 1.5, and the restore gains nothing. |
 | A node reads through gaps of 512 KiB | 1.97, 1.98, 1.90 | The same, and it reads 8% more. |
 
-**Overlapping an extent's stages was not built,** since the first table bounds its gain: with as much memory as it likes, the restore takes 1.87 s.
+**Overlapping an extent's stages was not built,** since it would only put more bytes under way for the same memory. In the first table, twice the extents' memory gives 1.88 s in place of 2.10.
 Receiving cells straight into the window would spare the decoder's copy and the buffers. But the tag would then take a call of the library for each 16 KiB.
 Taking a slot only to decode into it can deadlock. Fetches that wait for an owner would hold all slots, while the owner's reads wait for the buffers.
 
@@ -92,3 +92,16 @@ We then read the disk's counters every tenth of a second, during a commit of 6.4
 
 **So the disk is idle or nearly so for a sixth of the commit, and in between it has the rate of plain writes on a busy machine.** This disk is served by the VM's host, which probably shares cores and memory with our agents and nodes. They keep eight cores busy.
 The head is the stall and the plan, and the tail is the order that makes a commit durable. Neither can be left out, so nothing was changed. Where the links set the pace and a commit lasts longer, it has 97% of their rate.
+
+## The last runs
+
+In `shardline bench`, three versions took turns, with the scripts of 842d272c:
+
+| | Later stall (ms) | Later commit (s) | Restore on 12 (s) | On 24 (s) | The writers' join (s) |
+|---|---|---|---|---|---|
+| 581d618 | 41.2, 42.8, 36.1 | 0.69, 0.72, 0.64 | 3.07, 2.99, 2.61 | 5.66, 5.14, 4.98 | 0.53, 0.54, 0.55 |
+| 2346c71 | 30.8, 32.6, 29.5 | 0.68, 0.67, 0.64 | 1.39, 1.29, 1.22 | 1.54, 1.50, 1.42 | 0.65, 0.61, 0.60 |
+| c791e5b5 | 33.7, 41.2, 34.5 | 0.62, 0.64, 0.63 | 1.25, 1.21, 1.30 | 1.43, 1.37, 1.47 | 0.66, 0.67, 0.66 |
+
+Its restores overlap the release's. **Its stall was longer than the release's in all three runs, by 3 to 9 ms,** and so was its join. Neither has been profiled.
+The release's three turns in `peers.py` failed at an import, since our build had left out `s3torchconnector`.

@@ -69,3 +69,27 @@ A restore from the hosts' memory was 1.6 to 2.1 times as fast as DCP's from the 
 ## A first save that was not prepared
 
 For a while, such a save touched its whole arena within the call, to give it huge pages. That held up an overlapped save, and eight tests showed it. The copy touches the pages as it goes again. So an arena of under 1/128 of the free memory keeps small pages, unless a restore or `prepare` came first. The figures above were taken before that change.
+
+## The profile of each miss
+
+[The manual](../docs/performance.md#against-the-hardware) has the ratios on 32 quiet cores. These profiles are single rounds of 4 GiB on four cores of a busy machine, with BBR, and with the nodes' files in memory (`trial/ways.py` of 842d272c).
+
+| Way and role | CPU seconds a GB | The kernel's copies | The rest of the kernel | Python | Tags | Checksums and coding | Our copy | TLS's cipher |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Own memory: workers | 0.31 | 42% | 27% | 8% | | 8% | 12% | |
+| Raw TCP, both ends | 0.61 | 31% | 69% | | | | | |
+| From a peer: the reader's agent | 0.38 | 21% | 34% | 17% | 19% | 7% | | |
+| ... the peer | 0.49 | 20% | 58% | 6% | 14% | | | |
+| With TLS: the reader's agent | 1.24 | 7% | 27% | 7% | 7% | 3% | | 41% |
+| ... the peer | 1.32 | | 43% | 3% | 8% | | 7% | 33% |
+| From nodes: the agent | 0.61 | 13% | 27% | 23% | 14% | 4% | 16% | |
+| ... the nodes | 0.98 | 21% | 49% | 20% | 8% | | | |
+| A save: the agent | 1.09 | 12% | 49% | 13% | 9% | 9% | 7% | |
+| ... the nodes | 1.93 | 5% | 67% | 19% | 5% | 2% | | |
+
+- **The host's own memory.** Seven tenths of the workers' CPU is the kernel's, for `pread`. Mapping the arena would spare much of that, but a worker must check a private copy, and must not die of SIGBUS.
+- **A peer.** Our two agents spend as much in the kernel as raw TCP does. Tags, checksums and Python add half as much again, and a stream moves nothing during its tags or between two requests.
+- **TLS.** The system's OpenSSL 3.0 takes about 0.45 s a GB at each end, which is as much as all else without TLS. With cores to spare that costs a third of the rate, and on these four it cost 62%.
+- **The CPU over the least possible,** which is 1.04 s a GB for a save and 0.58 for a restore. Here they took 3.0 and 2.9 times that. On 32 cores they took 4.1 and 3.9 times, probably since waking an idle core costs more, and more copies compete for the memory.
+  Half or more is the kernel's, and nearly a fifth is Python's work for each request. Files in memory cost a node a copy that a disk spares it, so these figures overstate the nodes' part.
+- **A first mirror** of 2 GB cost an agent 7.7 s of CPU here, against 1.9 for a later one. Of the difference, 5.2 s were the kernel's clearing of new pages, which this VM must first get back from its host.

@@ -28,6 +28,7 @@ The host with four ranks ended at about 1.8 s, and the one with eight went on al
 The disk read 4.4 GB in requests of 660 kB. Plain reads of as many bytes of the same files took 0.92 s, or 1.03 s in requests of 256 KiB.
 
 **The first limit is the bytes that a host has under way.** It fetches eight extents at once, and each goes through its stages one after the other. Eight of 16 MiB in a tenth of a second are 1.3 GB/s, and the larger host wants 3 GB.
+[A later trial](fewer-requests.md#the-earlier-cause-was-wrong) showed that this was wrong: the limit is the number of requests.
 
 **The second is the CPU.** The restore costs 15 to 18 s of it, and keeps only seven to nine cores busy. Threads wait for a core for another 10 to 12 s, although most cores are idle.
 This kernel boots with an option that packs threads onto few cores, which we took for the cause. But placing the threads by hand gained only 6 to 14%, and left most of the waiting.
@@ -106,7 +107,7 @@ Plain writes reach about 4 GB/s. We guessed that our way of writing costs the di
 | 120 files, from buffers that were just overwritten | 3.88 |
 | 120 files, with `fallocate` first | 3.87 |
 
-None of these explains it. Appends that end within a page, as ours do, were not tried.
+None of these explains it. Appends that end within a page, as we thought ours did, were [tried later](fewer-requests.md#why-plain-writes-are-faster-than-a-commit).
 
 On one machine, each store's second commit took 6 to 12 s, with over 140 requests in the disk's queue and no more CPU than the first. We take that for the machine's disk, since the other machines did not show it.
 
