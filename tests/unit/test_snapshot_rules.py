@@ -49,14 +49,17 @@ def test_a_leader_does_not_mirror_a_snapshot_that_its_predecessor_has_passed(
 def test_a_snapshot_that_a_host_has_given_up_does_not_displace_the_one_before() -> None:
     barriers = (SaveBarrier(Attempt(step, 0, 0, True), 1, Membership(), 0, 600) for step in (1, 2))
     first, second = (LeaderSave(each, StateOnLeader.STAGED, each.attempt.step, outcome="staged") for each in barriers)
-    assert not needless([first, second], committed_sequence=0, mirrored=False, now=0)
+    first.barrier.add(sealed := part(first.attempt, 0), agent=0, now=0)
+    sealed.sealed_for = first.barrier.plan_digest()
+    first.barrier.add(sealed, agent=0, now=0)
+    assert not needless([first, second], committed_sequence=0, now=0)
     second.barrier.add(told := part(second.attempt, 0), agent=0, now=0)
-    assert not needless([first, second], committed_sequence=0, mirrored=False, now=0)
+    assert not needless([first, second], committed_sequence=0, now=0)
     told.sealed_for = second.barrier.plan_digest()
     second.barrier.add(told, agent=0, now=0)
-    assert needless([first, second], committed_sequence=0, mirrored=False, now=0) == [first]
+    assert needless([first, second], committed_sequence=0, now=0) == [first]
     second.refusal = SaveOutcome(second.attempt, "failed")
-    assert needless([first, second], committed_sequence=0, mirrored=False, now=0) == [second]
+    assert needless([first, second], committed_sequence=0, now=0) == [second]
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -119,9 +119,9 @@ def test_a_snapshot_that_a_host_has_yet_to_report_to_a_new_leader_does_not_take_
     play(script, SHAPE)
 
 
-@pytest.mark.parametrize("is_damaged", [False, True])
+@pytest.mark.parametrize(("is_damaged", "mirror"), [(False, False), (True, False), (False, True), (True, True)])
 def test_a_snapshot_that_a_silent_host_has_yet_to_seal_does_not_take_the_place_of_the_one_before(
-    monkeypatch, is_damaged
+    monkeypatch, is_damaged, mirror
 ):
     async def script(cluster, history):
         async def fall_silent(self, part, digest):
@@ -134,7 +134,9 @@ def test_a_snapshot_that_a_silent_host_has_yet_to_seal_does_not_take_the_place_o
 
         monkeypatch.setattr(Uploader, "seal", fall_silent)
         actions = [Action("snapshot"), Action("snapshot", 3), FOR_GOOD]
-        job = start(cluster, history, cluster.hosts, actions, mirror=False)
+        if mirror:  # but no host reaches a partner
+            cluster.network.cuts += [({host}, set(cluster.hosts) - {host}) for host in cluster.hosts]
+        job = start(cluster, history, cluster.hosts, actions, mirror=mirror)
         assert await job.changed.until(lambda: job.outcomes == ["staged"] * 5, 30)
         monkeypatch.undo(), heal(cluster)
         await outcomes(job, 2)

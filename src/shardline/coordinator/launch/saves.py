@@ -234,10 +234,10 @@ class Saves:
             self.ledger.figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         self._keeps_all_snapshots = self.missing.awaits_hosts(now)
-        committed, mirrored = self.ledger.record.committed_sequence, self.membership.wants_mirror
+        committed = self.ledger.record.committed_sequence
         if adopted := self.ledger.record.adopted:  # A fence may have come in this round, and later ones cannot commit.
             whole = [each for each in whole if each.sequence <= adopted]
-        needless = [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, mirrored, now)
+        needless = [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, now)
         # A commit gets one arena, also while it waits for the record to turn from one snapshot to another.
         due = self._advancing if self._advancing and self._advancing.is_snapshot else opened
         idle = [each for each in needless if not (each is due or each.committing)]

@@ -140,29 +140,26 @@ def _threatened_before(snapshot: LeaderSave, held: Sequence[LeaderSave], now: fl
     return next((each for each in older if each.needs_stopping_agents and is_at_hand(each, now)), None)
 
 
-def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, mirrored: bool, now: float) -> list[LeaderSave]:
+def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, now: float) -> list[LeaderSave]:
     """Return the snapshots whose arenas the workers can have back, unless they are being committed.
 
     The newest held snapshot stays until a newer one is held or committed, so that the loss of a host cannot lose it. A
     newer one that is only staged stays beside it. One that has no outcome yet stays too, as its mirror is still being
     made. So does the newest that needs no silent host, since an earlier leader may have told a rank that it is held.
-    While some host has yet to vouch for the newest, all after the held one stay, since that host may know better.
+    While some host has yet to report the newest, all after the held one stay, since that host may know better.
+
+    If none is held, the newest that all hosts have sealed takes that place. The outcome "staged" does not show that a
+    snapshot is sound, since it also gets that when the wait for a host runs out.
     """
     useful = [each for each in snapshots if each.outcome and each.sequence > committed_sequence and each.is_sound]
     held = [each for each in useful if each.outcome == "held"]
     at_hand = [each for each in useful if is_at_hand(each, now)] if len(useful) > 2 else []
     kept = [*held[-1:], *at_hand[-1:], *useful[-1:]]
-    if len(useful) > 1 and not _is_vouched_for(useful[-1], mirrored):
+    if len(useful) > 1 and not held:
+        kept += [each for each in useful if each.barrier.is_sealed(with_mirrors=False)][-1:]
+    if useful and not useful[-1].is_reported:
         kept += [each for each in useful if not held or each.sequence > held[-1].sequence]
     return [each for each in snapshots if not each.is_sound or (each.outcome and each not in kept)]
-
-
-def _is_vouched_for(snapshot: LeaderSave, mirrored: bool) -> bool:
-    """Whether every host has reported its part, and has sealed it too if no held snapshot can stand in.
-
-    The outcome "staged" proves neither, since a snapshot also gets it when the wait for a host runs out.
-    """
-    return snapshot.is_reported and (mirrored or snapshot.barrier.is_sealed(with_mirrors=False))
 
 
 def parts_for_partners(snapshot: LeaderSave, membership: Membership, now: float) -> list[bytes]:
