@@ -98,3 +98,35 @@ The serving host then checks the blocks, cuts out the strips, and sends them wit
 An owner holds at most 4 GiB of partitions (`agent/restore/cache.py`). All hosts fetch them in the same order, so it can drop each one when its readers have had it.
 Some readers never come, because they have died. So the leader also tells the owners the *watermark*, which is how far the slowest live host has got, and they drop
 the partitions before it (`coordinator/launch/owners.py`). An agent gives up on a peer that has kept its link below a quarter of its usual rate for 2 s, and asks it again once it answers a probe.
+
+## Timing partitions by their load
+
+We replayed the demands of a real run with 29 hosts. The busiest owners must send 186 MB while each host takes in 206, so their links have only a tenth to spare. And an owner's partitions were spread over the restore by their size, however many hosts wanted them.
+In a quarter of the restore a link carries 51 MB, and owners were asked for 2 to 67 MB. Spread by their load, they are asked for 23 to 53.
+
+These are single runs on four busy cores, with `--hosts 29 --mbit 60 --mib 1024`:
+
+| | Share of the links |
+|---|--:|
+| By size | 70.0% |
+| By load (kept) | 73.2% |
+| ... with four requests at once, and two extents read ahead in place of four | 73.4% |
+| ... with an owner that sends two replies at a time, in order | 61.3% |
+
+So our guess above, that owners should serve their readers in turn, failed. **90% is still missed with 29 hosts.** The links are about 88% full until the last third, which has 80%, and the start and the tail lose about 2 s each of 37.
+
+With 11 hosts, the final runs were of 267a0b8a on 32 cores. The four benchmarks ran side by side, and every byte was checked.
+
+| | Share of the links | The others' time (s) | ... over healthy | Out of the nodes, over the unique bytes | Busiest node over the mean |
+|---|---|--:|--:|---|---|
+| Three restores of one save | 85.0, 90.2, 92.0% | | | 1.61, 1.02, 1.02 | 1.54, 1.45, 1.56 |
+| `--ailment none` | 90.1% | 21.4 | | 1.31 | 1.78 |
+| A host is paused | | 25.0 | 1.17 | 1.72 | 1.48 |
+| A link is ten times slower | | 28.5 | 1.34 | 1.64 | 1.37 |
+
+Running them together was a mistake. Each first restore has far more bytes out of the nodes, and the healthy one more than the hosts' links could have carried. We suspect that four saves on one disk went around slow nodes, and that repair was then counted. We did not check that.
+Alone on four cores, with half the bytes and half the rate, an earlier state of these changes had 92.8%, read 1.02 times, and had its busiest node at 1.03.
+
+The slow link misses its 1.25, and has no profile from that run. In a trace at a quarter of the size, the links stayed about 85% full and then had a long tail. A slow owner is given up only once it leaves a reader's link idle, which is probably at the end.
+
+The measure of the others' time changed too. It had counted what owners read again for the ailing host after it recovered, which gave 54 and 58 s where the traces showed about 27 and 29.

@@ -159,4 +159,4 @@ Our guess is that starved owners were gone around. That run was not profiled or 
 | The agents' CPU for the restore (s) | 722, 605, 613 | 694, 704, 647 |
 | The leader's, likewise (s) | 7.6, 4.4, 4.1 | 2.1, 2.9, 2.3 |
 
-So the 46.8 s of the single run were mostly its host, but this restore has become about a sixth slower. Here 384 agents share 32 cores, and its time follows their CPU. What costs them more has not been profiled.
+So the 46.8 s of the single run were mostly its host, but this restore has become about a sixth slower. Here 384 agents share 32 cores, and its time follows their CPU. [A later page](what-a-host-pays-per-peer.md) has the profile and the cure.
