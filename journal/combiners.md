@@ -100,9 +100,27 @@ These are single runs with 1,024 hosts on 4 cores, unless a row says otherwise.
 | Huge pages for the heap of the process that plans, at the full size | 11.1 s against 10.1, and 13.9 with Python's objects in that heap too. |
 | **The benchmark's hosts plan their fetches in turn.** | Kept. A hundred hosts in one process had silenced their combiner for over 4 s, so 386 of 768 connected to the leader in a restore. Now none does. That is a change of measure, and no gain. |
 
+## Against 6a8171e8
+
+Both versions ran on one machine of 32 cores, with the benchmark as it is now. At a quarter of the size they took turns three times (`--writers 4096 --names 165000 --readers 3072 --commits 1 --no-faults`). At the full size each ran once, which takes six minutes.
+
+| Seconds | A quarter: 6a8171e8 | 054b7f1c | Full: 6a8171e8 | 054b7f1c |
+|---|--:|--:|--:|--:|
+| The leader's CPU for the first join | 2.88, 2.98, 2.85 | 1.49, 1.48, 1.99 | 9.4 | 5.7 |
+| ... for the first commit | 5.13, 3.07, 3.19 | 2.91, 2.96, 3.42 | 12.1 | 13.0 |
+| ... for a later one | 0.33, 0.30, 0.37 | 0.33, 0.36, 0.32 | 1.16 to 1.34 | 1.33 to 1.39 |
+| ... for a snapshot | 0.18 to 0.23 | 0.17 to 0.21 | 0.73 to 0.75 | 0.72 to 0.86 |
+| ... to join and restore three quarters of the ranks | 3.35, 3.28, 3.30 | 3.03, 2.87, 2.79 | 2.3 + 38.4 | 1.2 + 36.0 |
+| ... one and a half times the ranks | | | 13.5 + 32.6 | 4.5 + 27.4 |
+| The slowest heartbeat | 0.18, 0.17, 0.22 | 0.14, 0.15, 0.16 | 0.36 | 0.24 |
+| Another job's slowest answer | 0.98, 1.26, 0.88 | 0.36, 0.47, 1.16 | 4.46 | 1.90 |
+| The leader dies, until held | | | 6.7 | 7.8 |
+
+So joins cost about half as much, and restores a little less. Commits and snapshots gained nothing, and were about a tenth dearer in the one full run. The first commit's fall from the 29 s below is the machine's doing.
+
 ## What is left
 
-These are single runs of `python -m benchmarks.scale` on 32 cores. The first two shared their hardware with other tenants. The third ran under a profiler on a quicker machine, with no fault before its restores.
+These are earlier single runs of `python -m benchmarks.scale` on 32 cores. The first two shared their hardware with other tenants. The third ran under a profiler on a quicker machine, with no fault before its restores.
 
 | Seconds | ff86a7c0 | dad630b0 | ff86a7c0, profiled | Limit |
 |---|--:|--:|--:|--:|
@@ -121,16 +139,16 @@ Of about 200 samples on separate machines, its rounds had 34, the booking 32 and
 
 **A later commit** has the same bookkeeping. Writing the manifest and its timeline added 7 of 24 samples.
 
-**A first commit** is mostly [the child process that plans](660000-names.md#series). The leader itself had about 2.4 of the 15 s. Earlier runs took 12.7 to 21.5 s. We did not run the two versions in turn, so we cannot say whether the machine explains that.
+**A first commit** is mostly [the child process that plans](660000-names.md#series). The leader itself had about 2.4 of the 15 s. Earlier runs took 12.7 to 21.5 s. Planning alone takes 10 s on one core, of which the kernel has 3. Its profile is flat: of 1,195 samples, the index had 210, cutting chunks 164, gathering rows 161, grouping copies 150 and unpacking 124.
 
 **A restore** keeps the leader a third busy for as long as it lasts, and it lasts so long because each host needs up to 0.8 s on one of 30 shared cores. The leader's cost at rest explains a quarter to two fifths of its CPU.
 The rest is flat. Of 488 samples, sending had 38, receiving 38, the watches 27, handshakes 27, the manifest 22, and the threads that assign owners 12. The benchmark's hosts plan sixteen at a time, so a combiner fetches the same pages for several batches.
 Real hosts plan at the same moment, which should cost less. But the join and the assignment alone take most of the 3 s.
 
 **Another job waits longest while thousands of hosts first connect,** since its new connection queues behind theirs. Handshakes had 92 of 515 samples, and the booking 40. Calls time out meanwhile, so the leader accepted 2.7 connections for each of 4,096 hosts, against 1.6 for each of 1,024.
-Spreading those calls would cure the wait, but would delay the spare hosts of every restart.
+Closing abandoned connections has shortened the wait, but each host still needs a handshake of about 1 ms. Spreading those calls would cure the wait, but would delay the spare hosts of every restart.
 
-**The heartbeat** is slow in those joins and in the restores. The timed collection of garbage had 0.3 to 0.4 s in the profile of each, and nothing is answered during one.
+**The heartbeat** is slow in those joins and in the restores. The timed collection of garbage had 0.3 to 0.4 s in the profile of each, and nothing is answered during one. It kept its limit in the one full run of 054b7f1c, and the change of measure may account for part of that.
 
 ## 100,000 ranks
 
@@ -145,7 +163,7 @@ This is `python -m benchmarks.scale --writers 100000 --readers 100000 --model fs
 | Its restore | 25 | 12.8 | 0.32 | 0.88 |
 
 **On the slower machine the first join took 273 and 240 s,** with the leader and all cores busy, and our time limit then ended both runs. The second still committed, in 25 s. That machine is only half as fast, so most of that time is repeated work.
-We first blamed a lack of ports, which did stop a run on the quicker machine, and gave each host an address of its own. The second slow run had that already. We later [reproduced such a collapse](#a-first-join-that-collapsed) with fewer hosts and a slowed leader, and removed three of its causes.
+We first blamed a lack of ports, which did stop a run on the quicker machine, and gave each host an address of its own. The second slow run had that already. We later [reproduced such a collapse](#a-first-join-that-collapsed) with fewer hosts and a slowed leader, and removed three of its causes. We have not run 100,000 ranks since.
 
 ## A group at work
 

@@ -93,18 +93,19 @@ One load still grows with the hosts: while a restart waits, each of them pings e
 `python -m benchmarks.scale --crash --commits 0 --snapshots 1 --no-faults` loses a rack and the leader, and restores `"held"` on three quarters of the ranks, with no bytes. We took out one cure at a time, by reversing its part of ae552a0f.
 The versions took turns. A figure is the leader's CPU seconds for the join and the restore together, and every run is listed.
 
-| | 4,096 ranks on 4 cores (149a6957) |
-|---|--:|
-| With all three cures | 6.1, 5.0, 6.7 |
-| Without the joined `Locate` | 7.4, 5.3 |
-| With the scan for silent hosts | 7.4, 6.9 |
-| With a pin before the plan | 6.3, 6.6 |
+| | 4,096 ranks on 4 cores (149a6957) | 8,192 ranks on 32 cores (054b7f1c) |
+|---|--:|--:|
+| With all three cures | 6.1, 5.0, 6.7 | 18.3 |
+| Without the joined `Locate` | 7.4, 5.3 | 19.9 |
+| With the scan for silent hosts | 7.4, 6.9 | 18.7 |
+| With a pin before the plan | 6.3, 6.6 | 19.7 |
 
-- **The joined `Locate`** turns 768 requests into 90. It saved 1.3 and 0.3 s against the run before it, which is within the noise.
-- **Finding silent hosts without a scan** saved 1.3 and 1.9 s, or about a fifth.
-- **The later pin** gained nothing. A plan of this size takes about 2 s, so no combiner gives up on it.
+- **The joined `Locate`** turns 768 requests into 90 at the smaller size. It saved 1.3, 0.3 and 1.6 s.
+- **Finding silent hosts without a scan** saved 1.3, 1.9 and 0.4 s.
+- **The later pin** saved 0.2, 1.6 and 1.4 s. It matters only if planning takes longer than a combiner waits, and the smaller plan takes about 2 s.
 
-No version fell behind: the slowest heartbeat was 0.08 s, and a restore took 25 to 36 s, as the hosts' cores allowed. So these runs cannot say which cure ended the collapse. That needs a leader with no time to spare, and readers that fetch bytes and go around their owners.
+Each difference has the right sign, but is about as large as that between runs of one version. No version fell behind: the slowest heartbeat was 0.2 s, and a restore took 25 to 36 s at the smaller size and 46 to 51 s at the larger, as the hosts' cores allowed.
+So these runs cannot say which cure ended the collapse. That needs a leader with no time to spare, and readers that fetch bytes and go around their owners.
 
 ## The dense restore
 
