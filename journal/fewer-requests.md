@@ -105,3 +105,11 @@ In `shardline bench`, three versions took turns, with the scripts of 842d272c:
 
 Its restores overlap the release's. **Its stall was longer than the release's in all three runs, by 3 to 9 ms,** and so was its join. Neither has been profiled.
 The release's three turns in `peers.py` failed at an import, since our build had left out `s3torchconnector`.
+So 2346c71 and 21c50d73 later took turns with the same layout in NumPy:
+
+| Seconds | First commit | Cold restore on 12 | On 24 |
+|---|---|---|---|
+| 2346c71 | 2.26, 2.10, 2.11 | 2.46, 2.27, 2.34 | 2.18, 2.04, 2.14 |
+| 21c50d73 | 2.11, 1.95, 1.99 | 1.94, 1.88, 1.94 | 1.99, 2.01, 1.97 |
+
+On that machine plain writes had 4.7 to 5.6 GB/s, and later commits 70 to 72% of that. The head and the tail would explain about half of this gap. Its disk's counters were not read.

@@ -89,7 +89,7 @@ For a while, such a save touched its whole arena within the call, to give it hug
 
 - **The host's own memory.** Seven tenths of the workers' CPU is the kernel's, for `pread`. Mapping the arena would spare much of that, but a worker must check a private copy, and must not die of SIGBUS.
 - **A peer.** Our two agents spend as much in the kernel as raw TCP does. Tags, checksums and Python add half as much again, and a stream moves nothing during its tags or between two requests.
-- **TLS.** The system's OpenSSL 3.0 takes about 0.45 s a GB at each end, which is as much as all else without TLS. With cores to spare that costs a third of the rate, and on these four it cost 62%.
+- **TLS.** The system's OpenSSL 3.0 takes about 0.45 s a GB at each end, which is as much as all else without TLS. With cores to spare that costs 44% of the rate, and on these four it cost 62%.
 - **The CPU over the least possible,** which is 1.04 s a GB for a save and 0.58 for a restore. Here they took 3.0 and 2.9 times that. On 32 cores they took 4.1 and 3.9 times, probably since waking an idle core costs more, and more copies compete for the memory.
   Half or more is the kernel's, and nearly a fifth is Python's work for each request. Files in memory cost a node a copy that a disk spares it, so these figures overstate the nodes' part.
 - **A first mirror** of 2 GB cost an agent 7.7 s of CPU here, against 1.9 for a later one. Of the difference, 5.2 s were the kernel's clearing of new pages, which this VM must first get back from its host.
