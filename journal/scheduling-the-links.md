@@ -115,7 +115,17 @@ These are single runs on four busy cores, with `--hosts 29 --mbit 60 --mib 1024`
 
 So our guess above, that owners should serve their readers in turn, failed. **90% is still missed with 29 hosts.** The links are about 88% full until the last third, which has 80%, and the start and the tail lose about 2 s each of 37.
 
-With 11 hosts, the final runs were of 267a0b8a on 32 cores. The four benchmarks ran side by side, and every byte was checked.
+The final runs were of e2f74415, one at a time on 32 quiet cores, and every byte was checked.
+
+| | Share of the links | The others' time (s) | ... over healthy | Storage read |
+|---|---|--:|--:|---|
+| 11 hosts, three restores of one save | 90.8, 92.0, 91.4% | | | 1.02 in each |
+| `--ailment none` | 91.1% | 21.3 | | 1.02 |
+| A host is paused | | 24.9 | 1.17 | 1.06 |
+| A link is ten times slower | | 28.9 | 1.36 | 1.08 |
+| `--hosts 29 --mbit 100 --mib 1024` | 80.7% | | | 1.02 |
+
+Before that, the first four had run side by side on 267a0b8a:
 
 | | Share of the links | The others' time (s) | ... over healthy | Out of the nodes, over the unique bytes | Busiest node over the mean |
 |---|---|--:|--:|---|---|
@@ -127,6 +137,6 @@ With 11 hosts, the final runs were of 267a0b8a on 32 cores. The four benchmarks 
 Running them together was a mistake. Each first restore has far more bytes out of the nodes, and the healthy one more than the hosts' links could have carried. We suspect that four saves on one disk went around slow nodes, and that repair was then counted. We did not check that.
 Alone on four cores, with half the bytes and half the rate, an earlier state of these changes had 92.8%, read 1.02 times, and had its busiest node at 1.03.
 
-The slow link misses its 1.25, and has no profile from that run. In a trace at a quarter of the size, the links stayed about 85% full and then had a long tail. A slow owner is given up only once it leaves a reader's link idle, which is probably at the end.
+**The slow link misses its 1.25,** and is worse than the 1.24 and 1.30 above. Those were measured differently, and we have not ruled out that these changes cost it time. Neither quiet run has a profile. In a trace at a quarter of the size, the links stayed about 85% full and then had a long tail. A slow owner is given up only once it leaves a reader's link idle, which is probably at the end.
 
 The measure of the others' time changed too. It had counted what owners read again for the ailing host after it recovered, which gave 54 and 58 s where the traces showed about 27 and 29.

@@ -79,6 +79,7 @@ Each pair of commits took turns three times, on a machine of its own. In the fir
 
 ## Rows as columns
 
-The fully sharded model took 47.7 s on 9fd4eda, where the limit is 40, and was not timed again. Each of its 192 hosts makes 637 requests, of all the others, so no choice of owners saves a connection.
+The fully sharded model took 47.7 s on 9fd4eda, where the limit is 40. One run of e2f74415 took 22.8 s and read the storage once, with `shardline bench --model fsdp --writers 2048 --readers 1536:transposed --size 2GiB --threads --saves 1`.
+That was another machine, with no earlier restore in the run, and we do not know which change gained. Each of its 192 hosts makes 637 requests, of all the others, so no choice of owners saves a connection.
 With 24 hosts, asking and serving took 183 of the loop's 408 ms, and handshakes 67. Replayed alone at the full count, a host's 634,000 pieces take 1.2 s: 0.31 to look up, 0.26 to plan and divide, 0.45 to pack, check and cut strips, and 0.13 for the workers' receipts.
-That explains only a sixth of the 8 core seconds that a host had in that run. Partitions that reach across sections would make 384 requests. But a snapshot's holder would then own bytes that it lacks, so we left them.
+That explains about two fifths of an agent's 2.8 s in the later run. Partitions that reach across sections would make 384 requests. But a snapshot's holder would then own bytes that it lacks, so we left them.
