@@ -4,6 +4,7 @@ from pathlib import Path
 from shardline import Checkpointer,Shard
 from shardline.bench.job import own_store
 from shardline.rpc.host_channel import agent_pid,stop_agent
+from shardline.bench.meters import peak_memory_bytes
 ROWS=int(os.environ.get('ROWS',2112));C=1920;TL='/tmp/cold-tl'
 def meter(pids):
     w=0
@@ -61,11 +62,11 @@ def job(store,mesh,r,B,n,nodes,L,mode,opts,pids):
                         for x in os.listdir(f'/proc/{p}/task'): os.sched_setaffinity(int(x),cs)
             if last and 'ss' in opts: subprocess.Popen("sleep 1; ss -tin | grep -E 'notsent' | head -3 | grep -oE '(rtt|cwnd|notsent|snd_wnd|bw|rwnd_limited|busy):[^ ,]*|pacing_rate [^ ]*' | xargs",shell=True)
             if last and 'perf' in opts: pf=[subprocess.Popen(f'exec perf record -q {os.environ.get("G","")} -F 499 -o /tmp/cold/{k}.data -p {",".join(map(str,v))}',shell=True) for k,v in R.items()]
-            if last and 'spy' in opts: pf=[subprocess.Popen(f'exec /work/wt/team/tools/bin/py-spy record -g -F -r 300 --nonblocking -f raw -o /tmp/cold/{k}.txt -p {R[k][0]} >/dev/null',shell=True) for k in R]
+            if last and 'spy' in opts: pf=[subprocess.Popen(f'exec /work/wt/team/tools/bin/py-spy record -g -t -F -r 500 --nonblocking -f raw -o /tmp/cold/{k}.txt -p {R[k][0]} >/dev/null',shell=True) for k in R]
             time.sleep(1 if pf or mode=='s' else 0);b={k:meter(v) for k,v in R.items()};d=disk();c=tcp()
         B.wait();t=time.time()
         with pace(r==0 and 'pace' in opts): f();B.wait()
-        if r==0 and ways: got[ways[i%len(ways)]].append(f'{time.time()-t:.2f}')
+        if r==0 and ways: got[ways[i%len(ways)]].append(f'{time.time()-t:.2f}'+'(%.2f %.1f %.1f %d)'%((m:=meter(R['a'])-b['a'])[3],m[0],(meter(nodes)-b['n'])[0],peak_memory_bytes(R['a'][0])>>20))
         elif r==0:
             print(f'{(e:=time.time()-t):.2f}',end=' ',flush=True)
             if last: print(*('%s %.1f/%.1f/%.0fk L%.1f/%.1f'%(k,*(meter(v)-b[k])) for k,v in R.items()),say_disk(disk()-d,e),*(tcp()-c if 'tl' in opts else ()),flush=True)

@@ -11,3 +11,37 @@ P|={'notag':[('auth/tags.py','authenticate_additional_data(part)','authenticate_
 'sw':[('cli/serving.py','setswitchinterval(0.001)','setswitchinterval(V)')],
 'nocopy':[('restore/blocks.py','if rows.stop > rows.start:','if 0:')],
 }
+del P['notag']
+P|={'uv':[('cli/serving.py','        asyncio.run(run())','        import uvloop;uvloop.run(run())')],
+'slots':[('host_restore.py','_SLOTS = EXTENTS_AT_ONCE * 3 // 2','_SLOTS = V')],
+'ma':[('cli/serving.py','    gc.freeze()\n','    import numpy.ma;gc.freeze()\n')],
+'hop':[('runtime/tasks.py','async def maybe_in_thread(','''import queue,_thread,os,collections,ctypes
+_jobs,_ended,_n=queue.SimpleQueue(),collections.deque(),[0,0,None,False]
+_libc=ctypes.PyDLL(None);_old=in_thread;_b=ctypes.create_string_buffer(8)
+def _work():
+    while True:
+        f,fn,a=_jobs.get()
+        try: _ended.append((f,f.set_result,fn(*a)))
+        except BaseException as e: _ended.append((f,f.set_exception,e))
+        del f,fn,a
+        if not _n[3]: _n[3]=True;_libc.eventfd_write(_n[2],1)
+def _reap():
+    _libc.eventfd_read(_n[2],_b);_n[3]=False
+    while _ended:
+        f,s,v=_ended.popleft();_n[1]-=1;s(v)
+class _F(asyncio.Future):
+    def cancel(self,msg=None): return False
+async def _new(function,*arguments):
+    if _n[2] is None: _n[2]=os.eventfd(0,os.EFD_NONBLOCK);asyncio.get_running_loop().add_reader(_n[2],_reap)
+    _n[1]+=1
+    if _n[1]>_n[0]: _n[0]+=1;_thread.start_new_thread(_work,())
+    _jobs.put((f:=_F(),function,arguments))
+    return await f
+import sys
+if {'agent','node'}&set(sys.orig_argv): in_thread=_new
+async def maybe_in_thread(''')],
+'onetag':[('auth/tags.py','        context = self._cipher.encryptor()\n','''        if len(self._payload)==1:
+            self._tag=self.gcm.encrypt(self.nonce,b"",self._payload[0]);return self._tag
+        context = Cipher(algorithms.AES(self.key), modes.GCM(self.nonce)).encryptor()
+'''),('auth/tags.py','self._cipher, self._payload, self._tag = Cipher(algorithms.AES(key), modes.GCM(nonce)), payload','(self.key,self.gcm),self.nonce,self._payload,self._tag=key,nonce,payload'),('auth/tags.py','PayloadTag(self._key,','PayloadTag((self._key,self._gcm),')],
+}
