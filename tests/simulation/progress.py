@@ -86,11 +86,17 @@ class Progress:
         async def why_not_deleted() -> str:
             return ", ".join(self._auditor.garbage(self._nodes()))
 
+        async def why_not_seated() -> str:
+            await self._operator.undo_drains()
+            seated = set(map(self._cluster.nodes.get, await self._operator.able_voters() or ()))
+            return " ".join(f"{domain} has no voter." for domain in self._domains() if domain not in seated)
+
         await self._within("serving", CALL_SECONDS, why_not_serving)
         await self._within("calls in flight", CALL_SECONDS, why_running)
         await self._within("notes", CALL_SECONDS, why_not_caught_up)
         await self._until_redundant()
         await self._within("deletion", CALL_SECONDS, why_not_deleted)
+        await self._within("seats", CALL_SECONDS, why_not_seated)
         self._auditor.forget_commands()
 
     async def _within(self, what: str, seconds: float, why_not: Callable[[], Awaitable[str]]) -> None:
@@ -232,11 +238,16 @@ class Progress:
     async def _stays_calm(self) -> None:
         """A store that nobody uses writes nothing, so writes show that its processes are fighting."""
         await asyncio.sleep(_CALM_SECONDS)
-        revision, rescued = self._cluster.etcd.revision, self._rescued()
+        revision, rescued, unended = self._cluster.etcd.revision, self._rescued(), self._launches(have_ended=False)
         await asyncio.sleep(_CALM_SECONDS)
         writes = self._cluster.etcd.revision - revision - _RESCUE_WRITES * len(self._rescued() - rescued)
+        writes -= len(unended & self._launches(have_ended=True))  # their hosts have vanished a minute ago
         if writes >= 3:
             self._fail("calm", f"{writes} writes to the catalog in {_CALM_SECONDS:g} idle seconds")
+
+    def _launches(self, have_ended: bool) -> set[str]:
+        runs = self._auditor.runs.values()
+        return {each.token for run in runs for each in run.launches if each.has_ended == have_ended}
 
     def _rescued(self) -> set[SaveId]:
         runs = self._auditor.runs.values()
