@@ -45,3 +45,20 @@ async def maybe_in_thread(''')],
         context = Cipher(algorithms.AES(self.key), modes.GCM(self.nonce)).encryptor()
 '''),('auth/tags.py','self._cipher, self._payload, self._tag = Cipher(algorithms.AES(key), modes.GCM(nonce)), payload','(self.key,self.gcm),self.nonce,self._payload,self._tag=key,nonce,payload'),('auth/tags.py','PayloadTag(self._key,','PayloadTag((self._key,self._gcm),')],
 }
+P|={'single':[('restore/pairs.py','_PAIRS_MIN = 32','_PAIRS_MIN = 1<<30')],
+'gap':[('native/direct_io.py','= 64 * KIB','= V * KIB')],
+'aio':[('native/direct_io.py','''        parts, place = [], 0
+''','''        parts, place = [], 0
+        if 1 < len(groups := neighbours(ranges, _GAP_BYTES_MAX)) <= 128:
+            if not hasattr(_T,'c'): _T.c=ctypes.c_ulong();assert not _C.syscall(206,128,ctypes.byref(_T.c))
+            rows,base,n=[],pointer_to(buffer),len(groups)
+            for group in groups:
+                start, stop = group[0][0] // ALIGNMENT * ALIGNMENT, round_up(sum(group[-1]))
+                rows.append(struct.pack('QIIHhIQQqQII',0,0,0,0,0,fd,base+place,stop-start,start,0,0,0))
+                parts += [buffer[place + offset - start :][:size] for offset, size in group]
+                place += stop - start
+            b=ctypes.create_string_buffer(b''.join(rows));a=ctypes.addressof(b)
+            assert _C.syscall(209,_T.c,n,struct.pack(f'{n}Q',*range(a,a+64*n,64)))==n
+            assert _C.syscall(208,_T.c,n,n,ctypes.create_string_buffer(32*n),None)==n
+            return parts
+'''),('native/direct_io.py','ALIGNMENT = 4096\n','ALIGNMENT = 4096\nimport ctypes,threading,struct;_C=ctypes.CDLL(None);_T=threading.local()\n')]}
