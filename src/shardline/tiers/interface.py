@@ -52,6 +52,9 @@ class Reader(Protocol):
     def counting(self, save: SaveId, stats: NodeStats) -> AbstractContextManager[None]:
         """Count this save's reads in `stats` for the length of a restore."""
 
+    def limit(self, save: SaveId, at_once: int) -> None:
+        """Until `counting` ends, let only so many reads of this save from nodes have a buffer at once."""
+
     def is_restoring(self, save: SaveId) -> bool:
         """Whether they are being counted."""
 
@@ -91,8 +94,8 @@ class Keeper(Protocol):
     ) -> list[Placement]:
         """Say where these segments are. With `numbers`, pass all of the save's data segments, and get just those."""
 
-    async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> None:
-        """Raise `DataLossError` unless these are still safe enough to commit."""
+    async def confirm(self, save: SaveId, segments: Sequence[Segment], is_rushed: Callable[[], bool] = bool) -> None:
+        """Raise `DataLossError` unless these are still safe enough to commit. While it `is_rushed`, await no node."""
 
     async def drop_orphans(self, save: SaveId, segments: Sequence[Segment]) -> None:
         """Sooner or later delete all else of this committed save, as far as the storage allows."""
