@@ -62,3 +62,5 @@ P|={'single':[('restore/pairs.py','_PAIRS_MIN = 32','_PAIRS_MIN = 1<<30')],
             assert _C.syscall(208,_T.c,n,n,ctypes.create_string_buffer(32*n),None)==n
             return parts
 '''),('native/direct_io.py','ALIGNMENT = 4096\n','ALIGNMENT = 4096\nimport ctypes,threading,struct;_C=ctypes.CDLL(None);_T=threading.local()\n')]}
+P|={'pairs':[('restore/pairs.py','_PAIRS_MIN = 32','_PAIRS_MIN = 1'),('restore/pairs.py','    seconds = set','    open("/tmp/cold/paired","a").write(".")\n    seconds = set')]}
+P['pairs']+=[('restore/pairs.py',' or 2 * paired <= total','')]
