@@ -44,6 +44,8 @@ _PARTITIONS_WORTHWHILE = 4096
 """The most partitions in one restore, unless they would then be too large, or too few for the hosts."""
 _REPLY_BYTES_MIN = 1 * MIB
 """Below about this, a request costs more than its bytes do."""
+_NEW_READERS_SURCHARGE = 1 / 4
+"""In partitions. journal/what-a-host-pays-per-peer.md has the connections that it saves."""
 _RUNS_AT_ONCE = 1 << 20
 _FALLBACKS = 2
 _TEAM_HOSTS_MAX = 512
@@ -159,8 +161,9 @@ def share_out(hosts: Sequence[HostDemand], common: Sequence[DemandedRuns] = ()) 
     if (is_heavy := (load > load.sum() / len(hosts)) & (size > BLOCK_BYTES)).any():
         middles = (starts_of(size) + size // (2 * BLOCK_BYTES) * BLOCK_BYTES)[is_heavy]
         runs, number, reached, size, load = _weigh_partitions(shared, np.union1d(cuts, middles), parts)
-    owner, readers = _assign(load, size, len(hosts)), _count_readers(reached, hosts, len(common), len(size))
-    columns = (column[number] for column in (owner, readers, *schedule(owner, size)))
+    owner = _assign(load, size, _audiences(reached, hosts, len(size)) * (size <= SMALL_EXTENT_BYTES), len(hosts))
+    readers = _count_readers(reached, hosts, len(common), len(size))
+    columns = (column[number] for column in (owner, readers, *schedule(owner, load)))
     return Partitions(runs.start, runs.stop, number, *columns)
 
 
@@ -322,27 +325,46 @@ def _count_readers(reached: _Reached, hosts: Sequence[HostDemand], common: int, 
     return readers
 
 
-def _assign(load: Ints, size: Ints, hosts: int) -> Ints:
+def _audiences(reached: _Reached, hosts: Sequence[HostDemand], partitions: int) -> Ints:
+    """For each partition, which hosts of a fixed sample read from it. Each of those has a bit."""
+    audiences = np.zeros(partitions, np.int64)
+    for bit, host in enumerate(np.random.default_rng(0).permutation(len(hosts))[:63].tolist()):
+        parts = [host, *(len(hosts) + part for part in hosts[host].common)]
+        first, stop = reached.part.searchsorted(parts), reached.part.searchsorted(parts, "right")
+        audiences[reached[expand(first, stop - first)[1]].readers(partitions) > 0] |= 1 << bit
+    return audiences
+
+
+def _assign(load: Ints, size: Ints, audiences: Ints, hosts: int) -> Ints:
     """Give each partition, largest first, to the host where it adds least to the imbalance of load and of memory.
 
+    Prefer a host that already serves the partition's audience, since a connection costs more than a small reply does.
     Many hosts are first divided into teams, and the partitions are dealt to those in turn.
     """
     costs, teams = np.column_stack([load / load.sum(), size / size.sum()]), -(-hosts // _TEAM_HOSTS_MAX)
     totals = [np.zeros((len(range(team, hosts, teams)), 2)) for team in range(teams)]
-    owners = np.empty(len(costs), np.int64)
+    served = [np.zeros(len(each), np.int64) for each in totals]
+    surcharges, owners = _NEW_READERS_SURCHARGE * (costs**2).sum(axis=1), np.empty(len(costs), np.int64)
     for turn, partition in enumerate(np.argsort(-costs.sum(axis=1), kind="stable").tolist()):
         team, cost = turn % hosts % teams, costs[partition]
-        totals[team][member := totals[team].dot(cost).argmin()] += cost
+        imbalance = totals[team].dot(cost)
+        if audience := int(audiences[partition]):
+            imbalance += np.bitwise_count(audience & ~served[team]) * (surcharges[partition] / audience.bit_count())
+        totals[team][member := imbalance.argmin()] += cost
+        served[team][member] |= audience
         owners[partition] = team + teams * member
     return owners
 
 
-def schedule(owner: Ints, size: Ints) -> tuple[Ints, Ints]:
-    """Spread each owner's partitions over the restore, one after the other and by their sizes."""
-    order, share = np.argsort(owner, kind="stable"), np.bincount(owner, size).astype(np.int64)
-    before = np.empty_like(size)
-    before[order] = starts_of(size[order]) - starts_of(share)[owner[order]]
-    due_from, due_until = (np.round(each / share[owner] * DUE_MAX).astype(np.int64) for each in (before, before + size))
+def schedule(owner: Ints, load: Ints) -> tuple[Ints, Ints]:
+    """Spread each owner's partitions over the restore, one after the other and by their loads.
+
+    So the owner sends at an even rate, although some partitions have far more readers than others.
+    """
+    order, share = np.argsort(owner, kind="stable"), np.bincount(owner, load).astype(np.int64)
+    before = np.empty_like(load)
+    before[order] = starts_of(load[order]) - starts_of(share)[owner[order]]
+    due_from, due_until = (np.round(each / share[owner] * DUE_MAX).astype(np.int64) for each in (before, before + load))
     return due_from, due_until
 
 
