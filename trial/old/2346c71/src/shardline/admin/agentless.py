@@ -1,0 +1,93 @@
+"""A launch of one process that speaks to the leader itself, with no agent. For commands that must pin or commit."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Coroutine
+from typing import Any, TypeVar
+
+from shardline.errors import ShardlineError, UnavailableError
+from shardline.format.records import check_run_name
+from shardline.protocol.coordinator_api import (
+    HostStatus,
+    HostStatusReply,
+    LaunchId,
+    LaunchMember,
+    LaunchView,
+    NodeSet,
+    Watch,
+    Watched,
+)
+from shardline.rpc.client import LeaderClient
+from shardline.runtime import clock
+from shardline.runtime.tasks import cancel_all
+
+T = TypeVar("T")
+
+_HOLD_SECONDS = 0.2
+_JOIN_SECONDS = 600.0
+
+
+class AgentlessLaunch:
+    """The caller puts its status in `news`, and keeps calling `exchange` to send that and get the leader's view."""
+
+    def __init__(
+        self, leader: LeaderClient, run: str, read_only: bool, overwrite: bool = False, world_size: int = 1
+    ) -> None:
+        self._members = [
+            LaunchMember(clock.new_id(), rank, world_size, read_only, overwrite=overwrite, is_import=not read_only)
+            for rank in range(world_size)
+        ]
+        for member in self._members:
+            member.awaits_rescue = False
+        self.news = HostStatus(LaunchId(check_run_name(run), clock.new_name(8)), 0, self._members)
+        self.unknown_layouts: list[bytes] = []
+        self.uploaded = 0, 0
+        """As in `Watch`."""
+        self._leader = leader
+        self._view: LaunchView | None = None
+
+    async def exchange(self) -> LaunchView:
+        status_reply = await self._leader.call(self.news, HostStatusReply)
+        for refusal in status_reply.refused.values():
+            raise refusal.error()
+        if status_reply.admitted:
+            self.news.epoch = status_reply.epoch
+            for member in self._members:
+                member.epoch = status_reply.epoch
+        self.unknown_layouts, old = status_reply.unknown_layouts, self._view
+        watch = Watch(self.news.launch, old.session if old else 0, old.version if old else 0, _HOLD_SECONDS, True)
+        watch.uploaded = self.uploaded
+        self._view = view = (await self._leader.call(watch, Watched, _HOLD_SECONDS)).view or old
+        assert view is not None
+        return view
+
+    def nodes(self) -> NodeSet:
+        return self._view.nodes if self._view else NodeSet({}, 0)
+
+    async def during(self, job: Coroutine[Any, Any, T]) -> T:
+        """Stay in touch while the job runs."""
+        task = asyncio.create_task(job)
+        try:
+            while not task.done():
+                await self.exchange()
+            return task.result()
+        finally:
+            await cancel_all([task])
+
+    @contextlib.asynccontextmanager
+    async def joined(self) -> AsyncIterator[None]:
+        deadline = clock.now() + (seconds := max(_JOIN_SECONDS, self._leader.patience))
+        while not self.news.epoch:
+            if clock.now() > deadline:
+                raise UnavailableError(
+                    f"The store has got no further with admitting this command in {seconds:g} s. Nothing was changed. "
+                    "`shardline status` says what the store waits for."
+                )
+            await self.exchange()
+        try:
+            yield
+        finally:
+            for member in self._members:
+                member.left = True
+            with contextlib.suppress(ShardlineError):  # pins and open saves also expire
+                await self._leader.call(self.news, HostStatusReply)

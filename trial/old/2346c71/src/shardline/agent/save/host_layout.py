@@ -1,0 +1,141 @@
+"""How the arenas of a host's workers become one stream of segments. Pure."""
+
+import hashlib
+import math
+from collections.abc import Sequence
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardline.format.segments import slice_spans
+from shardline.format.tables import pack_host_layout, unpack_layout
+from shardline.limits import SECTION_BYTES
+from shardline.native.copy import Copies
+from shardline.plan.boxes import Ints, Mask, run_starts, starts_of
+from shardline.plan.bundles import bundle_up
+from shardline.plan.fingerprints import hashed_by_agent, weighted
+from shardline.plan.layout import (
+    Layout,
+    arena_offsets,
+    combine,
+    cut_rows,
+    owned_parts,
+    packing_order,
+    part_numbers,
+    sizes_of,
+)
+from shardline.plan.save import segment_starts
+from shardline.rpc.host_channel import Arena
+
+
+class HostLayout:
+    """Made from the workers' layouts, in order of rank, and kept for as long as those stay the same.
+
+    Its rows begin with those that the leader knows. The other ranks' copies of the bundles follow, bundle by bundle.
+    """
+
+    def __init__(self, ranks: list[int], layouts: list[bytes]) -> None:
+        self.ranks, self.worker_layouts = ranks, layouts
+        workers = [unpack_layout(layout) for layout in layouts]
+        sizes = [sizes_of(owned_parts(worker)) for worker in workers]
+        host = combine(workers)
+        packing = packing_order(host)
+        told, boxes, matrices = bundle_up(Layout(host.tensors, host.boxes[packing]))
+        firsts, others = [each[0] for each in matrices], [each[1:].ravel() for each in matrices]
+        self._order: Ints = packing[np.concatenate([boxes, *firsts, *others])]
+        self._bundles = [(ranks, len(contents.tensors)) for ranks, contents in told.bundles]
+        self.is_bundled = np.arange(len(self._order)) >= len(boxes)
+        """These rows are always hashed, since the leader does not look at every copy of them."""
+        self._worker = np.repeat(np.arange(len(workers)), list(map(len, sizes)))[self._order]
+        offsets, arena_sizes = zip(*map(arena_offsets, sizes), strict=True)
+        self.arena_sizes: list[int] = list(arena_sizes)
+        """How much of each worker's arena is in use."""
+        self._offset = np.concatenate(offsets)[self._order]
+        self._size = np.concatenate(sizes)[self._order]
+        self._itemsize = host.boxes.itemsize[self._order]
+        self._boxes = host.boxes[self._order]
+        self._cut = cut_rows(self._boxes)
+        self._part_numbers = part_numbers(host.tensors, self._boxes[self._cut])
+        # A worker sends the fingerprints of its rows, and then the balances of its cut ones.
+        is_balance = np.concatenate(
+            [np.repeat([False, True], [len(each.boxes), len(cut_rows(each.boxes))]) for each in workers]
+        )
+        balances = np.flatnonzero(is_balance)[np.searchsorted(np.sort(cut := self._order[self._cut]), cut)]
+        self._sampled = np.concatenate([np.flatnonzero(~is_balance)[self._order], balances])
+        self.layout = pack_host_layout(told)
+        self.digest = hashlib.blake2b(self.layout + repr(ranks).encode(), digest_size=16).digest()
+
+    def __len__(self) -> int:
+        return len(self._order)
+
+    @property
+    def fingerprint_bytes(self) -> int:
+        """About the size of what `report` returns."""
+        return 8 * (len(self) - int(np.count_nonzero(self.is_bundled)) + sum(length for _, length in self._bundles))
+
+    def samples(self, by_worker: Sequence[bytes]) -> NDArray[np.uint64]:
+        """Return the fingerprints that the workers have taken of all rows, and then their balances."""
+        return np.frombuffer(b"".join(by_worker), np.uint64).take(self._sampled)
+
+    def report(self, found: NDArray[np.uint64]) -> tuple[bytes, dict[int, dict[int, bytes]]]:
+        """Turn all fingerprints and balances into the `samples` and `deviations` that the leader compares."""
+        first = len(self) - np.count_nonzero(self.is_bundled)
+        told = other = first + sum(length for _, length in self._bundles)
+        deviations: dict[int, dict[int, bytes]] = {}
+        for number, (ranks, length) in enumerate(self._bundles):
+            usual, first = found[first : first + length].tobytes(), first + length
+            for rank in ranks[1:]:
+                own, other = found[other : other + length].tobytes(), other + length
+                if own != usual:
+                    deviations.setdefault(number, {})[rank] = own
+        return found[:told].tobytes() + found[len(self) :].tobytes(), deviations
+
+    def may_have_copies(self, world_size: int) -> Mask:
+        """Mark every row that a plan could ask this host to hash. A snapshot is hashed before there is a plan."""
+        is_compared: Mask = (self._boxes.replicas == 1) & (self._boxes.may_differ == 0)
+        return is_compared if len(self.ranks) < world_size else is_compared & self._has_twin
+
+    def batches(self, has_copies: Mask) -> list[Ints]:
+        """Split the rows to hash into batches of about a section's bytes. Bundles and staged parts are among them."""
+        chosen = has_copies | self.is_bundled
+        chosen[self._cut] = self._size[self._cut] > 0
+        rows = np.flatnonzero(chosen)
+        return np.split(rows, np.flatnonzero(np.diff(starts_of(self._size[rows]) // SECTION_BYTES)) + 1)
+
+    def size_of(self, rows: Ints) -> int:
+        return int(self._size[rows].sum())
+
+    def add_fingerprints(self, found: NDArray[np.uint64], arenas: Sequence[Arena], rows: Ints, step: int) -> None:
+        """Hash what is staged of these rows, and enter that in `found`, which `samples` has returned."""
+        pointers, size, itemsize = self._pointers(arenas, rows), self._size[rows], self._itemsize[rows]
+        boxes = Copies.of(pointers, pointers, itemsize, size // np.maximum(itemsize, 1), itemsize, itemsize)
+        taken = boxes.fingerprints(hashed_by_agent(size), step, deadline=math.inf)
+        assert taken is not None
+        is_whole = self._boxes.replicas[rows] == 1
+        # A worker has hashed an array itself if its items have bytes in their padding.
+        taken = np.where(is_whole & (found[rows] != 0), found[rows], taken)
+        found[rows[is_whole]], cut = taken[is_whole], np.searchsorted(self._cut, rows[~is_whole])
+        found[len(self) + cut] += weighted(taken[~is_whole], self._part_numbers[cut])
+
+    def segments(self, arenas: Sequence[Arena], uploads: Mask) -> list[Ints]:
+        """Return each segment as rows of (pointer, size)."""
+        spans = np.column_stack([self._pointers(arenas, uploads), self._size[uploads]])
+        starts = segment_starts(int(spans[:, 1].sum()))
+        return [slice_spans(spans, start, starts.step) for start in starts]
+
+    @cached_property
+    def _has_twin(self) -> Mask:
+        """Whether another box of this host begins at the same item of the same tensor."""
+        keys = [self._boxes.tensor, *self._boxes.lo.T]
+        order = np.lexsort(keys)
+        is_first, has_twin = run_starts(*(key[order] for key in keys)), np.zeros(len(self), np.bool_)
+        has_twin[order] = ~(is_first & np.roll(is_first, -1))
+        return has_twin
+
+    def _pointers(self, arenas: Sequence[Arena], rows: Ints | Mask) -> Ints:
+        worker, offset = self._worker[rows], self._offset[rows]
+        if (offset + self._size[rows] > np.array([arena.capacity for arena in arenas])[worker]).any():
+            raise ValueError("A worker's arena is smaller than its layout.")
+        pointers: Ints = np.array([arena.pointer for arena in arenas])[worker] + offset
+        return pointers

@@ -1,0 +1,38 @@
+"""`shardline node`"""
+
+import socket
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from shardline.cli.options import Store
+from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, advertised, begin_logging, run_server
+from shardline.errors import InvalidInputError
+from shardline.node.server import Node
+from shardline.rpc import server
+from shardline.rpc.auth.tokens import server_token_from_environment
+from shardline.rpc.config import parse_store
+
+
+def node(
+    dir: Annotated[Path, typer.Option(help="Where the fragments go.", file_okay=False)],
+    store: Store,
+    listen: Listen = "127.0.0.1:7100",
+    advertise: Advertise = None,
+    name: Annotated[str | None, typer.Option(help="Must outlast the disk. By default, the node's address.")] = None,
+    domain: Annotated[
+        str | None, typer.Option(help="Nodes that fail together share a domain. By default, the machine's name.")
+    ] = None,
+    metrics: Metrics = None,
+    log_format: Logs = LogFormat.TEXT,
+) -> None:
+    """Run a storage node. It joins the store by itself."""
+    begin_logging(log_format)
+    token, address = server_token_from_environment(), advertised(listen, advertise)
+    parse_store(store)
+    if domain is not None and not (domain.strip() and domain.isprintable()):
+        raise InvalidInputError(f"{domain!r} cannot name a domain. Give --domain a name, or leave the option out.")
+    role = Node(name or address, dir.absolute(), token, domain=domain or socket.gethostname())
+    listener = server.listen(listen)
+    run_server(lambda: role.run(listener, address, store), metrics, role.metrics)

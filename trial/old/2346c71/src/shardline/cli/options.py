@@ -1,0 +1,32 @@
+"""The arguments and options that several verbs share."""
+
+import re
+from fnmatch import fnmatchcase
+from typing import Annotated, Any
+
+import typer
+
+from shardline.format.records import check_run_name
+
+STEP_BOUNDS: dict[str, Any] = {"min": -(1 << 63), "max": (1 << 63) - 1, "metavar": "STEP"}
+_UNITS = {"": 1, "KB": 10**3, "MB": 10**6, "GB": 10**9, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30}
+
+Store = Annotated[str, typer.Option(envvar="SHARDLINE_STORE", help="The coordinators: shardline://host:port,...")]
+Timeout = Annotated[float, typer.Option(min=0, help="Seconds to wait for the store.")]
+# JSON can be parsed. It is off because people read tables more easily. Turn it on in a script. Its gain was not
+# measured, and it has no journal entry.
+Json = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
+Run = Annotated[str, typer.Argument(help="The run's name.", callback=check_run_name)]
+Match = Annotated[list[str] | None, typer.Option(help="Only names like this, such as 'model.*'. Repeats.")]
+Step = Annotated[int | None, typer.Option(help="By default, the latest.", **STEP_BOUNDS)]
+
+
+def matches(name: str, globs: list[str] | None) -> bool:
+    return not globs or any(fnmatchcase(name, glob) for glob in globs)
+
+
+def parse_size(text: str) -> int:
+    match = re.fullmatch(r"(\d+(?:\.\d+)?) ?([KMG]i?B|)", text)
+    if not match:
+        raise typer.BadParameter(f"A size is like 500MB or 2GiB, not {text!r}.")
+    return int(min(float(match[1]) * _UNITS[match[2]], 1 << 62))

@@ -1,0 +1,49 @@
+"""How verbs speak. Results go to standard output, and progress to standard error."""
+
+import contextlib
+import sys
+import time
+from collections.abc import Iterator
+
+import msgspec
+import typer
+from rich.console import Console, RenderableType
+from rich.filesize import decimal
+from rich.progress import BarColumn, DownloadColumn, Progress, TextColumn, TimeRemainingColumn
+
+_LINE_SECONDS = 5.0
+
+
+def say(as_json: bool, result: object, *for_people: RenderableType) -> None:
+    if as_json:
+        typer.echo(msgspec.json.encode(result))
+        return
+    console = Console(highlight=False, markup=False, emoji=False, width=None if sys.stdout.isatty() else 200)
+    for each in for_people:
+        console.print(each)
+
+
+class Bar:
+    """Counts bytes. Where there is no terminal to draw on, it writes a line now and then."""
+
+    def __init__(self, progress: Progress, label: str, total: int) -> None:
+        self._progress, self._label = progress, label
+        self._task = progress.add_task(label, total=total or None)
+        self._done, self._total, self._written_at = 0, total, 0.0
+
+    def advance(self, size: int) -> None:
+        self.show(self._done + size, self._total)
+
+    def show(self, done: int, total: int) -> None:
+        self._done, self._total = done, total
+        self._progress.update(self._task, completed=done, total=total)
+        if self._progress.disable and (done == total or time.monotonic() - self._written_at > _LINE_SECONDS):
+            self._written_at = time.monotonic()
+            typer.echo(f"{self._label}: {decimal(done)} of {decimal(total)}", err=True)
+
+
+@contextlib.contextmanager
+def progress_bar(label: str, total: int = 0) -> Iterator[Bar]:
+    columns = TextColumn("{task.description}"), BarColumn(), DownloadColumn(), TimeRemainingColumn()
+    with Progress(*columns, console=Console(stderr=True), transient=True, disable=not sys.stderr.isatty()) as progress:
+        yield Bar(progress, label, total)

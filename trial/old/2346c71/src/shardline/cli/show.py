@@ -1,0 +1,56 @@
+"""`shardline show`"""
+
+import typer
+from rich.filesize import decimal
+from rich.table import Table
+
+from shardline.admin.client import Admin
+from shardline.admin.description import Shown
+from shardline.admin.report.contents import ContentsEntry
+from shardline.admin.report.stragglers import name_host, ready_at, transfer_seconds
+from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches
+from shardline.cli.output import say
+from shardline.errors import NotFoundError
+from shardline.format.timeline import name_seconds
+
+
+def show(
+    run: Run,
+    store: Store,
+    step: Step = None,
+    match: Match = None,
+    json: Json = False,
+    timeout: Timeout = 10,
+) -> None:
+    """Describe a checkpoint: its size, how its save went, and how each tensor is cut into chunks."""
+    shown = Admin(store, timeout=timeout).describe(run, step, lambda name: matches(name, match))
+    if match and not shown.tensors:
+        raise NotFoundError(f"Nothing in step {shown.step} matches. Omit --match to see all the names.")
+    say(json, shown, _summary(shown), "")
+    if not json:
+        typer.echo("\n".join(_tensor_lines(shown.tensors)))
+
+
+def _summary(shown: Shown) -> Table:
+    table = Table.grid(padding=(0, 2))
+    table.add_row("checkpoint", f"step {shown.step} of run {shown.run}")
+    table.add_row("size", decimal(shown.bytes))
+    table.add_row("writers", f"{shown.world_size}" + (f" on {shown.timings.hosts} hosts" if shown.timings else ""))
+    table.add_row("segments", ", ".join(f"{count} coded {code}" for code, count in shown.segments.items()) or "none")
+    if timings := shown.timings:
+        table.add_row("stall", f"{name_seconds(timings.stall_seconds)} for the longest local copy")
+        table.add_row("commit", f"began {name_seconds(timings.commit_seconds)} after the first call")
+        for number, host in enumerate(timings.slowest_hosts):
+            upload = f"uploaded {decimal(host.bytes)} in {name_seconds(transfer_seconds(host))}"
+            line = f"{name_host(host)}: ready after {name_seconds(ready_at(host))}, {upload}"
+            table.add_row("" if number else "slowest", line)
+        table.add_row("verdict", timings.headline)
+    return table
+
+
+def _tensor_lines(entries: list[ContentsEntry]) -> list[str]:
+    """Format the table by hand, since Rich would shorten the names, and is slow for 100,000 of them."""
+    rows = [("tensor", "dtype", "shape", "size", "chunks")]
+    rows += [(each.name, each.dtype, str(each.shape), decimal(each.bytes), each.describe_cut()) for each in entries]
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]

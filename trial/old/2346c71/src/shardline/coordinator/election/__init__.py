@@ -1,0 +1,1 @@
+"""Decides which coordinator leads, and when the leader steps down."""

@@ -1,0 +1,1 @@
+"""What the leader does for one launch: its members, its saves and snapshots, and its restores."""

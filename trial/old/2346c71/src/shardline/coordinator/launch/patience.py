@@ -1,0 +1,92 @@
+"""The one rule for giving up a failed job's snapshot: time counts against it only while the store is serving.
+
+The store is serving a run while the run's last commit could be read, and somebody who could read it reaches the leader.
+At any other time giving up gains nothing. Restores, `flush` and the agents all go by the clocks in this file, so an
+outage costs them time and never the snapshot. Nothing here does I/O, and the time is passed in.
+"""
+
+import math
+from collections.abc import Hashable
+
+from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, RESCUE_PATIENCE_SECONDS
+
+_LAST_CHANCE_SECONDS = 3 * LOST_HOST_SECONDS
+_UPLOAD_STEPS = 16
+"""An upload is measured in so few steps that tries which fill the same disks get equally far."""
+_UPLOAD_STEPS_MAX = 4 * _UPLOAD_STEPS
+"""Parity and resent fragments make an upload larger than its share."""
+UPLOADED, RECORDED = _UPLOAD_STEPS_MAX + 1, _UPLOAD_STEPS_MAX + 2
+
+
+def upload_mark(sent: int, size: int) -> int:
+    """How far a try has got that has sent so many bytes. `UPLOADED` and `RECORDED` are further still."""
+    return min(_UPLOAD_STEPS * sent // max(size, 1), _UPLOAD_STEPS_MAX)
+
+
+class Streak:
+    """For how long the store has been serving somebody who waits, with no break.
+
+    A host counts as lost only for silence within such a time, since after each break it must find the leader again.
+    """
+
+    def __init__(self) -> None:
+        self._since, self._last_look = 0.0, -math.inf
+        self._beginnings = 0
+
+    def look(self, is_serving: bool, now: float) -> None:
+        if now - self._last_look > CONTROL_SECONDS:
+            self._since = now
+            self._beginnings += is_serving
+        if self.is_long(now):
+            self._beginnings = 1
+        self._last_look = now if is_serving else -math.inf
+
+    def is_long(self, now: float) -> bool:
+        """Whether every host that lives has had the time to call."""
+        return now - self._last_look < CONTROL_SECONDS and self._last_look - self._since > LOST_HOST_SECONDS
+
+    @property
+    def is_fitful(self) -> bool:
+        """Whether it keeps breaking before it is long. That is one outage to whoever waits, and no progress."""
+        return self._beginnings > 2
+
+
+class Flushing(Streak):
+    """One flush's wait for one launch. Another that comes later must give the hosts their time anew."""
+
+    def __init__(self, now: float) -> None:
+        super().__init__()
+        self.began = self.asked_at = now
+
+
+class Patience:
+    """For how long the store has been serving while no try to commit a launch's snapshot got further than the others.
+
+    This belongs to the launch that has the snapshot, so a job that restarts in a loop does not begin it anew.
+    """
+
+    def __init__(self) -> None:
+        self.is_failing = False
+        """Whether a try has failed since one last got further."""
+        self._seconds, self._furthest = 0.0, 0
+        self._subject: Hashable = None
+        self._last_look = -math.inf
+        self._limits: dict[Hashable, float] = {}
+
+    def look(self, subject: Hashable, mark: int, is_serving: bool, now: float) -> None:
+        """The time begins anew when the `subject` changes, as it does when there is another snapshot to rescue."""
+        if subject != self._subject or mark > self._furthest:
+            self._subject, self._furthest, self._seconds, self._limits = subject, mark, 0.0, {}
+            self.is_failing = False
+        elif is_serving and now - self._last_look < CONTROL_SECONDS:
+            self._seconds += now - self._last_look
+        self._last_look = now
+
+    @property
+    def is_advancing(self) -> bool:
+        return self._furthest > 0 and self._seconds < LOST_HOST_SECONDS
+
+    def has_run_out(self, kind_of_waiter: Hashable) -> bool:
+        """The first of each kind waits for one more try, since the trouble may have ended just before it came."""
+        limit = max(RESCUE_PATIENCE_SECONDS, self._seconds + _LAST_CHANCE_SECONDS)
+        return self._seconds > self._limits.setdefault(kind_of_waiter, limit)

@@ -1,0 +1,79 @@
+"""Decides which of a run's checkpoints stay, and says why. Pure.
+
+Every rule counts checkpoints in the order of their commits, and none asks how old a checkpoint is. The calendar only
+says where one hour or day ends and the next begins. So a wrong clock can at worst begin a new hour and a new day at a
+commit, which retires one hourly and one daily checkpoint, just as a right clock does in time. A clock that
+keeps jumping would wear them all away, so the hours and days are also counted in the time that leaders have seen pass.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from itertools import groupby
+
+import msgspec
+
+from shardline.format.records import Checkpoint, Retention, RetentionChange, Run
+
+_HOUR_SECONDS = 3600
+_DAY_SECONDS = 24 * _HOUR_SECONDS
+
+
+def changed(retention: Retention, change: RetentionChange) -> Retention:
+    named = {name: value for name, value in msgspec.structs.asdict(change).items() if value is not None}
+    return msgspec.structs.replace(retention, **named)
+
+
+def survivors(run: Run) -> list[Checkpoint]:
+    """Return the checkpoints that stay, now that the run's latest has been committed.
+
+    The last step before a failure may be what caused it, so a rescued commit retires only other rescued commits.
+    """
+    kept, (*older, latest) = reasons(run), run.checkpoints
+    return [*(each for each in older if kept[each.serial] or (latest.is_rescue and not each.is_rescue)), latest]
+
+
+def reasons(run: Run) -> dict[int, list[str]]:
+    """Say why each checkpoint stays, by its serial. One that has no reason goes at a job's next commit."""
+    found: dict[int, list[str]] = {each.serial: [] for each in run.checkpoints}
+    for reason, checkpoints in _rules(run):
+        for each in checkpoints:
+            found[each.serial].append(reason)
+    return found
+
+
+def _rules(run: Run) -> Iterator[tuple[str, Sequence[Checkpoint]]]:
+    retention, abandoned = run.retention, set(run.abandoned)
+    kept, periodic = set(run.kept_steps), set(run.periodic_steps)
+    ranked = sorted(run.checkpoints, key=lambda each: (each.serial not in abandoned, each.serial))
+    ordinary = [each for each in ranked if not each.is_rescue]
+    history = [each for each in ordinary if each.serial not in abandoned]
+    # Once `keep_last` ordinary commits have followed a rescued one, it would have gone had it been ordinary too.
+    horizon = history[-retention.keep_last].serial if len(history) >= retention.keep_last else 0
+    rescued = [each for each in ranked if each.is_rescue and each.serial > horizon]
+    yield "keep_last", [*ordinary[-retention.keep_last :], *rescued[-retention.keep_last :]]
+    yield "keep_hourly", _last_of_periods(history, _HOUR_SECONDS, retention.keep_hourly)
+    yield "keep_daily", _last_of_periods(history, _DAY_SECONDS, retention.keep_daily)
+    yield "keep_every", [each for each in ranked if each.step in kept and each.step in periodic]
+    yield "operator", [each for each in ranked if each.step in kept and each.step not in periodic]
+
+
+def _last_of_periods(history: Sequence[Checkpoint], seconds: int, count: int) -> list[Checkpoint]:
+    """Return the last checkpoint of each of the last `count` periods that have any, with the jumps and without.
+
+    Either may be right: the calendar also jumps when it is corrected, or when the store has been down or asleep. The
+    count without them chooses among the ends of the calendar's periods, so an ordinary change of leader adds little.
+    """
+
+    def split(checkpoints: Sequence[Checkpoint], key: Callable[[Checkpoint], object]) -> list[list[Checkpoint]]:
+        return [list(period) for _, period in groupby(checkpoints, key)]
+
+    if not count:
+        return []
+    periods = split(history, lambda each: each.committed_at // seconds)[-count:]
+    serials = {period[-1].serial for period in periods}
+    # A calendar that is put back again and again stays in one period, which the sum of its jumps then divides.
+    divided = split(history, lambda each: (each.committed_at // seconds, round(each.clock_jump / seconds)))
+    ends = [period[-1] for period in divided]
+    if len({each.clock_jump for each in ends[-count - 1 :]}) > 1:
+        steady = split(ends, lambda each: (each.committed_at - each.clock_jump) // seconds)
+        serials.update(period[0].serial for period in steady[-count:])
+    return [each for each in history if each.serial in serials]

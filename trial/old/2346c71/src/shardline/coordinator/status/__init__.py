@@ -1,0 +1,1 @@
+"""What the leader reports to operators: the store's status, its problems and traces."""

@@ -1,0 +1,99 @@
+"""Where the parts of a JAX array are, and how an array is built from restored parts."""
+
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import jax
+import jax.numpy as jnp
+from numpy.typing import NDArray
+
+from shardline import InvalidInputError
+
+
+class Box(NamedTuple):
+    offset: tuple[int, ...]
+    shape: tuple[int, ...]
+
+
+class Holder(NamedTuple):
+    """One device of this process that holds a box, and this process's place among all processes that hold it."""
+
+    device: jax.Device
+    replica: int
+    replicas: int
+
+
+def is_array(leaf: object) -> bool:
+    return isinstance(leaf, jax.Array | jax.ShapeDtypeStruct)
+
+
+def is_key(leaf: Any) -> bool:
+    return bool(jax.dtypes.issubdtype(leaf.dtype, jax.dtypes.prng_key))
+
+
+def stored_type(leaf: Any) -> tuple[tuple[int, ...], Any]:
+    """Return the shape and dtype that the checkpoint has for this array. A typed key is stored as its integers."""
+    stored = _key_data_type(leaf.shape, leaf.dtype) if is_key(leaf) else leaf
+    return stored.shape, stored.dtype
+
+
+def sharding_of(name: str, leaf: Any) -> jax.sharding.Sharding:
+    """`jax.eval_shape` gives either no sharding, or one whose mesh has no devices yet."""
+    if (sharding := leaf.sharding) is None:
+        return jax.sharding.SingleDeviceSharding(jax.local_devices()[0])
+    if isinstance(getattr(sharding, "mesh", None), jax.sharding.AbstractMesh):
+        if (mesh := jax.sharding.get_mesh()).empty:
+            raise InvalidInputError(f"The mesh of {name!r} has no devices. Make this call under `jax.set_mesh`.")
+        return sharding.update(mesh=mesh)
+    return sharding
+
+
+@lru_cache(maxsize=1024)  # It visits every device of the job, and a state has only a few dozen different shapes.
+def local_boxes(sharding: jax.sharding.Sharding, shape: tuple[int, ...]) -> Mapping[Box, Holder]:
+    """Return each box that this process holds once, however many of its devices have a copy."""
+    holders, rank = defaultdict(list), jax.process_index()
+    for device, index in sharding.devices_indices_map(shape).items():
+        holders[_box_at(index, shape)].append(device)
+    boxes = {}
+    for box, devices in holders.items():
+        if local := [device for device in devices if device.process_index == rank]:
+            ranks = sorted({device.process_index for device in devices})
+            boxes[box] = Holder(local[0], ranks.index(rank), len(ranks))
+    return boxes
+
+
+def local_data(leaf: jax.Array) -> dict[jax.Device, jax.Array]:
+    stored = jax.random.key_data(leaf) if is_key(leaf) else leaf
+    return {shard.device: shard.data for shard in stored.addressable_shards}
+
+
+def assemble(like: Any, sharding: jax.sharding.Sharding, part_at: Callable[[Box], NDArray[Any]]) -> jax.Array:
+    """Return an array of the type that `like` has. Any difference would make `jax.jit` compile the step again."""
+    shape, dtype = stored_type(like)
+    is_committed = like.committed if isinstance(like, jax.Array) else like.sharding is not None
+    if is_committed or len(sharding.device_set) > 1:
+        array = jax.make_array_from_callback(shape, sharding, lambda index: part_at(_box_at(index, shape)), dtype)
+    else:  # JAX may move such an array to the devices of any computation that uses it, and refuses that for others.
+        array = jax.device_put(part_at(Box((0,) * len(shape), shape)))
+    if is_key(like):
+        return jax.random.wrap_key_data(array, dtype=like.dtype)
+    return _weakly_typed(array) if like.weak_type else array
+
+
+@jax.jit
+@jnp.vectorize
+def _weakly_typed(item: jax.Array) -> jax.Array:
+    """A weak float32 times a bfloat16 is a bfloat16, so a scale that came back strong would change the losses."""
+    return jax.lax.full_like(item.dtype.type(0).item(), item)
+
+
+@lru_cache(maxsize=64)
+def _key_data_type(shape: tuple[int, ...], dtype: Any) -> jax.ShapeDtypeStruct:
+    return jax.eval_shape(jax.random.key_data, jax.ShapeDtypeStruct(shape, dtype))
+
+
+def _box_at(index: tuple[slice, ...], shape: tuple[int, ...]) -> Box:
+    sides = [range(*side.indices(length)) for side, length in zip(index, shape, strict=True)]
+    return Box(tuple(side.start for side in sides), tuple(map(len, sides)))

@@ -1,0 +1,101 @@
+"""Builds a pytree's leaves from a checkpoint. JAX arrays cannot be filled in place, so they go through host memory."""
+
+import copy
+from collections.abc import Collection, Mapping
+from dataclasses import replace
+from typing import Any, Unpack
+
+import jax
+import numpy as np
+
+from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, Shard
+from shardline.jax.arrays import Box, assemble, is_array, local_boxes, local_data, sharding_of, stored_type
+
+
+def read_leaves(pinned: Pinned, like: dict[str, Any], **options: Unpack[RestoreOptions]) -> list[Any]:
+    """Return the restored leaves in the order of `like`, and change none of those in `like`."""
+    saved = {each.name: each for each in pinned.contents(**options).under("")}
+    state = {
+        name: _room_for_keyed(name, leaf, saved) if is_list_of_keyed(leaf) else _room_for(name, leaf, saved.get(name))
+        for name, leaf in like.items()
+    }
+    missing = set(pinned.fill(state, **options).missing)
+    # Each entry is dropped once its array is on the devices, to free the host's memory.
+    may_round = options.get("cast", False)
+    return [
+        leaf if name in missing else _leaf_from(name, leaf, state.pop(name), may_round) for name, leaf in like.items()
+    ]
+
+
+def is_list_of_keyed(node: object) -> bool:
+    """Such a list is one leaf, so that its items go by their keys and not by their positions."""
+    return isinstance(node, list | tuple) and type(node) in (list, tuple) and {*map(type, node)} == {Keyed}
+
+
+def _room_for_keyed(name: str, leaf: list[Keyed], saved: Collection[str]) -> list[Keyed]:
+    """Earlier versions stored each item as `<name>.<position>.<key>`. Now keys like those are saved with a mark."""
+    keys = {each.removeprefix(f"{name}.") for each in saved if each.startswith(f"{name}.")}
+    are_numbered = all(key.partition(".")[0].isdigit() and "." in key for key in keys)
+    is_by_position = are_numbered and any(key.startswith("0.") for key in keys)
+    if not is_by_position or any(str(each.key) in keys for each in leaf):
+        return list(map(copy.copy, leaf))
+    older = {key.partition(".")[2]: key for key in sorted(keys)}
+    return [
+        replace(each, key=own if (own := f"{position}.{each.key}") in keys else older.get(str(each.key), each.key))
+        for position, each in enumerate(leaf)
+    ]
+
+
+def _room_for(name: str, leaf: Any, saved: Any) -> Any:
+    """A counter such as `TrainState.step` is a Python int at first, and an array after the first jitted step.
+
+    So a scalar is read in the form in which it was saved, and `_leaf_from` gives it the form that it has in `like`.
+    """
+    if not is_array(leaf):
+        if _is_number(leaf) and saved and saved.is_array and saved.shape == ():
+            return np.zeros((), saved.dtype)
+        if isinstance(leaf, PerRank):
+            return replace(leaf, value=None)  # Its array would be filled in place.
+        return copy.deepcopy(leaf) if isinstance(leaf, Shard | Mapping) else copy.copy(leaf)
+    shape, dtype = stored_type(leaf)
+    if jax.dtypes.canonicalize_dtype(dtype) != dtype:
+        raise InvalidInputError(f"{name!r} is {dtype}, which JAX would cut to 32 bits. Set `jax_enable_x64`.")
+    if shape == () and saved and not saved.is_array:
+        return None
+    boxes = local_boxes(sharding_of(name, leaf), shape)
+    if saved and saved.shape != shape and isinstance(leaf, jax.Array):  # `resize` leaves the rest as it is in `like`.
+        data = local_data(leaf)
+        return [Shard(np.array(data[holder.device]), shape, box.offset) for box, holder in boxes.items()]
+    return [Shard(np.zeros(box.shape, dtype), shape, box.offset) for box in boxes]
+
+
+def _leaf_from(name: str, leaf: Any, restored: Any, may_round: bool) -> Any:
+    if is_list_of_keyed(leaf):
+        return type(leaf)(replace(old, value=new.value) for old, new in zip(leaf, restored, strict=True))
+    if not is_array(leaf):
+        if _is_number(leaf) and isinstance(restored, np.ndarray):
+            return restored[()] if isinstance(leaf, np.generic) else restored.item()
+        return restored
+    if _is_number(restored) and jax.numpy.result_type(restored, leaf.dtype) == leaf.dtype:
+        restored = _as_shards(restored, leaf.dtype, may_round) or restored
+    if not (isinstance(restored, list) and all(isinstance(each, Shard) for each in restored)):
+        raise InvalidInputError(f"{name!r} was saved as {restored!r}, and cannot be restored as {leaf.dtype}.")
+    parts = {Box(shard.offset, shard.data.shape): shard.data for shard in restored}
+    return assemble(leaf, sharding_of(name, leaf), parts.__getitem__)
+
+
+def _as_shards(number: Any, dtype: Any, may_round: bool) -> list[Shard]:
+    """Return none if the dtype cannot hold the number. A Python float has no dtype of its own, so it may be rounded."""
+    with np.errstate(all="ignore"):
+        try:
+            array = np.array(number, dtype)
+        except OverflowError:
+            return []
+    was, now = number.item() if isinstance(number, np.generic) else number, array.item()
+    may_round = isinstance(was, float | complex) and (may_round or not isinstance(number, np.generic))
+    is_kept = now == was or (was != was and now != now) or (may_round and np.isfinite(now))
+    return [Shard(array, (), ())] if is_kept else []
+
+
+def _is_number(value: object) -> bool:
+    return isinstance(value, int | float | complex | np.number | np.bool_)

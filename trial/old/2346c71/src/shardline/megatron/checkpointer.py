@@ -1,0 +1,172 @@
+"""The `Checkpointer` that takes the place of Megatron's `dist_checkpointing.save` and `load`."""
+
+import glob
+import logging
+from collections.abc import Mapping
+from itertools import chain
+from typing import Any, NoReturn
+
+import torch
+import torch.distributed as dist
+from megatron.core.dist_checkpointing.dict_utils import (
+    dict_list_map_inplace,
+    dict_list_map_outplace,
+    merge,
+    nested_values,
+)
+from megatron.core.dist_checkpointing.mapping import ShardedObject, apply_factory_merges, is_main_replica
+from megatron.core.dist_checkpointing.state_dict_utils import load_preprocess, save_preprocess
+from megatron.core.dist_checkpointing.utils import extract_sharded_base
+
+import shardline.torch
+from shardline import InvalidInputError, Keyed, NotFoundError, PerRank, Pinned
+from shardline.megatron.sharded import is_saved_here, model_shards, optimizer_shards, split_off_optimizers
+from shardline.torch.extra_state import (
+    has_engine,
+    names_of_no_pickles,
+    require_restorable_extra_state,
+    require_safe_extra_state,
+)
+
+log = logging.getLogger("shardline")
+
+_COMMON = "common_state/shard_0_1"
+"""Megatron's name for everything in the state that is not sharded."""
+_MAIN_COPY = "optimizer.state.param."
+_RELOAD = (
+    " After a load of only the weights, call `optimizer.reload_model_params()`, or in bf16 or fp16 the optimizer's "
+    "first step puts back the weights that the job began with."
+)
+_NOT_COMPARED = {"args", "optimizer"}
+"""In Megatron-LM, `args` has each rank's own number, and an optimizer's groups may be in another order on each rank."""
+
+
+class Checkpointer(shardline.torch.Checkpointer):
+    """Saves and loads a sharded state dict, in which the distributed optimizer itself stands for its state.
+
+        def state(step):
+            return {"iteration": step, "model": model.sharded_state_dict(), "optimizer": optimizer}
+
+        with Checkpointer(store, "llama-400b") as ckpt:
+            if loaded := ckpt.load(state(0)):
+                model.load_state_dict(loaded["model"])
+                optimizer.load_state_dict(loaded["optimizer"])
+            for step in range(loaded["iteration"] + 1 if loaded else 1, end):
+                train(model, optimizer)
+                if step % 100 == 0:
+                    ckpt.save(step, state(step))
+
+    The options and the other calls are those of `shardline.torch.Checkpointer`.
+    """
+
+    def __init__(self, store: str, run: str, *, process_group: dist.ProcessGroup | None = None, **options: Any) -> None:
+        self._process_group = process_group
+        super().__init__(store, run, process_group=process_group, **options)
+
+    def adapt(self, state: Mapping[str, Any], overlap: bool) -> Mapping[str, Any]:
+        optimizers, others = split_off_optimizers(state)
+        sharded, common = save_preprocess(others, validate_access_integrity=False)  # The store checks the tiling.
+        if has_engine():
+            require_restorable_extra_state("", dict_list_map_outplace(lambda item: item.data, sharded), {})
+        flat = _take_per_rank(common)
+        # A load gives rank 0's part to all ranks. With these copies, the store warns if another rank's differs.
+        flat["not_sharded"] = tuple(compared := sorted(common.keys() - _NOT_COMPARED, key=str))
+        flat |= {f"not_sharded.{key}": (common[key],) for key in compared}
+        for name, item, shards in chain(model_shards(sharded), optimizer_shards(optimizers.values(), state, False)):
+            if is_saved_here(item):
+                flat.setdefault(name, []).extend(shards)
+        # Megatron stores each object in a list of one. A tuple is read back the same way, and stays one plain value.
+        for item in nested_values(sharded):
+            if isinstance(item, ShardedObject) and is_main_replica(item.replica_id):
+                flat[item.unique_key] = (item.data,)
+        if self.rank == 0:
+            flat[_COMMON] = (common | {key: optimizer.state_dict() for key, optimizer in optimizers.items()},)
+        return super().adapt(flat, overlap)
+
+    # `rewind` and `cast` are off for the reasons that `shardline.Checkpointer.restore` and `RestoreOptions` give.
+    def load(
+        self, state: Mapping[str, Any], step: int | None = None, *, rewind: bool = False, cast: bool = False
+    ) -> dict[str, Any] | None:
+        """Fill the state's tensors in place, and return the loaded state dict, or None if the run has no checkpoint.
+
+        All ranks call this, and then give the result's entries to the `load_state_dict` of the model and the optimizer.
+        The result also has all that was saved and is not sharded, so `load({})` reads just that part.
+        `step`, `rewind` and `cast` are as in `shardline.Checkpointer.restore`.
+        """
+        with self.pin(step, rewind=rewind) as pinned:
+            return self._load(pinned, state, cast) if pinned else None
+
+    def restore(self, *_: Any, **__: Any) -> NoReturn:
+        """A sharded state dict cannot be filled in place, since its ShardedObjects and factories must be replaced."""
+        raise InvalidInputError("Call `load` for a Megatron state. It returns what `load_state_dict` takes.")
+
+    def wait_before_step(self, optimizer: Any) -> NoReturn:
+        """Megatron's optimizers have no hooks."""
+        raise InvalidInputError("With Megatron, call `wait_staged()` before `optimizer.step()`.")
+
+    def _load(self, pinned: Pinned, state: Mapping[str, Any], cast: bool) -> dict[str, Any]:
+        optimizers, others = split_off_optimizers(state)
+        if optimizers and not any(name.startswith("optimizer.state.") for name in pinned.tensors):
+            raise NotFoundError(
+                f"Step {pinned.step} has no optimizer state that fits any layout. Leave the optimizer out to load only "
+                "the weights, or import a checkpoint that was saved with --dist-ckpt-optim-fully-reshardable." + _RELOAD
+            )
+        self._leave_out_generators_of_other_layouts(pinned, others)
+        per_rank = _take_per_rank(others)
+        sharded, local, factories = load_preprocess(others)
+        sharded, _ = extract_sharded_base(sharded)
+        flat: dict[str, Any] = {item.unique_key: None for item in nested_values(sharded) if _is_object(item)}
+        flat |= per_rank
+        flat[_COMMON], resized, replaced = None, set(), set()
+        for name, item, shards in chain(model_shards(sharded), optimizer_shards(optimizers.values(), state, True)):
+            if cast and optimizers and _is_main_copy_closer(pinned, name, item.data.dtype):
+                replaced.add(name)
+                name = _MAIN_COPY + name
+            flat.setdefault(name, []).extend(shards)
+            if item.allow_shape_mismatch and name in pinned.tensors and pinned.tensors[name].shape != item.global_shape:
+                # The vocabulary's padding depends on the tensor-parallel size. New rows are zero, as in Megatron.
+                resized.add(glob.escape(name))
+                for shard in shards:
+                    shard.data.zero_()
+        self.fill(pinned, flat, cast=cast, resize=resized)
+        if state:
+            self._warn_of_unloaded_tensors(pinned, flat.keys() | replaced)
+        exempt = names_of_no_pickles("", dict_list_map_outplace(lambda item: item.data, sharded))
+        dict_list_map_inplace(lambda item: flat[item.unique_key][0] if _is_object(item) else item.data, sharded)
+        loaded: dict[str, Any] = apply_factory_merges(merge(merge(flat[_COMMON][0], local), sharded), factories)
+        require_safe_extra_state("", loaded, exempt)
+        return loaded | per_rank
+
+    def _leave_out_generators_of_other_layouts(self, pinned: Pinned, state: dict[str, Any]) -> None:
+        """Megatron keeps one state for each pipeline stage and tensor-parallel rank, so no other layout can use it."""
+        item = state.get("rng_state")
+        is_absent = isinstance(item, ShardedObject) and item.unique_key not in pinned.values
+        if item and is_absent and any(name.startswith(f"{item.key}/") for name in pinned.values):
+            del state["rng_state"]
+            if self.rank == 0:
+                log.warning("'rng_state' is not loaded, since step %d was saved on another layout.", pinned.step)
+
+    def _warn_of_unloaded_tensors(self, pinned: Pinned, mine: set[str]) -> None:
+        """No rank can tell by itself, since each stage of a pipeline asks for other names."""
+        names = sorted(pinned.tensors)
+        asked = torch.tensor([name in mine for name in names], dtype=torch.uint8, device=torch.cuda.current_device())
+        dist.all_reduce(asked, dist.ReduceOp.MAX, self._process_group)
+        unloaded = [name for name, is_asked in zip(names, asked.tolist(), strict=True) if not is_asked]
+        if unloaded and self.rank == 0:
+            advice = _RELOAD if any(name.startswith("optimizer.state.") for name in unloaded) else ""
+            first, more = unloaded[0], len(unloaded) - 1
+            log.warning("%r and %d more tensors were saved, but no rank has loaded them.%s", first, more, advice)
+
+
+def _is_main_copy_closer(pinned: Pinned, name: str, dtype: torch.dtype) -> bool:
+    """In fp32 a weight is its own main copy. So if it was saved in bf16 or fp16, it must get the saved main copy."""
+    weight, main = pinned.tensors.get(name), pinned.tensors.get(_MAIN_COPY + name)
+    return bool(weight and main and dtype == torch.float32 and main.dtype == "float32" != weight.dtype)
+
+
+def _take_per_rank(state: dict[str, Any]) -> dict[str, Any]:
+    return {key: state.pop(key) for key in list(state) if isinstance(state[key], PerRank | Keyed)}
+
+
+def _is_object(item: object) -> bool:
+    return isinstance(item, ShardedObject)

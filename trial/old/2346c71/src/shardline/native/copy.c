@@ -1,0 +1,260 @@
+/* Copies whole lists of strided boxes in one call, without the GIL. See copy.py for the table's columns. */
+
+#include <stdint.h>
+#include <string.h>
+#include <time.h>
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
+#define AXES_MAX 32
+#define BYTES_PER_CLOCK_CHECK (16 << 20)
+#define STREAM_BYTES_MIN 4096
+#define ITEMS_PREFETCHED 64
+
+typedef struct {
+    int64_t count, source_stride, target_stride;
+} Axis;
+
+/* Axes run from the innermost outwards. Those that are contiguous on both sides are folded into `run`. */
+typedef struct {
+    int64_t source, target, run;
+    int depth;
+    Axis axes[AXES_MAX];
+} Box;
+
+static void read_box(const int64_t *row, int dimensions, Box *box) {
+    const int64_t *counts = row + 3, *from = counts + dimensions, *to = from + dimensions;
+    box->source = row[0], box->target = row[1], box->run = row[2], box->depth = 0;
+    for (int d = dimensions - 1; d >= 0; d--) {
+        if (counts[d] == 1) continue;
+        if (box->depth == 0 && from[d] == box->run && to[d] == box->run)
+            box->run *= counts[d];
+        else
+            box->axes[box->depth++] = (Axis){counts[d], from[d], to[d]};
+    }
+}
+
+static inline int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
+static inline int64_t larger(int64_t a, int64_t b) { return a > b ? a : b; }
+
+/* Writes past the cache, so the target is never read. The C library does that only for one huge copy. */
+static void stream(char *target, const char *source, int64_t size) {
+#ifdef __SSE2__
+    int64_t head = -(intptr_t)target & 63;
+    memcpy(target, source, head);
+    for (target += head, source += head, size -= head; size >= 64; target += 64, source += 64, size -= 64)
+        for (int i = 0; i < 4; i++) _mm_stream_si128((__m128i *)target + i, _mm_loadu_si128((const __m128i *)source + i));
+    _mm_sfence();
+#endif
+    memcpy(target, source, size);
+}
+
+static inline void move(int64_t target, int64_t source, int64_t size) {
+    /* Transposed arrays move an item at a time, and a call for each would cost more than the item. */
+    switch (size) {
+    case 2: memcpy((void *)target, (void *)source, 2); break;
+    case 4: memcpy((void *)target, (void *)source, 4); break;
+    case 8: memcpy((void *)target, (void *)source, 8); break;
+    default:
+        if (size >= STREAM_BYTES_MIN)
+            stream((char *)target, (char *)source, size);
+        else
+            memcpy((void *)target, (void *)source, size);
+    }
+}
+
+/* ---- Whole boxes, against a deadline ---- */
+
+typedef struct {
+    double deadline;
+    int64_t bytes_until_check;
+} Clock;
+
+static int is_overdue(Clock *clock) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    clock->bytes_until_check = BYTES_PER_CLOCK_CHECK;
+    return now.tv_sec + now.tv_nsec * 1e-9 > clock->deadline;
+}
+
+static inline int copy_run(int64_t source, int64_t target, int64_t run, Clock *clock) {
+    for (int64_t done = 0, size; done < run; done += size) {
+        size = smaller(run - done, BYTES_PER_CLOCK_CHECK);
+        move(target + done, source + done, size);
+        if ((clock->bytes_until_check -= size) <= 0 && is_overdue(clock)) return 0;
+    }
+    return 1;
+}
+
+static int copy_box(const Box *box, int depth, int64_t source, int64_t target, Clock *clock) {
+    if (depth == 0) return copy_run(source, target, box->run, clock);
+    Axis axis = box->axes[depth - 1];
+    for (int64_t i = 0; i < axis.count; i++, source += axis.source_stride, target += axis.target_stride)
+        if (!(depth == 1 ? copy_run(source, target, box->run, clock) : copy_box(box, depth - 1, source, target, clock)))
+            return 0;
+    return 1;
+}
+
+int copy_boxes(const int64_t *table, int64_t rows, int dimensions, double deadline) {
+    Clock clock = {deadline, BYTES_PER_CLOCK_CHECK};
+    Box box;
+    for (int64_t row = 0; row < rows; row++, table += 3 + 3 * dimensions) {
+        read_box(table, dimensions, &box);
+        if (!copy_box(&box, box.depth, box.source, box.target, &clock)) return 0;
+    }
+    return !is_overdue(&clock);
+}
+
+/* ---- The parts of boxes whose sources fall in a range of addresses. Sources are in C order. ---- */
+
+typedef struct {
+    int64_t start, stop, memory; /* the addresses [start, stop) are at `memory` */
+} Range;
+
+static inline void visit_run(int64_t source, int64_t target, int64_t run, Range *range) {
+    int64_t first = source > range->start ? source : range->start;
+    int64_t size = smaller(source + run, range->stop) - first, place = range->memory + first - range->start;
+    if (size > 0) move(target + first - source, place, size);
+}
+
+static void visit_box(const Box *box, int depth, int64_t source, int64_t target, Range *range) {
+    if (depth == 0) return visit_run(source, target, box->run, range);
+    Axis axis = box->axes[depth - 1];
+    int64_t i = source < range->start ? (range->start - source) / axis.source_stride : 0;
+    source += i * axis.source_stride, target += i * axis.target_stride;
+    for (; i < axis.count && source < range->stop; i++, source += axis.source_stride, target += axis.target_stride)
+        depth == 1 ? visit_run(source, target, box->run, range) : visit_box(box, depth - 1, source, target, range);
+}
+
+void copy_range(const int64_t *table, int64_t rows, int dimensions, int64_t start, int64_t stop, int64_t memory) {
+    Range range = {start, stop, memory};
+    Box box;
+    for (int64_t row = 0; row < rows; row++, table += 3 + 3 * dimensions) {
+        read_box(table, dimensions, &box);
+        visit_box(&box, box.depth, box.source, box.target, &range);
+    }
+}
+
+/* ---- Fingerprints: hashes of a box's items in C order, which do not depend on its strides ---- */
+
+enum { HASH_SAMPLE = 1, HASH_WHOLE = 2, HASH_GATHERED_SAMPLE = 4 };
+enum { LANES = 8, STRIPE_BYTES = 8 * LANES };
+
+typedef struct {
+    uint64_t lanes[LANES], size;
+    char pending[STRIPE_BYTES];
+} Hash;
+
+/* A change to either argument alone always changes the result. */
+static inline uint64_t mix(uint64_t state, uint64_t word) {
+    state = (state ^ word) * 0x9E3779B185EBCA87;
+    state = (state ^ state >> 32) * 0xC2B2AE3D27D4EB4F;
+    return state ^ state >> 29;
+}
+
+static inline void absorb(uint64_t *restrict lanes, const char *restrict stripe) {
+    for (int i = 0; i < LANES; i++) {
+        uint64_t word;
+        memcpy(&word, stripe + 8 * i, 8);
+        lanes[i] = mix(lanes[i], word);
+    }
+}
+
+static inline void feed(Hash *hash, const char *bytes, int64_t size) {
+    int64_t held = hash->size % STRIPE_BYTES;
+    hash->size += size;
+    if (held) {
+        int64_t taken = smaller(size, STRIPE_BYTES - held);
+        move((int64_t)(hash->pending + held), (int64_t)bytes, taken);
+        if (held + taken < STRIPE_BYTES) return;
+        absorb(hash->lanes, hash->pending);
+        bytes += taken, size -= taken;
+    }
+    for (; size >= STRIPE_BYTES; bytes += STRIPE_BYTES, size -= STRIPE_BYTES) absorb(hash->lanes, bytes);
+    memcpy(hash->pending, bytes, size);
+}
+
+/* Never returns 0, which stands for a hash that was not taken. */
+static uint32_t digest(Hash *hash) {
+    uint64_t result = hash->size, held = hash->size % STRIPE_BYTES;
+    memset(hash->pending + held, 0, STRIPE_BYTES - held);
+    absorb(hash->lanes, hash->pending);
+    for (int i = 0; i < LANES; i++) result = mix(result, hash->lanes[i]);
+    return (uint32_t)result ? (uint32_t)result : 1;
+}
+
+static int feed_box(Hash *hash, const Box *box, int depth, int64_t source, Clock *clock) {
+    if (depth > 0) {
+        Axis axis = box->axes[depth - 1];
+        for (int64_t i = 0; i < axis.count; i++, source += axis.source_stride)
+            if (!feed_box(hash, box, depth - 1, source, clock)) return 0;
+        return 1;
+    }
+    for (int64_t done = 0, size; done < box->run; done += size) {
+        size = smaller(box->run - done, BYTES_PER_CLOCK_CHECK);
+        feed(hash, (const char *)(source + done), size);
+        if ((clock->bytes_until_check -= size) <= 0 && is_overdue(clock)) return 0;
+    }
+    return 1;
+}
+
+/* At least 256 items. It is 1,024 for boxes of 8 to 64 MiB, and one in every 64 KiB of a larger box. */
+int64_t sample_size(int64_t volume, int64_t itemsize) {
+    int64_t size = volume * itemsize;
+    return smaller(volume, larger(larger(256, smaller(size >> 13, 1024)), size >> 16));
+}
+
+/* The sample takes one item at random from each of `taken` equal stretches of the box. A fixed distance between
+   items would keep meeting the same column of a matrix. */
+static inline int64_t sampled_position(int64_t i, int64_t taken, int64_t volume, uint64_t seed) {
+    int64_t length = volume / taken, longer = volume % taken;
+    uint64_t chance = mix(mix(seed, 1), i);
+    return i * length + smaller(i, longer) + (int64_t)((unsigned __int128)chance * (length + (i < longer)) >> 64);
+}
+
+void sampled_positions(int64_t taken, int64_t volume, uint64_t seed, int64_t *positions) {
+    for (int64_t i = 0; i < taken; i++) positions[i] = sampled_position(i, taken, volume, seed);
+}
+
+static void feed_sample(Hash *hash, const Box *box, int64_t itemsize, uint64_t seed, Clock *clock) {
+    int64_t in_run = box->run / itemsize, volume = in_run;
+    for (int d = 0; d < box->depth; d++) volume *= box->axes[d].count;
+    int64_t taken = sample_size(volume, itemsize);
+    for (int64_t first = 0; first < taken; first += ITEMS_PREFETCHED) {
+        const char *items[ITEMS_PREFETCHED];
+        int64_t count = smaller(taken - first, ITEMS_PREFETCHED);
+        for (int64_t i = 0; i < count; i++) {
+            int64_t position = sampled_position(first + i, taken, volume, seed);
+            items[i] = (const char *)box->source + position % in_run * itemsize;
+            position /= in_run;
+            for (int d = 0; d < box->depth; position /= box->axes[d++].count)
+                items[i] += position % box->axes[d].count * box->axes[d].source_stride;
+            __builtin_prefetch(items[i]);
+        }
+        for (int64_t i = 0; i < count; i++) feed(hash, items[i], itemsize);
+    }
+    clock->bytes_until_check -= taken * STRIPE_BYTES;
+}
+
+/* Writes two hashes for each box, of its sample and of the whole. Returns 0 if it gave up at the deadline. */
+int fingerprint_boxes(const int64_t *table, int64_t rows, int dimensions, const int64_t *modes, uint64_t seed,
+                      double deadline, uint32_t *hashes) {
+    Clock clock = {deadline, BYTES_PER_CLOCK_CHECK};
+    Box box;
+    for (int64_t row = 0; row < rows; row++, table += 3 + 3 * dimensions, hashes += 2) {
+        read_box(table, dimensions, &box);
+        if (modes[row] & HASH_SAMPLE) {
+            Hash hash = {0};
+            feed_sample(&hash, &box, table[2], seed, &clock);
+            hashes[0] = digest(&hash);
+            if (clock.bytes_until_check <= 0 && is_overdue(&clock)) return 0;
+        }
+        if (modes[row] & (HASH_WHOLE | HASH_GATHERED_SAMPLE)) {
+            Hash hash = {0};
+            if (!feed_box(&hash, &box, box.depth, box.source, &clock)) return 0;
+            hashes[modes[row] & HASH_WHOLE ? 1 : 0] = digest(&hash);
+        }
+    }
+    return 1;
+}

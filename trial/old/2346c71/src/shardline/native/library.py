@@ -1,0 +1,42 @@
+"""Loads the compiled kernels, and ISA-L for the processes that need erasure coding or CRC-64."""
+
+import ctypes
+import ctypes.util
+import importlib.util
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+
+Memory = memoryview | bytearray | bytes
+
+
+def _origin(module: str) -> Path:
+    spec = importlib.util.find_spec(module)
+    if spec is None or spec.origin is None:
+        raise ImportError(f"{module} is missing. Install Shardline with pip, which also compiles its C code.")
+    return Path(spec.origin)
+
+
+kernels = ctypes.CDLL(str(_origin("shardline.native._kernels")))
+
+
+@cache
+def isal() -> ctypes.CDLL:
+    bundled = next(_origin("pyeclib").parent.parent.glob("pyeclib.libs/libisal*"), None)
+    path = bundled or ctypes.util.find_library("isal")
+    if path is None:
+        raise ImportError("ISA-L is missing. Install pyeclib's wheel, or the system's libisal.")
+    library = ctypes.CDLL(str(path))
+    library.crc64_ecma_refl.argtypes = [ctypes.c_uint64, ctypes.c_void_p, ctypes.c_uint64]
+    library.crc64_ecma_refl.restype = ctypes.c_uint64
+    kernels.bind_isal(library.crc64_ecma_refl, library.ec_encode_data)
+    return library
+
+
+def crc64(memory: Memory) -> int:
+    return int(isal().crc64_ecma_refl(0, pointer_to(memory), len(memory)))
+
+
+def pointer_to(memory: Memory) -> int:
+    return np.frombuffer(memory, np.uint8).ctypes.data

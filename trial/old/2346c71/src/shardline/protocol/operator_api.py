@@ -1,0 +1,267 @@
+"""What the coordinator can be asked with the operator's token only. Each request is safe to repeat."""
+
+import math
+from typing import Literal
+
+import msgspec
+
+from shardline.format.records import Maintenance, SaveId
+from shardline.protocol.coordinator_api import SlowHost
+from shardline.protocol.messages import Message
+from shardline.protocol.node_api import DiskFault
+
+ProblemCode = Literal[
+    "catalog_lost",
+    "catalog_unavailable",
+    "catalog_refuses_writes",
+    "term_failed",
+    "waiting_for_nodes",
+    "too_few_domains",
+    "disks_full",
+    "too_few_witnesses",
+    "unreadable",
+    "standby_only",
+    "wrong_token",
+    "wrong_version",
+    "catalog_slow",
+    "leader_silent",
+    "no_failover",
+    "starting",
+    "coordinator_silent",
+    "coordinator_refused",
+    "sick_disk",
+    "slow_node",
+    "unissued_folders",
+    "large_record",
+    "drain_waits",
+]
+"""Causes come before their effects. Scripts rely on these names, and docs/operations.md explains each."""
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """Something that keeps the store from serving, or soon may."""
+
+    code: ProblemCode
+    cause: str
+    remedy: str
+
+    def __str__(self) -> str:
+        return f"{self.cause} {self.remedy}"
+
+
+class Diagnose(Message):
+    """Every coordinator answers this at once with a `Diagnosis`, from what it knows already."""
+
+
+class Diagnosis(Message):
+    role: Literal["leader", "standby", "refused"]
+    leader: str
+    """The leader that the catalog last named. Empty if this coordinator has never read that entry."""
+    problems: list[Problem]
+    catalog: tuple[str, ...] = ()
+    """The URLs that this coordinator has for its etcd, or the place of its embedded catalog."""
+
+
+class GetStatus(Message):
+    """Only a leader that serves answers this."""
+
+
+class NodeInfo(msgspec.Struct):
+    name: str
+    address: str
+    up: bool
+    draining: bool
+    free_bytes: int
+    total_bytes: int
+    data_requests: int
+    bytes_in: int
+    bytes_out: int
+    domain: str
+    disk_fault: DiskFault | None = None
+    is_witness: bool = False
+    """Whether commits and a new leader rely on its copies of the records."""
+    health: str = "healthy"
+    """Or suspect, slow_disk, read_only, late, hung or down."""
+    health_reason: str = ""
+    unissued_bytes: int = 0
+    """What lies in the folders of saves that the catalog never issued. Nothing deletes those."""
+
+
+class SaveInfo(msgspec.Struct):
+    run: str
+    step: int
+    seconds: float
+    slowest_hosts: list[SlowHost]
+
+
+class RunInfo(msgspec.Struct):
+    """A figure is None unless the leader has seen it in its own term. The committed step and its age are exceptions."""
+
+    run: str
+    held_step: int | None
+    """The step of the newest snapshot that the hosts hold. They release it once it is committed."""
+    held_age_seconds: float | None
+    committed_step: int | None
+    committed_age_seconds: float | None
+    stall_seconds: float | None
+    """Of the last save or snapshot, on its slowest rank."""
+    commit_seconds: float | None
+    restore_seconds: float | None
+    given_up: str = ""
+    """The last warning that a restore has gone on without a snapshot, with its step and the reason."""
+
+
+class PinInfo(msgspec.Struct):
+    run: str
+    step: int
+    launch: str
+    world_size: int
+
+
+class RepairInfo(msgspec.Struct):
+    lacking: int
+    """Fragments that are not intact on a node that is up and not draining, or that crowd a failure domain."""
+    homeless: int
+    """Those of them that have no node to go to. A node that needs its room for the next saves does not count."""
+    rebuilt: int
+    tolerates: int | None
+    """How many failure domains the least safe checkpoint can lose."""
+    unchecked: int = 0
+    """Checkpoints that the figures above leave out, since this leader has yet to look at them."""
+
+
+class RefusedInfo(msgspec.Struct):
+    """A process that wants to be part of the store, and may not."""
+
+    name: str
+    address: str
+    reason: str
+
+
+class Status(Message):
+    leader: str
+    nodes: list[NodeInfo]
+    catalog_writes: int
+    saves: list[SaveInfo]
+    pins: list[PinInfo]
+    repair: RepairInfo
+    drained: list[str]
+    problems: list[Problem]
+    """Why saves or restores fail although the leader serves."""
+    refused: list[RefusedInfo]
+    warnings: list[Problem] = []
+    """What the store works around, and an operator should still mend."""
+    runs: list[RunInfo] = []
+    maintenance: Maintenance | None = None
+
+
+class Deletion(msgspec.Struct, frozen=True, order=True):
+    run: str
+    step: int
+
+
+class Recover(Message):
+    """Rebuild the catalog from the nodes' record copies. Answered by `Recovered`."""
+
+    force: bool
+    is_dry_run: bool = False
+    consent: list[Deletion] = []
+    """The leader changes nothing if that would delete any checkpoint that is not listed here."""
+    moves_catalog: bool = False
+    """Whether to go on although the nodes name another catalog than the leader's."""
+
+
+class Recovered(Message):
+    runs: list[str]
+    is_done: bool = True
+    """If not, this is only the plan."""
+    deletions: list[Deletion] = []
+    left_out: list[str] = []
+    """The nodes whose record copies recovery did not use."""
+
+
+class GetTicket(Message):
+    """Answered by `Ticket`."""
+
+
+class Ticket(Message):
+    term_id: int
+    number: int
+    issued_at: float = 0
+    """By the leader's monotonic clock."""
+
+
+class Change(Message, kw_only=True):
+    """It has no effect once a change with a later ticket has been tried on the same run, or on the store."""
+
+    ticket: Ticket | None = None
+    """`LeaderClient` fetches a new one for each try."""
+    wait_seconds: float = math.inf
+    """How long the caller waits for this try. The leader begins no change after that."""
+    id: int = 0
+    """A random number, the same in all tries of a change that must not be made to a run twice."""
+
+
+class Remove(Change):
+    """Delete checkpoints. They are named by serial, so that a retry cannot delete a step that was committed again."""
+
+    run: str
+    serials: list[int]
+    is_dry_run: bool
+    gives_up: Literal["lost", "run"] | None = None
+    """Kept steps and the latest may go too, if each of these is "lost", or if they are the whole "run"."""
+
+
+class Keep(Change):
+    run: str
+    step: int
+    is_kept: bool
+
+
+class Rewind(Change):
+    run: str
+    step: int
+    overwrite: bool
+
+
+class Flush(Message):
+    """Commit the run's newest snapshot or save. Answered by `Flushed`, and sent again until that says it is done."""
+
+    run: str
+    target: tuple[str, int] | None = None
+    """From the last answer: the launch and the sequence of the snapshot that was newest when the operator asked."""
+    id: int = 0
+    """A random number, the same in all requests of one flush."""
+
+
+class AwaitRescue(Message):
+    """Wait as a read-only restore does for what a failed job had staged. Answered by `Flushed`, and sent until done."""
+
+    run: str
+    step: int | None
+
+
+class Flushed(Message):
+    is_done: bool
+    target: tuple[str, int] | None = None
+    step: int | None = None
+    """The run's latest step, once `is_done` is set."""
+    reason: str = ""
+    """What the caller waits for, unless that is making progress."""
+
+
+class Drain(Change):
+    node: str
+    is_draining: bool
+
+
+class AnnounceMaintenance(Change):
+    domain: str
+    seconds: float | None
+    """From now. None ends the maintenance."""
+
+
+class LocateAll(Message):
+    """Answered by `Placements`, those of the manifest included."""
+
+    save: SaveId

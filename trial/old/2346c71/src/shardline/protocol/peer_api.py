@@ -1,0 +1,110 @@
+"""What one agent can ask of another. A request says all that is needed, so any agent can replace an owner."""
+
+from bisect import bisect_right
+from collections.abc import Sequence
+from typing import Annotated
+
+import msgspec
+
+from shardline.format.parsing import require
+from shardline.format.records import Attempt, Natural, SaveId
+from shardline.limits import BLOCK_BYTES, SECTION_BYTES
+from shardline.plan.restore.fetches import BlockRun
+from shardline.protocol.agent_api import Staged
+from shardline.protocol.coordinator_api import LaunchId, Placement, Rank, RestoreId, Seconds, SnapshotStatus
+from shardline.protocol.messages import Message
+
+RunList = Annotated[tuple[BlockRun, ...], msgspec.Meta(min_length=1, max_length=1 << 16)]
+
+
+class Partition(msgspec.Struct, frozen=True, array_like=True):
+    """Blocks that their owner reads from storage once, and caches until all their readers have been served."""
+
+    runs: RunList
+    readers: int
+    due: int = 0
+    """Readers ask for an owner's partitions in rising order of this value."""
+    patience: Seconds = 0.0
+    """How long an owner whose cache is full waits for the partition's next reader."""
+    due_until: Natural = 0
+    restore: RestoreId | None = None
+    """Once the `Watermark` of this restore has reached `due_until`, the partition has no more readers."""
+
+
+class Segments(msgspec.Struct, array_like=True):
+    """Some segments of a save, in order of address."""
+
+    placements: list[Placement]
+    first_sections: list[int]
+
+    def around(self, runs: Sequence[BlockRun]) -> "Segments":
+        rows = slice(self._row_of(runs[0][0]), self._row_of(runs[-1][1] - 1) + 1)
+        return Segments(self.placements[rows], self.first_sections[rows])
+
+    def placement_at(self, address: int) -> Placement:
+        return self.placements[self._row_of(address)]
+
+    def find(self, runs: Sequence[BlockRun]) -> tuple[Placement, tuple[int, ...]]:
+        """Return the segment that has these runs of one section, and the numbers of their blocks in it."""
+        row = self._row_of(runs[0][0])
+        base, blocks = self.first_sections[row] * SECTION_BYTES, list[int]()
+        for start, stop in runs:
+            blocks += range((start - base) // BLOCK_BYTES, (stop - base) // BLOCK_BYTES)
+        require(blocks[-1] in self.placements[row].segment.blocks, "the segment has no such block")
+        return self.placements[row], tuple(blocks)
+
+    def _row_of(self, address: int) -> int:
+        row = bisect_right(self.first_sections, address // SECTION_BYTES) - 1
+        require(0 <= row < len(self.placements), "no segment has that address")
+        return row
+
+
+class GetBlocks(Message):
+    """Answered by `Queued` while the owner waits for storage, and then by `Served` with the bytes as its payload."""
+
+    save: SaveId
+    segments: Segments
+    """At least the segments that contain the wanted blocks. An owner takes their holders only from the leader."""
+    partition: Partition
+    wanted: RunList
+    """The runs of the partition to send. They are in one section, unless there are `strips`."""
+    portion: float
+    """What fraction this request is of all that its reader asks of the partition. A reader's portions add up to 1."""
+    strips: bytes | None = None
+    """If given, only their bytes in the wanted runs are sent, end to end."""
+
+
+class Served(Message):
+    checksums: bytes
+    """For whole blocks, the checksums that their writer made. For strips, one that the owner has made."""
+
+
+class BeginMirror(Message):
+    """All that a partner needs, besides the bytes, to upload this host's part of a snapshot. Answered by `Done`."""
+
+    launch: LaunchId
+    status: SnapshotStatus
+    ranks: Annotated[dict[Rank, Staged], msgspec.Meta(min_length=1)]
+
+
+class PutMirror(Message):
+    """One piece of a rank's arena is the payload. Answered by `Done` once the partner has checked it."""
+
+    launch: LaunchId
+    attempt: Attempt
+    rank: Rank
+    offset: Natural
+    checksum: int
+
+
+class IsWarm(Message):
+    """Does this host still have in memory what it uploaded of a save? Answered by `Warm`.
+
+    The coordinator asks this. So does an agent that only wants to know whether a silent peer is back.
+    """
+
+    save: SaveId
+
+
+class Warm(Message):
+    is_warm: bool

@@ -1,0 +1,1 @@
+"""How messages travel between the roles: connections, clients and servers."""

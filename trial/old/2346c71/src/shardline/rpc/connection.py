@@ -1,0 +1,306 @@
+"""Frames over TCP: a header, a msgpack message, and an optional payload of raw bytes. A tag follows each of them.
+
+The event loop does all the waiting. Threads move large payloads, straight between socket and buffer, but
+only while the socket keeps up: a stalled peer never holds one.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import select
+import socket
+import struct
+import termios
+import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+
+from shardline.errors import InvalidInputError
+from shardline.format.parsing import parse
+from shardline.limits import BULK_BYTES, KIB, MESSAGE_BYTES_MAX
+from shardline.native.openssl import Context
+from shardline.protocol.messages import Continue, Message, Payload, Proceed, Received
+from shardline.rpc.auth.tags import TAG_BYTES, Tagger
+from shardline.rpc.streams import PlainStream, TlsStream
+from shardline.rpc.window import ReceiveWindow
+from shardline.runtime.tasks import in_thread, maybe_in_thread
+
+M = TypeVar("M")
+
+_HEADER = struct.Struct("<IQ")  # the sizes of the message and of the payload
+_NO_KEY = bytes(32)
+_LAST_DATA = struct.Struct("44xI4xI")  # in tcp_info: the milliseconds since data was sent, and since it was received
+_READ_AHEAD_BYTES = 16 * KIB
+_UNACKNOWLEDGED_BYTES = 64 * KIB  # a receiver may sit on its last acknowledgement
+KEEPALIVE_SECONDS = 2
+_KEEPALIVES_MAX = 127  # the most that Linux allows, so that `silence_seconds` ends a wait before the kernel does
+_TCP_RTO_MAX_MS, _RETRANSMIT_MS_MAX = 44, 3000  # Python has no name for this option
+_PAYLOAD_DECODER = msgspec.msgpack.Decoder(Payload)
+_CONTINUE_DECODER = msgspec.msgpack.Decoder(Continue)
+
+
+def limit_tcp_pauses(sock: socket.socket) -> None:
+    """A machine that loses power closes no connection, but once it is back it resets those on which it gets a packet.
+
+    So a client that waits for an answer keeps sending packets: keepalives, or repeats of what is unacknowledged.
+    """
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _KEEPALIVES_MAX)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+    with contextlib.suppress(OSError):  # before Linux 6.15, the pause between repeats goes on doubling
+        sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, _RETRANSMIT_MS_MAX)
+
+
+def _flip_secret(message: M, tagger: Tagger) -> M:
+    """Encrypt or decrypt the message's secret, if it has one."""
+    if isinstance(message, Message) and (field := message.secret_field):
+        return msgspec.structs.replace(message, **{field: getattr(message, field) ^ tagger.pad()})
+    return message
+
+
+class Connection:
+    """Any failure is an OSError, after which the connection must be closed."""
+
+    def __init__(self, sock: socket.socket, silence_seconds: float) -> None:
+        self._stream: PlainStream | TlsStream = PlainStream(sock)
+        self._fd = sock.fileno()
+        self._loop = asyncio.get_running_loop()
+        self._ahead = bytearray()
+        self._reading: asyncio.Future[None] | None = None
+        self._is_listening = False
+        self._pumped = 0
+        self.use_keys(_NO_KEY, _NO_KEY)
+        self.silence_seconds = silence_seconds
+        self.unread = 0
+        """What is left of the last frame's payload."""
+        self.is_operator = False
+        """On a server: whether the client has proved the operator's token."""
+
+    def use_keys(self, sending: bytes, receiving: bytes) -> None:
+        """The handshake calls this before the first frame."""
+        self._sent, self._received = Tagger(sending), Tagger(receiving)
+
+    async def start_tls(self, context: Context, is_server: bool) -> bytes:
+        """Return the peer's certificate."""
+        if self._ahead:  # these plain bytes would be mistaken for ones that came through TLS
+            raise ConnectionError("the peer spoke out of turn")
+        self._stop_listening()
+        self._stream = stream = TlsStream(self._stream.socket, context, is_server)
+        while True:
+            try:
+                return stream.session.shake_hands()
+            except BlockingIOError:
+                await self._until_ready(select.POLLOUT if stream.session.wants_to_write else select.POLLIN)
+
+    async def send(self, message: Message, *payload: memoryview) -> None:
+        message = _flip_secret(message, self._sent)
+        body, payload_size, tag = msgspec.msgpack.encode(message), sum(map(len, payload)), self._sent.tag
+        header = _HEADER.pack(len(body), payload_size)
+        parts = [memoryview(b"".join([header, tag(header), body, tag(body)]))]
+        if payload_size:
+            parts += [*payload, memoryview(await maybe_in_thread(payload_size, tag, *payload))]
+        await self.write(*parts)
+
+    async def receive(self, decoder: msgspec.msgpack.Decoder[M], most_bytes: int = MESSAGE_BYTES_MAX) -> M:
+        size, self.unread = _HEADER.unpack(await self._read_tagged(_HEADER.size))
+        if size > most_bytes:
+            raise ConnectionError(f"a message of {size} bytes is too large")
+        body = await self._read_tagged(size)
+        try:
+            return _flip_secret(parse(decoder, body), self._received)
+        except InvalidInputError as error:
+            raise ConnectionError(str(error)) from error
+
+    async def receive_payload(self, into: memoryview) -> None:
+        """Take the whole payload. If this raises, `into` may hold bytes that a stranger has chosen."""
+        if len(into) != self.unread:
+            raise ConnectionError(f"a payload has {self.unread} bytes where {len(into)} are due")
+        if self.unread:
+            await self._read_payload(into)
+            self.unread = 0
+
+    async def fetch_payload(self, into: memoryview) -> None:
+        """Ask the client for its request's payload."""
+        await self.send(Proceed())
+        await self.receive(_PAYLOAD_DECODER, KIB)
+        await self.receive_payload(into)
+
+    async def has_more_payload(self, patience_seconds: float) -> bool:
+        """Acknowledge one part of a streamed payload, and wait until the client has the next or ends the stream."""
+        await self.send(Received())
+        usual, self.silence_seconds = self.silence_seconds, patience_seconds
+        has_more = (await self.receive(_CONTINUE_DECODER, KIB)).has_more
+        self.silence_seconds = usual
+        return has_more
+
+    async def until_delivered(self, while_needed: Callable[[], bool]) -> None:
+        """The kernel takes megabytes from `send` at once. Wait until nearly all of that has really arrived."""
+        pause, give_up = 0.001, time.monotonic() + self.silence_seconds
+        while while_needed() and time.monotonic() < give_up and not self.is_stale():
+            (undelivered,) = struct.unpack("i", fcntl.ioctl(self._fd, termios.TIOCOUTQ, bytes(4)))
+            if undelivered <= _UNACKNOWLEDGED_BYTES:
+                return
+            await asyncio.sleep(pause := min(2 * pause, 0.05))
+
+    async def write(self, *parts: memoryview) -> None:
+        def move(done: int, patient: bool) -> int:
+            for number, part in enumerate(parts):
+                if done < len(part):
+                    return self._stream.send([part[done:], *parts[number + 1 :]], patient)
+                done -= len(part)
+            return 0
+
+        await self._pump(move, sum(map(len, parts)), lambda: self._until_ready(select.POLLOUT))
+
+    async def read(self, size: int) -> bytearray:
+        if size > _READ_AHEAD_BYTES:
+            data = bytearray()
+            while len(data) < size:  # the size is only a claim, so memory follows the bytes that really come
+                part = bytearray(min(size - len(data), max(len(data), 4 * _READ_AHEAD_BYTES)))
+                await self._read_into(memoryview(part))
+                data += part
+            return data
+        while len(self._ahead) < size:
+            await self._until_read_ahead()
+        data = self._ahead[:size]
+        del self._ahead[:size]
+        return data
+
+    def set_keepalive(self, is_on: bool) -> None:
+        """It is off between calls, since a node may have idle connections from thousands of hosts."""
+        self._stream.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, is_on)
+
+    def is_stale(self) -> bool:
+        """An idle connection has something to read only if the peer has hung up."""
+        return bool(self._ahead or self._stream.pending) or self._is_ready(select.POLLIN)
+
+    def has_hung_up(self) -> bool:
+        """Whether the peer has closed the connection, and all that it has sent has been read."""
+        if self._ahead or self._stream.pending or not self._is_ready(select.POLLIN):
+            return False
+        return fcntl.ioctl(self._fd, termios.FIONREAD, bytes(4)) == bytes(4)
+
+    def idle_seconds(self) -> float:
+        """Since the kernel last sent or received any data."""
+        info = self._stream.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA.size)
+        return float(min(_LAST_DATA.unpack(info))) / 1000
+
+    def bytes_moved(self) -> int:
+        """About how many bytes of payloads have arrived, at either end. Only the difference of two calls matters."""
+        (undelivered,) = struct.unpack("i", fcntl.ioctl(self._fd, termios.TIOCOUTQ, bytes(4)))
+        return self._pumped - int(undelivered)
+
+    def cut(self) -> None:
+        """Make the task that uses this connection fail. That task closes it."""
+        with contextlib.suppress(OSError):
+            self._stream.socket.shutdown(socket.SHUT_RDWR)
+
+    def close(self) -> None:
+        self._stop_listening()
+        self._stream.socket.close()
+
+    async def _read_tagged(self, size: int) -> bytearray:
+        data = await self.read(size + TAG_BYTES)
+        tag = data[size:]
+        del data[size:]
+        self._received.check(tag, data)
+        return data
+
+    async def _read_payload(self, into: memoryview) -> None:
+        await self._read_into(into)
+        await maybe_in_thread(len(into), self._received.check, await self.read(TAG_BYTES), into)
+
+    async def _read_into(self, into: memoryview) -> None:
+        window = ReceiveWindow(self._stream.socket)
+
+        def move(done: int, patient: bool) -> int:
+            if not self._ahead:
+                window.note(count := self._stream.receive_into(into[done:], patient))
+                return count
+            count = min(len(self._ahead), len(into) - done)
+            into[done : done + count] = self._ahead[:count]
+            del self._ahead[:count]
+            return count
+
+        await self._pump(move, len(into), self._until_read_ahead)
+
+    async def _pump(self, move: Callable[[int, bool], int], size: int, wait: Callable[[], Awaitable[None]]) -> None:
+        done = 0
+        while done < size:
+            try:
+                if size - done >= BULK_BYTES and not self._ahead:
+                    self._stop_listening()
+                    moved = await in_thread(move, done, True)
+                else:
+                    moved = move(done, False)
+            except BlockingIOError:
+                await wait()
+                continue
+            if not moved:
+                raise ConnectionResetError("the connection was closed")
+            done += moved
+            self._pumped += moved
+
+    async def _until_read_ahead(self) -> None:
+        if self._stream.pending:
+            with contextlib.suppress(BlockingIOError):  # It was only a part of a record.
+                self._ahead += self._stream.receive(_READ_AHEAD_BYTES)
+                return
+        if not self._is_listening:
+            self._loop.add_reader(self._fd, self._on_readable)
+            self._is_listening = True
+        self._reading = self._loop.create_future()
+        await self._wait(self._reading, select.POLLIN)
+
+    def _on_readable(self) -> None:
+        """Stays registered from one message to the next, since registering costs more than most messages do."""
+        if self._reading is None or self._reading.done():
+            self._stop_listening()
+            return
+        try:
+            if not (data := self._stream.receive(_READ_AHEAD_BYTES)):
+                raise ConnectionResetError("the connection was closed")
+            self._ahead += data
+            self._reading.set_result(None)
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            self._reading.set_exception(error)
+        except MemoryError:  # bytes may have been taken from the socket and lost, so nothing after them can be read
+            self._reading.set_exception(ConnectionAbortedError("there was no memory for what had arrived"))
+
+    def _stop_listening(self) -> None:
+        if self._is_listening:
+            self._loop.remove_reader(self._fd)
+            self._is_listening = False
+
+    async def _until_ready(self, event: int) -> None:
+        loop, ready, is_writing = self._loop, self._loop.create_future(), event == select.POLLOUT
+        watch, unwatch = (loop.add_writer, loop.remove_writer) if is_writing else (loop.add_reader, loop.remove_reader)
+        watch(self._fd, lambda: None if ready.done() else ready.set_result(None))
+        try:
+            await self._wait(ready, event)
+        finally:
+            unwatch(self._fd)
+
+    async def _wait(self, waiting: asyncio.Future[None], event: int) -> None:
+        def give_up() -> None:
+            # Look once more: if it was this process that stood still, the peer is not to blame.
+            if not waiting.done() and self._is_ready(event):
+                waiting.set_result(None)
+            elif not waiting.done():
+                waiting.set_exception(TimeoutError(f"no answer for {self.silence_seconds:g} s"))
+
+        timer = self._loop.call_later(self.silence_seconds, give_up)
+        try:
+            await waiting
+        finally:
+            timer.cancel()
+
+    def _is_ready(self, event: int) -> bool:
+        poller = select.poll()
+        poller.register(self._fd, event)
+        return bool(poller.poll(0))

@@ -1,0 +1,1 @@
+"""What every role needs from its process: the clock, tasks, buffers, memory and files."""

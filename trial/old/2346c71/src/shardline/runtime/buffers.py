@@ -1,0 +1,56 @@
+"""A bounded pool of large buffers. Reusing them also spares the page faults of fresh memory."""
+
+import asyncio
+import contextlib
+import mmap
+from collections.abc import AsyncIterator
+from typing import cast
+
+from shardline.runtime import clock
+
+_HUGE_PAGE_BYTES = 2 << 20
+IDLE_SECONDS = 15.0
+"""After this a buffer goes back to the system, so that one burst does not set a server's size for good."""
+
+
+class Buffers:
+    def __init__(self, count: int, size: int, idle_seconds: float = IDLE_SECONDS) -> None:
+        self._idle_seconds = idle_seconds
+        self._size = size
+        self._slots = asyncio.Semaphore(count)
+        self._free: list[tuple[memoryview, float]] = []
+        self._trimming: asyncio.TimerHandle | None = None
+
+    @property
+    def are_all_lent(self) -> bool:
+        return self._slots.locked()
+
+    @contextlib.asynccontextmanager
+    async def borrow(self) -> AsyncIterator[memoryview]:
+        """Only the pages that are written take memory."""
+        async with self._slots:
+            buffer = self._free.pop()[0] if self._free else self._allocate()
+            try:
+                yield buffer
+            finally:
+                self._free.append((buffer, clock.now()))
+                if self._trimming is None:
+                    self._trim()
+
+    def _trim(self) -> None:
+        while self._free and clock.now() - self._free[0][1] >= self._idle_seconds:
+            # Dropping it is not enough: the traceback of a request that failed may still refer to it.
+            cast(mmap.mmap, self._free.pop(0)[0].obj).madvise(mmap.MADV_DONTNEED)
+        self._trimming = (
+            asyncio.get_running_loop().call_later(self._idle_seconds / 3, self._trim) if self._free else None
+        )
+
+    def _allocate(self) -> memoryview:
+        memory = mmap.mmap(-1, self._size, mmap.MAP_PRIVATE)
+        with contextlib.suppress(OSError, ValueError):  # no huge pages, or a buffer that is smaller than one
+            memory.madvise(mmap.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)  # skip the first, so that small uses stay small
+        return memoryview(memory)
+
+
+def carve(buffer: memoryview, count: int, size: int) -> list[memoryview]:
+    return [buffer[number * size : (number + 1) * size] for number in range(count)]

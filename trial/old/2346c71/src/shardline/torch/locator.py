@@ -1,0 +1,188 @@
+"""Finds the bytes of a state's tensors at each save, without working out again what has not changed.
+
+A job may save after every step. Building Shards and arrays for all its tensors each time takes milliseconds, and
+their number brings on garbage collections of the whole process. So each tensor's box is kept under its name, beside
+everything that the box was worked out from, and that is compared at every save. Addresses on the host are never kept.
+Nor is any tensor or storage, so the trainer's memory is freed exactly when it would be without a Checkpointer.
+"""
+
+from dataclasses import dataclass, field
+from itertools import chain, compress
+from typing import Any, NamedTuple
+
+import numpy as np
+from torch import Tensor, UntypedStorage
+from torch.distributed.tensor import DTensor
+
+from shardline import PerRank, State
+from shardline.adapter import Box, FlatState, LocatedState, Scalars, Sources, pack_plain, same_name_error
+from shardline.torch import tensors
+from shardline.torch.extra_state import has_engine, require_restorable_extra_state
+from shardline.torch.tensors import PLAIN_TYPES, InStorage, Sharder, parts_of, require_dense, version_of
+from shardline.torch.tree import Tree
+from shardline.torch.values import from_plain
+
+
+@dataclass
+class TensorColumns:
+    """Parallel lists with an entry for each tensor of a state, as it was at the call."""
+
+    names: list[str] = field(default_factory=list)
+    tensors: list[Tensor] = field(default_factory=list)
+    locals: list[Tensor] = field(default_factory=list)
+    """The tensors that have the memory. FSDP may give a DTensor another local tensor during the copy."""
+    storages: list[UntypedStorage] = field(default_factory=list)
+    sizes: list[int] = field(default_factory=list)
+    """Of the storages, in bytes."""
+    versions: list[int] = field(default_factory=list)
+
+    def add(self, name: str, tensor: Tensor) -> None:
+        storage = (local := parts_of(tensor)[-1]).untyped_storage()
+        row = name, tensor, local, storage, storage.nbytes(), version_of(tensor, local)
+        for column, entry in zip(vars(self).values(), row, strict=True):
+            column.append(entry)
+
+
+class TreeToSave(Tree):
+    """Keeps the most common entries out of `flat`: scalars, and ordinary tensors, whose local part is no subclass."""
+
+    def __init__(self, state: State, scalars: Scalars) -> None:
+        self.scalars = scalars
+        self.ordinary: dict[str, Tensor] = {}
+        self.columns = TensorColumns()
+        """The `Locator` fills these, for all of `tensors`."""
+        super().__init__(state)
+        if clashes := self.flat.keys() & self.ordinary.keys():
+            raise same_name_error(min(clashes))
+        if has_engine():
+            extra = {name: tensor for name, tensor in self.tensors.items() if "_extra_state" in name}
+            require_restorable_extra_state("", extra, self.objects)
+
+    def _plain(self, name: str, value: Any) -> Any:
+        if has_engine():
+            require_restorable_extra_state(name, value, self.objects)
+        return super()._plain(name, value)
+
+    def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
+        plain = super()._per_rank(name, wrapper)
+        if has_engine():
+            require_restorable_extra_state(name, from_plain(name, plain.value), self.objects | {name: wrapper.value})
+        return plain
+
+    def _visit_entries(self, prefix: str, branch: Any) -> None:
+        others, ordinary, later = self.scalars.take_from(prefix, branch), self.ordinary, []
+        for name, value in others.items():
+            if type(value._local_tensor if type(value) is DTensor else value) in PLAIN_TYPES and name not in ordinary:
+                ordinary[name] = self.tensors[name] = value
+            else:
+                later.append(name)
+        for name in sorted(later):  # All ranks must call their objects' `state_dict` in the same order.
+            self._visit(name, others[name])
+
+
+class _Kept(NamedTuple):
+    """A tensor of which this rank holds exactly one box, in ordinary memory."""
+
+    box: Box
+    strides: tuple[int, ...]
+    on_device: InStorage | None
+
+
+class _Known:
+    """What was worked out for some ordinary tensors. It never changes, so a signal handler's save cannot spoil it."""
+
+    def __init__(self, names: list[str], signatures: list[Any], kept: list[_Kept | None]) -> None:
+        """A signature has all that a tensor's box depends on. None in `kept` means to work it out at every save."""
+        self.names, self.signatures, self.kept = names, signatures, kept
+        self.views = [each.on_device if each else None for each in kept]
+        self.without_box = [position for position, each in enumerate(kept) if each is None]
+        self.sources = Sources()
+        """It lacks the pointers, and whatever would keep memory alive."""
+        for box, strides, on_device in filter(None, kept):
+            if on_device:
+                self.sources.on_devices[len(self.sources.boxes)] = on_device
+            self.sources.boxes.append(box)
+            self.sources.strides.append(strides)
+
+    def in_order_of(self, names: list[str]) -> "_Known":
+        if names == self.names:
+            return self
+        signatures, kept = (dict(zip(self.names, each, strict=True)) for each in (self.signatures, self.kept))
+        return _Known(names.copy(), list(map(signatures.get, names)), list(map(kept.get, names)))
+
+    def updated(self, changed: dict[int, tuple[Any, _Kept | None]]) -> "_Known":
+        signatures, kept = self.signatures.copy(), self.kept.copy()
+        for position, pair in changed.items():
+            signatures[position], kept[position] = pair
+        return _Known(self.names, signatures, kept)
+
+
+class Locator:
+    """One Checkpointer's. It remembers only the last state that it was given."""
+
+    def __init__(self, sharder: Sharder) -> None:
+        self._sharder = sharder
+        self._known, self._scalars, self._other_boxes = _Known([], [], []), Scalars(), list[Box]()
+
+    def walk(self, state: State) -> TreeToSave:
+        return TreeToSave(state, Scalars(self._scalars))
+
+    def locate(self, tree: TreeToSave) -> LocatedState:
+        columns = tree.columns = TensorColumns(list(tree.ordinary), list(tree.ordinary.values()))
+        values, arrays = dict[str, Any](), dict[str, Any]()
+        known, pointers = self._read(columns, self._known.in_order_of(columns.names))
+        self._known = known
+        sources = known.sources.copy()
+        sources.pointers += compress(pointers, known.kept) if known.without_box else pointers
+        sources.keep_alive.append(columns.storages)
+        without_box = {columns.names[position]: columns.tensors[position] for position in known.without_box}
+        for name, leaf in (without_box | tree.flat).items():
+            if name in tree.tensors:
+                shards = self._sharder.shards(name, leaf)
+                (arrays if shards else values)[name] = shards  # An empty list says that this rank holds no part.
+            else:
+                (arrays if name in tree.shards or isinstance(leaf, np.ndarray) else values)[name] = leaf
+        for name in filter(tree.tensors.__contains__, tree.flat):
+            columns.add(name, tree.tensors[name])
+        flat = FlatState(arrays, self._other_boxes)
+        sources.add(flat.boxes, flat.arrays)
+        scalars = tree.scalars.pack(pack_plain, chain(tree.tensors, tree.flat))
+        self._scalars, self._other_boxes = tree.scalars, flat.boxes
+        return LocatedState(values, sources, scalars)
+
+    def _read(self, columns: TensorColumns, known: _Known) -> tuple[_Known, list[int]]:
+        """Fill the columns for the ordinary tensors. Return what is known of them now, and their addresses.
+
+        This loop takes most of a call's time. It reads all that a save needs of a tensor in one visit, since thousands
+        of tensors do not stay in the processor's cache from one pass to the next.
+        """
+        pointers, changed = list[int](), dict[int, Any]()
+        for tensor, last, view in zip(columns.tensors, known.signatures, known.views, strict=True):
+            local, mesh, placements, meta = tensor, None, None, None
+            if type(tensor) is DTensor:
+                local, spec = tensor._local_tensor, tensor._spec
+                mesh, placements, meta = spec.mesh, spec.placements, spec.tensor_meta
+            try:
+                storage, pointer = local.untyped_storage(), local.data_ptr()
+                shape, strides, size, is_cpu = local.shape, local.stride(), storage.nbytes(), local.is_cpu
+            except RuntimeError:  # It is sparse or nested, and this says which.
+                require_dense(columns.names[len(pointers)], local)
+                raise
+            is_conj, is_neg = local.is_conj(), local.is_neg()
+            signature = mesh, placements, meta, local.dtype, shape, strides, size, is_cpu, is_conj, is_neg
+            if signature != last or (view and not view.is_at(storage, pointer)):
+                changed[len(pointers)] = signature, self._work_out(columns.names[len(pointers)], tensor, local)
+            pointers.append(pointer)
+            columns.locals.append(local)
+            columns.storages.append(storage)
+            columns.sizes.append(size)
+            columns.versions.append(version_of(tensor, local))
+        return known.updated(changed) if changed else known, pointers
+
+    def _work_out(self, name: str, tensor: Tensor, local: Tensor) -> _Kept | None:
+        boxes = FlatState({name: self._sharder.shards(name, tensor)}).boxes  # This refuses what cannot be saved.
+        if len(boxes) != 1 or boxes[0].shape != local.shape or not (local.is_cpu or local.is_cuda):
+            return None
+        if not tensors.is_on_host(local):
+            return _Kept(boxes[0], (), InStorage(local))
+        return _Kept(boxes[0], tuple(stride * local.itemsize for stride in local.stride()), None)

@@ -1,0 +1,322 @@
+"""Turns PyTorch tensors of any kind, on any device, into Shards."""
+
+import contextlib
+import time
+import weakref
+from collections.abc import Hashable, Iterable, Iterator
+from functools import cache, cached_property, partial
+from itertools import groupby
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch.distributed._composable_state import _module_state_mapping
+from torch.distributed._shard.sharded_tensor import ShardedTensor
+from torch.distributed.checkpoint.metadata import MetadataIndex
+from torch.distributed.tensor import DTensor
+
+from shardline import DeviceArray, InvalidInputError, Shard, Typed
+from shardline.adapter import MIB, Index, PageLocker, Read, batched_by_size
+from shardline.torch.devices import QueuedWork, lock_pages, on_side_stream
+from shardline.torch.low_bit import LowBitPart
+from shardline.torch.placements import Placing, place_held
+
+_KNOWN_TO_NUMPY = {1: "|u1", 2: "<i2", 4: "<i4", 8: "<i8", 16: "<c16"}
+PLAIN_TYPES = torch.Tensor, torch.nn.Parameter
+_BYTES_PER_CALL = 64 * MIB
+"""How much is queued on a device at once. Queued copies cannot be called off, so the clock is read between batches.
+The trainer's own small copies wait behind one batch at most."""
+
+
+@cache
+def name_of(dtype: torch.dtype) -> str:
+    """The same as in NumPy and ml_dtypes, so either library restores what the other saved."""
+    return str(dtype).removeprefix("torch.")
+
+
+def dtype_named(name: str, of: str) -> torch.dtype:
+    dtype = getattr(torch, name, None)
+    if not isinstance(dtype, torch.dtype):
+        raise InvalidInputError(f"{of!r} was saved as {name}, which PyTorch does not have.")
+    return dtype
+
+
+def bytes_of(tensor: torch.Tensor) -> torch.Tensor:
+    """A view with one more axis, along each item's bytes."""
+    return tensor.detach().unsqueeze(-1).view(torch.uint8)
+
+
+def parts_of(tensor: torch.Tensor) -> list[torch.Tensor]:
+    """Return the tensors whose version a write may raise: the tensor itself, or the local ones behind it."""
+    if type(tensor) in PLAIN_TYPES:  # This is much quicker than the tests below, and runs for every tensor of a save.
+        return [tensor]
+    if isinstance(tensor, DTensor):
+        return [tensor, tensor._local_tensor]
+    if isinstance(tensor, ShardedTensor):
+        return [shard.tensor for shard in tensor.local_shards()] or [torch.empty(0)]
+    return [tensor]
+
+
+def version_of(tensor: torch.Tensor, local: torch.Tensor) -> int:
+    """A number that most writes raise. A DTensor counts its versions apart from `local`, the last of its parts."""
+    try:
+        if local is tensor:
+            return local._version
+        if type(tensor) is DTensor:
+            return tensor._version + local._version
+    except RuntimeError:  # An inference tensor has none.
+        pass
+    return sum(part._version for part in parts_of(tensor) if not part.is_inference())
+
+
+def storage_id(tensor: torch.Tensor) -> int:
+    """Equal for a tensor, its views and what was detached from it."""
+    try:
+        return int(parts_of(tensor)[-1].untyped_storage()._cdata)
+    except (RuntimeError, ValueError):  # A sparse tensor has no storage, and nor has a lazy module's parameter.
+        return id(tensor)
+
+
+def identity_of(tensor: torch.Tensor) -> object:
+    """Equal for a parameter or buffer and its entry in a `state_dict()`. Several may be views of one flat tensor."""
+    local = parts_of(tensor)[-1]
+    if torch.nn.parameter.is_lazy(local) or local.layout != torch.strided:
+        return id(tensor)
+    return storage_id(local), local.storage_offset(), local.numel()
+
+
+def require_dense(name: str, tensor: torch.Tensor) -> None:
+    if tensor.layout != torch.strided or tensor.is_quantized or tensor.is_meta or tensor.is_conj() or tensor.is_neg():
+        raise InvalidInputError(f"{name!r} has no dense bytes: it is sparse, quantized, meta or a conjugate view.")
+    if tensor.is_nested:
+        raise InvalidInputError(f"{name!r} is a nested tensor. Put its parts in a list.")
+    if type(tensor) in PLAIN_TYPES and not tensor.untyped_storage().nbytes() and tensor.numel():
+        raise InvalidInputError(f"The storage of {name!r} has been freed. Give it its memory back first.")
+
+
+def data_of(name: str, tensor: torch.Tensor) -> Typed | DeviceArray:
+    """Wrap the tensor's memory without copying. A plain CPU tensor becomes an array, which our C loop copies faster."""
+    require_dense(name, tensor)
+    if is_on_host(tensor):
+        return Typed(_as_array(tensor), name_of(tensor.dtype))
+    try:
+        if not _is_encoded(tensor):
+            return OnDevice(tensor)
+    except (NotImplementedError, TypeError):  # which is how a subclass says that it lacks an operator
+        pass
+    raise InvalidInputError(
+        f"{name!r} is a {type(tensor).__name__}, whose bytes cannot be read as a plain tensor's. Quantized weights "
+        "have such tensors. Put the plain tensors that it is made of in the state instead. The state of torchao's "
+        "low-bit optimizers needs `shardline.torch.Checkpointer`."
+    )
+
+
+def _is_encoded(tensor: Any) -> bool:
+    """Whether a subclass keeps its items in another form. A view of it might be a decoded copy, and not its memory."""
+    if not hasattr(tensor, "__tensor_flatten__"):
+        return False
+    parts = [getattr(tensor, attribute) for attribute in tensor.__tensor_flatten__()[0]]
+    return not any((part.dtype, part.shape) == (tensor.dtype, tensor.shape) for part in parts)
+
+
+class _Memory:
+    """Exposes a tensor's memory to NumPy. The array refers to this object, and so keeps the storage alive."""
+
+    __slots__ = "__array_interface__", "storage"
+
+    def __init__(self, interface: dict[str, object], storage: torch.UntypedStorage) -> None:
+        self.__array_interface__, self.storage = interface, storage
+
+
+def _as_array(tensor: torch.Tensor) -> NDArray[Any]:
+    """Do what `tensor.numpy()` does, but leave the storage resizable, as FSDP and offloading need it to be."""
+    itemsize, shape = tensor.itemsize, tuple(tensor.shape)
+    if 0 in shape:
+        return np.empty(shape, _KNOWN_TO_NUMPY[itemsize])
+    strides = None if tensor.is_contiguous() else tuple(stride * itemsize for stride in tensor.stride())
+    interface = {"version": 3, "typestr": _KNOWN_TO_NUMPY[itemsize], "shape": shape, "strides": strides}
+    interface["data"] = tensor.data_ptr(), False
+    array = np.asarray(memory := _Memory(interface, tensor.untyped_storage()))
+    del memory.__array_interface__  # Each object that outlives this call makes the garbage collector run sooner.
+    return array
+
+
+def is_on_host(tensor: torch.Tensor) -> bool:
+    return tensor.is_cpu and type(tensor) in PLAIN_TYPES
+
+
+class OnDevice(DeviceArray):
+    """Copied by torch, straight to and from the memory that is shared with the agent."""
+
+    def __init__(self, tensor: torch.Tensor) -> None:
+        self.dtype, self.shape, self.itemsize = name_of(tensor.dtype), tuple(tensor.shape), tensor.itemsize
+        self.device = tensor.device
+        self._identity: tuple[Any, tuple[int, ...]] = identity_of(tensor), tensor.stride()
+        self._hold(tensor)
+
+    def _hold(self, tensor: torch.Tensor) -> None:
+        self._bytes = bytes_of(tensor)
+
+    def as_bytes(self) -> torch.Tensor:
+        """A view with one more axis, along each item's bytes."""
+        return self._bytes
+
+    def identity(self) -> Hashable:
+        return self._identity
+
+    def location(self) -> tuple[Hashable, int, tuple[int, ...]]:
+        (storage, offset, _), strides = self._identity
+        return storage, offset * self.itemsize, tuple(stride * self.itemsize for stride in strides)
+
+    @staticmethod
+    def plan_reads(arrays: Iterable[Any]) -> Read:
+        """Only record an event here. Even a gather would wait for all the kernels that the trainer has queued."""
+        return partial(_read, QueuedWork({array.device for array in arrays}))
+
+    @staticmethod
+    def target_for(host: NDArray[np.uint8]) -> torch.Tensor:
+        return torch.from_numpy(host)
+
+    def page_locker(self) -> PageLocker:
+        return partial(lock_pages, self.device)
+
+    def sample(self) -> torch.Tensor:
+        """A copy of a few items along each axis, which stays on the device."""
+        self.as_bytes()  # This raises if the memory has gone.
+        return self._sampled_items.clone()
+
+    @cached_property
+    def _sampled_items(self) -> torch.Tensor:
+        return self._bytes[tuple(slice(None, None, length // 4 + 1) for length in self.shape)]
+
+    def clone(self) -> "OnDevice":
+        cloned = object.__new__(OnDevice)
+        cloned.dtype, cloned.shape, cloned.itemsize, cloned.device = self.dtype, self.shape, self.itemsize, self.device
+        cloned._bytes = self.as_bytes().clone()
+        return cloned
+
+    def write(self, part: Index, host: NDArray[np.uint8]) -> None:
+        self.as_bytes()[part].copy_(torch.from_numpy(host))
+
+
+class InStorage(OnDevice):
+    """A view that does not own its memory, so it can be cached between saves. The caller must hold the storage."""
+
+    def _hold(self, tensor: torch.Tensor) -> None:
+        storage = tensor.untyped_storage()
+        self._storage, self._pointer = weakref.ref(storage), storage.data_ptr()
+        self._first_item = tensor.data_ptr()
+        alias = torch._C._construct_storage_from_data_pointer(self._pointer, self.device, storage.nbytes())
+        whole = torch.empty(0, dtype=torch.uint8, device=self.device).set_(alias)
+        strides = (*(stride * self.itemsize for stride in tensor.stride()), 1)
+        self._bytes = whole.as_strided((*self.shape, self.itemsize), strides, tensor.storage_offset() * self.itemsize)
+
+    def is_at(self, storage: torch.UntypedStorage, first_item: int) -> bool:
+        """Whether this is still the view for a tensor of the same shape and strides, which begins at that address."""
+        return self._storage() is storage and (self._pointer, self._first_item) == (storage.data_ptr(), first_item)
+
+    def as_bytes(self) -> torch.Tensor:
+        if (storage := self._storage()) is None or storage.data_ptr() != self._pointer:
+            raise InvalidInputError("a tensor's memory was freed during the copy. Call `wait_staged()` before that")
+        return self._bytes
+
+
+def _read(queued_work: QueuedWork, transfers: Iterable[Any], deadline: float) -> bool:
+    """Wait for the trainer's kernels and then copy. A copy queued behind them could not be stopped at the deadline."""
+    if not queued_work.wait(deadline):
+        return False
+    for device, on_device in groupby(transfers, lambda transfer: transfer.array.device):
+        for batch in batched_by_size(on_device, lambda transfer: transfer.size, _BYTES_PER_CALL):
+            if time.monotonic() > deadline:
+                return False
+            with on_side_stream(device) as may_queue:
+                sources = [array.as_bytes()[part] if part else array.as_bytes() for array, part, *_ in batch]
+                torch._foreach_copy_([transfer.target for transfer in batch], sources, may_queue)
+    return time.monotonic() <= deadline
+
+
+class Sharder:
+    """Turns one rank's tensors into Shards. It caches placings, which take longer than copying a small tensor."""
+
+    def __init__(self) -> None:
+        self._placings: dict[object, Placing | None] = {}
+
+    def shards(self, name: str, tensor: torch.Tensor | LowBitPart) -> list[Shard]:
+        """Return this rank's shards of the tensor. The list is empty if it holds no part of it."""
+        if isinstance(tensor, DTensor):
+            return self._of_dtensor(name, tensor)
+        if isinstance(tensor, LowBitPart):
+            return self._of_low_bit(name, tensor)
+        if isinstance(tensor, ShardedTensor):
+            shape, parts = tuple(tensor.size()), tensor.local_shards()
+            return [Shard(data_of(name, part.tensor), shape, part.metadata.shard_offsets) for part in parts]
+        if hasattr(tensor, "__create_chunk_list__"):
+            return _of_chunks(name, tensor)
+        return [Shard(data_of(name, tensor), tuple(tensor.shape), (0,) * tensor.ndim)]
+
+    def placing(self, name: str, tensor: DTensor) -> Placing | None:
+        """None on a rank outside its mesh."""
+        held = tensor._local_tensor.shape
+        with contextlib.suppress(KeyError):
+            return self._placings[tensor._spec, held]
+        mesh, placing = tensor.device_mesh, None
+        if (coordinate := mesh.get_coordinate()) is not None:
+            try:
+                placing = place_held(
+                    tensor.shape, tensor.placements, mesh.shape, coordinate, held, partial(_is_of_fsdp, tensor)
+                )
+            except ValueError as error:
+                raise InvalidInputError(f"{name!r} cannot be in a checkpoint: {error}.") from None
+        self._placings[tensor._spec, held] = placing
+        return placing
+
+    def _of_low_bit(self, name: str, part: LowBitPart) -> list[Shard]:
+        if not isinstance(part.moment, DTensor) or part.attribute == "qmap":  # Every rank has the whole `qmap`.
+            return self.shards(name, part.local)
+        if (placing := self.placing(name, part.moment)) is None:
+            return []
+        return [Shard(data_of(name, part.local), *part.place(name, placing), placing.replica, placing.replicas)]
+
+    def _of_dtensor(self, name: str, tensor: DTensor) -> list[Shard]:
+        placing, local = self.placing(name, tensor), tensor._local_tensor
+        if placing is None:
+            return []
+        if type(local) is not torch.Tensor and hasattr(local, "__create_chunk_list__"):
+            return _of_chunks(name, tensor)
+        shape, local_shape, boxes, replica, replicas = placing
+        if local.shape != local_shape:
+            if local.numel() or all(local_shape):
+                raise InvalidInputError(
+                    f"{name!r} holds {tuple(local.shape)} on this rank, where its placements mean {local_shape}."
+                )
+            local = local.new_empty(local_shape)
+        return [
+            Shard(data_of(name, local[part] if len(boxes) > 1 else local), shape, offset, replica, replicas)
+            for offset, part in boxes
+        ]
+
+
+def _is_of_fsdp(tensor: DTensor) -> bool:
+    """Whether FSDP manages a parameter that is laid out like this."""
+    specs = (getattr(each, "_sharding_spec", None) for each in _fsdp_parameters())
+    ours = tensor.device_mesh, tensor.placements, tensor.shape
+    return any(spec and (spec.mesh, spec.placements, spec.shape) == ours for spec in specs)
+
+
+def _fsdp_parameters() -> Iterator[Any]:
+    """PyTorch lists the modules that FSDP manages. Older releases give each only one group of parameters."""
+    for reference in list(_module_state_mapping.values()):
+        attributes = getattr(reference(), "__dict__", {})
+        for group in attributes.get("_fsdp_param_groups") or [attributes.get("_fsdp_param_group")]:
+            yield from getattr(group, "fsdp_params", ())
+
+
+def _of_chunks(name: str, tensor: Any) -> list[Shard]:
+    """For subclasses that describe themselves to DCP."""
+    shards = []
+    for number, chunk in enumerate(tensor.__create_chunk_list__()):
+        if all(chunk.sizes):
+            part = tensor.__get_tensor_shard__(MetadataIndex(name, chunk.offsets, number))
+            shards.append(Shard(data_of(name, part), tuple(tensor.shape), tuple(chunk.offsets)))
+    return shards

@@ -1,0 +1,130 @@
+"""Converts values that contain PyTorch objects, such as a generator's state, to plain values and back."""
+
+import copy
+import io
+from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from torch.distributed._shard.sharded_tensor import ShardedTensor
+from torch.distributed.tensor import DTensor
+
+from shardline import InvalidInputError, Keyed, PerRank, Shard, register_type
+from shardline.adapter import Filled, pack_value
+from shardline.torch.tensors import bytes_of, data_of, dtype_named, name_of, require_dense
+
+_TAG = "\0shardline.torch"
+"""The first item of each tuple that encodes a PyTorch object or a buffer."""
+_NO_KEY = object()
+_WHOLES = "tuple or a PerRank or Keyed"
+
+# `to_plain` cannot see into a registered type, such as a Namespace. Tensors are not registered, since the core's
+# Checkpointer would then take a model's weights for plain values.
+register_type(torch.dtype, "torch.dtype", name_of, lambda name: dtype_named(name, "A dtype"))
+register_type(torch.device, "torch.device", str, torch.device)
+register_type(torch.Size, "torch.Size", tuple, torch.Size)
+
+
+def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False) -> Any:
+    """Encode the PyTorch objects in a value. An unknown type is left as it is, and the save then refuses it.
+
+    With `is_for_any_reader`, the registered types stay as they are, since the core's Checkpointer decodes only those.
+    """
+    match value:
+        case torch.Size() | torch.dtype() | torch.device() if is_for_any_reader:
+            return value
+        case DTensor() | ShardedTensor():
+            raise InvalidInputError(f"{name!r} holds a sharded tensor in a {_WHOLES}. Use a list or a dict.")
+        case Shard() | PerRank() | Keyed():
+            kind = type(value).__name__
+            raise InvalidInputError(f"{name!r} holds a {kind} in a {_WHOLES}. Use a list or a dict.")
+        case torch.nn.Parameter() if type(value) is torch.nn.Parameter:
+            return _TAG, "parameter", to_plain(name, value.data), value.requires_grad
+        case torch.Tensor() if type(value) is torch.Tensor and value.requires_grad:
+            return _TAG, "requires_grad", to_plain(name, value.detach())
+        case torch.Tensor() if type(value) is torch.Tensor:
+            require_dense(name, value)
+            return _TAG, "tensor", name_of(value.dtype), tuple(value.shape), _bytes_in(value)
+        case torch.Size():
+            return _TAG, "size", *value
+        case torch.dtype():
+            return _TAG, "dtype", name_of(value)
+        case torch.device():
+            return _TAG, "device", str(value)
+        case io.BytesIO() if type(value) is io.BytesIO:
+            return _TAG, "buffer", value.getvalue()
+    return _map_items(value, lambda _, item: to_plain(name, item, is_for_any_reader=is_for_any_reader))
+
+
+def from_plain(name: str, value: Any, old: Any = None, filled: Filled | None = None) -> Any:
+    """Tensors go into those that `old` has in the same places, if they fit, and are otherwise new and on the CPU.
+
+    One whose memory is `filled` already is never written. Unless it has the right bytes, a new one takes its place.
+    """
+    if filled is None and old is not None:
+        filled = Filled(())
+    if isinstance(value, tuple) and value and isinstance(value[0], str) and value[0] == _TAG:
+        match value[1:]:
+            case "tensor", dtype, shape, data:
+                return _tensor(name, dtype_named(dtype, name), shape, data, old, filled)
+            case "parameter", data, requires_grad:
+                tensor = from_plain(name, data, old, filled)
+                return tensor if tensor is old else torch.nn.Parameter(tensor, requires_grad)
+            case "requires_grad", data:
+                tensor = from_plain(name, data, old, filled)
+                return tensor if tensor is old else tensor.requires_grad_()
+            case "size", *lengths:
+                return torch.Size(lengths)
+            case "dtype", dtype:
+                return dtype_named(dtype, name)
+            case "device", device:
+                return torch.device(device)
+            case "buffer", data:
+                return io.BytesIO(data)
+    olds = old if isinstance(old, dict) else dict(enumerate(old)) if isinstance(old, list | tuple | deque) else {}
+    return _map_items(value, lambda key, item: from_plain(name, item, olds.get(key), filled))
+
+
+def is_equal(left: object, right: object) -> bool:
+    """Whether two plain values would be saved as the same bytes."""
+    return pack_value(to_plain("", left)) == pack_value(to_plain("", right))
+
+
+def _tensor(
+    name: str, dtype: torch.dtype, shape: tuple[int, ...], data: bytes, old: object, filled: Filled | None
+) -> torch.Tensor:
+    if not (filled and isinstance(old, torch.Tensor) and (old.dtype, old.shape) == (dtype, shape)):
+        tensor = torch.empty(shape, dtype=dtype, device="cpu")
+    elif old.is_meta or old.is_conj() or old.is_neg() or old.layout != torch.strided:
+        tensor = torch.empty(shape, dtype=dtype, device="cpu" if old.is_meta else old.device)
+    elif filled.claim(data_of(name, old)):
+        tensor = old
+    elif _bytes_in(old) == data:
+        return old
+    else:
+        tensor = torch.empty(shape, dtype=dtype, device=old.device)
+    if data:
+        bytes_of(tensor).copy_(torch.frombuffer(bytearray(data), dtype=torch.uint8).view(*shape, -1))
+    return tensor
+
+
+def _bytes_in(tensor: torch.Tensor) -> bytes:
+    """It goes through a copy, since a tensor that NumPy has seen can never grow again."""
+    host = torch.empty((*tensor.shape, tensor.itemsize), dtype=torch.uint8, device="cpu")
+    host.copy_(bytes_of(tensor))
+    return host.numpy().tobytes()
+
+
+def _map_items(value: Any, change: Callable[[Any, Any], Any]) -> Any:
+    """Return a container of the same type. `change` gets each item with its key, and each key with `_NO_KEY`."""
+    kind = type(value)
+    if kind in (dict, OrderedDict, Counter, defaultdict):
+        (changed := copy.copy(value)).clear()  # which keeps a default factory, and attributes
+        for key, item in value.items():
+            changed[change(_NO_KEY, key)] = change(key, item)
+        return changed
+    if kind in (list, tuple, set, frozenset, deque):
+        items = [change(position, item) for position, item in enumerate(value)]
+        return deque(items, value.maxlen) if kind is deque else kind(items)
+    return value

@@ -1,0 +1,164 @@
+"""A rank's arenas, whose memory it takes in small steps so that the ranks of a host cannot together exhaust it."""
+
+import contextlib
+import math
+import mmap
+import time
+import weakref
+
+import numpy as np
+
+from shardline.errors import StagingError
+from shardline.limits import MIB
+from shardline.rpc.host_channel import Arena
+from shardline.runtime.memory import available_bytes
+from shardline.worker.copy_thread import CopyThread
+from shardline.worker.devices import PageLocker
+
+_SPARE_BYTES = 64 * mmap.PAGESIZE
+"""Extra room in each arena, so that it can be reused when plain values grow a little."""
+_TOUCHED_AT_ONCE = 8 * MIB
+_RESERVE_BYTES = 64 * MIB
+"""Staging leaves this much memory free, since eight ranks may each be about to touch pages that they saw free."""
+_SHARES = 128
+"""A rank takes at most 1/128 of the free memory before it checks again, since other ranks count on it too."""
+
+_page_locked: weakref.WeakSet[Arena] = weakref.WeakSet()
+
+
+def lock_pages_once(arena: Arena, locker: PageLocker) -> None:
+    """The finalizer keeps the arena mapped until it is unlocked, since a lock would outlive the mapping."""
+    if arena not in _page_locked:
+        _page_locked.add(arena)
+        if unlock := locker(arena.view):
+            weakref.finalize(arena, unlock).atexit = False
+
+
+class ArenaSlot:
+    """Holds one arena, which it allocates on first use and replaces when the state outgrows it.
+
+    Touching writes zeros, so it must never resume in an arena that a copy has been given. That holds as long as no
+    method that changes the slot is interrupted by another. `Stager` sees to that.
+    """
+
+    def __init__(self, rank: int, copy_thread: CopyThread) -> None:
+        self._rank = rank
+        self._arena: Arena | None = None
+        self._touched_bytes = 0
+        self._is_touching = False
+        self._awaits_lock = False
+        self._copy_thread = copy_thread
+        self._has_own_copy_thread = False
+
+    @property
+    def is_ready(self) -> bool:
+        arena = self._arena
+        return arena is not None and self._touched_bytes >= arena.capacity and not self._awaits_lock
+
+    def ready_arena(self, size: int) -> Arena | None:
+        """Return the arena if a copy of this size needs no change to the slot."""
+        arena = self._arena
+        is_idle = self.is_ready and not self._is_touching and arena is self._arena
+        return arena if arena and is_idle and arena.capacity >= size else None
+
+    def begin_preparing(self, size: int) -> None:
+        self._begin_touching(self._arena_of(size))
+
+    def prepare(self, size: int, locker: PageLocker | None) -> None:
+        self._touch(arena := self._arena_of(size), math.inf)
+        if locker:
+            lock_pages_once(arena, locker)
+
+    def reserve(self, size: int, locker: PageLocker | None) -> None:
+        """Prepare an empty slot on a thread of its own, since the copies into other slots would queue behind it."""
+        if self._arena is None:
+            # Without a thread, a descriptor or memory, the slot's first copy gets it ready, or says what is lacking.
+            with contextlib.suppress(StagingError, OSError, RuntimeError):
+                if not self._has_own_copy_thread:
+                    self._copy_thread, self._has_own_copy_thread = CopyThread(), True
+                self._begin_touching(self._arena_of(size), locker=locker)
+
+    def arena_for_copy(self, size: int, deadline: float) -> Arena:
+        arena = self._arena_of(size)
+        if (untouched := arena.capacity - self._touched_bytes) and untouched > available_bytes() / _SHARES:
+            self._touch(arena, deadline)
+        else:  # with so much to spare, the copy may touch the pages as it goes
+            self._touched_bytes = arena.capacity
+        return arena
+
+    def release(self) -> None:
+        self._is_touching, self._arena = False, None
+        if self._has_own_copy_thread:
+            self._copy_thread.close()
+
+    def _arena_of(self, size: int) -> Arena:
+        self._stop_touching()
+        if self._arena is None or self._arena.capacity < size:
+            self._arena = None
+            self._arena, self._touched_bytes = _allocate(size + _SPARE_BYTES, self._rank), 0
+        return self._arena
+
+    def _touch(self, arena: Arena, deadline: float) -> None:
+        shortage = self._begin_touching(arena, deadline)
+        self._copy_thread.finish()
+        self._is_touching = False
+        if shortage:
+            raise StagingError(shortage[0])
+
+    def _begin_touching(self, arena: Arena, deadline: float = math.inf, locker: PageLocker | None = None) -> list[str]:
+        """Touch the arena's pages in the background, since a first write to a page costs many times the copy.
+
+        The host's other ranks do the same, so check the free memory before each step. That needs no lock, which a dead
+        rank could leave held. If memory runs short, the reason is appended to the returned list.
+        """
+        shortage: list[str] = []
+
+        def is_wanted() -> bool:
+            return self._is_touching and arena is self._arena and time.monotonic() <= deadline
+
+        def touch() -> None:
+            try:
+                while is_wanted() and (start := self._touched_bytes) < arena.capacity:
+                    share = min(_require_room(arena.capacity, start, self._rank) / _SHARES, _TOUCHED_AT_ONCE)
+                    stop = min(start + int(share) // mmap.PAGESIZE * mmap.PAGESIZE, arena.capacity)
+                    np.asarray(arena.view)[start : stop : mmap.PAGESIZE] = 0
+                    self._touched_bytes = stop
+            except (StagingError, OSError) as error:
+                self._arena = None
+                arena.free_pages()  # now, since a traceback can keep the arena alive
+                shortage.append(str(error))
+            if locker and is_wanted():
+                lock_pages_once(arena, locker)
+            self._awaits_lock = False
+
+        self._is_touching, self._awaits_lock = True, locker is not None
+        self._copy_thread.run(touch)
+        return shortage
+
+    def _stop_touching(self) -> None:
+        if self._is_touching:
+            self._is_touching = False
+            self._copy_thread.finish()
+
+
+def _allocate(size: int, rank: int) -> Arena:
+    _require_room(size, 0, rank)
+    try:
+        return Arena.create("arena", size)
+    except OSError as error:
+        raise StagingError(f"{_describe_need(size, rank)}, and cannot get that memory: {error.strerror}.") from error
+
+
+def _require_room(size: int, touched: int, rank: int) -> float:
+    """Return the available bytes. The kernel would grant any size, and kill a process once the pages were touched."""
+    available = available_bytes()
+    if size > (room := touched + available - _RESERVE_BYTES):
+        raise StagingError(
+            f"{_describe_need(size, rank)}, and only {max(room, 0) / MIB:,.0f} MiB of memory are available to it. "
+            "Each rank of the host needs its own. Give the job more memory, or declare its replicas."
+        )
+    return available
+
+
+def _describe_need(size: int, rank: int) -> str:
+    return f"Rank {rank} needs {size / MIB:,.0f} MiB of shared memory for staging"

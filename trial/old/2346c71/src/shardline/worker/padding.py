@@ -1,0 +1,104 @@
+"""Keeps the padding within items out of the comparison of copies. `np.empty` leaves any bytes there.
+
+The padding is still saved. A worker only hashes such an array itself, as its agent would if the padding were zero.
+"""
+
+import ctypes
+import math
+from functools import cache
+from types import SimpleNamespace
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardline.limits import MIB
+from shardline.native.copy import HASH_WHOLE, Copies
+from shardline.plan.fingerprints import hashed_by_agent
+from shardline.worker.state import Array, Box
+
+_BYTES_MAX = 64 * MIB
+"""Training waits for this, and a larger array is seldom a copy."""
+_EXTENDED_MANTISSA_BITS, _EXTENDED_BYTES = 63, 10
+"""Those of x86's long double, which takes up 16 bytes."""
+
+
+def padded_dtypes(boxes: list[Box], arrays: list[Any], first: int) -> dict[int, np.dtype[Any]]:
+    """Return the dtypes of the arrays to compare without their padding, by their positions counted from `first`."""
+    if not (names := set(filter(_may_have_padding, {box.dtype for box in boxes}))):
+        return {}
+    return {
+        position: array.dtype
+        for position, (box, array) in enumerate(zip(boxes, arrays, strict=True), first)
+        if box.dtype in names and isinstance(array, np.ndarray)
+        if 0 < array.nbytes <= _BYTES_MAX and not _is_view_of_some_fields(array)
+    }
+
+
+def fingerprint(address: int, size: int, dtype: np.dtype[Any], step: int) -> np.uint64:
+    """Hash these staged bytes. Return 0 if their padding is all zero, which leaves them to the agent."""
+    staged = np.ctypeslib.as_array((ctypes.c_uint8 * size).from_address(address)).reshape(-1, dtype.itemsize)
+    if not staged[:, ~(used := _used_bytes(dtype))].any():
+        return np.uint64(0)
+    return _hash(staged * used, hashed_by_agent(np.array([size]))[0], step)
+
+
+class PaddedReplica(NamedTuple):
+    """A declared replica, of which the worker hashes the whole and some parts where the program has them."""
+
+    row: int
+    address: int
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+    dtype: np.dtype[Any]
+    hashed: list[tuple[int, tuple[slice, ...], int]]
+    """For each of those, its place among the fingerprints, its items and its mode."""
+    staged: tuple[slice, ...]
+
+    def hash_again(self, found: NDArray[np.uint64], step: int) -> tuple[np.uint64, np.uint64]:
+        """Put fingerprints without the padding in `found`. Return those of the staged part, with it and without."""
+        layout = {"data": (self.address, True), "shape": (*self.shape, self.dtype.itemsize), "typestr": "|u1"}
+        memory: Any = SimpleNamespace(__array_interface__=layout | {"strides": (*self.strides, 1), "version": 3})
+        items = np.array(memory, order="C")
+        as_staged = _hash(items[self.staged], HASH_WHOLE, step)
+        items *= _used_bytes(self.dtype)
+        for place, part, mode in self.hashed:
+            found[place] = _hash(items[part], mode, step)
+        return as_staged, _hash(items[self.staged], HASH_WHOLE, step)
+
+
+def _hash(items: NDArray[np.uint8], mode: int, step: int) -> np.uint64:
+    """The last axis is along each item's bytes."""
+    items = np.ascontiguousarray(items).reshape(-1, items.shape[-1])
+    pointer, count, itemsize, modes = (np.array([each], np.int64) for each in (items.ctypes.data, *items.shape, mode))
+    found = Copies.of(pointer, pointer, itemsize, count, itemsize, itemsize).fingerprints(modes, step, math.inf)
+    assert found is not None
+    return np.uint64(found[0])
+
+
+@cache
+def _may_have_padding(dtype: str) -> bool:
+    return any(word in dtype for word in ("'aligned'", "float128", "complex256", "f16'", "c32'"))
+
+
+def _is_view_of_some_fields(array: Array) -> bool:
+    """Its gaps are other fields, which a restore would give one rank's values."""
+    base, names = array.base, array.dtype.names
+    return bool(names) and isinstance(base, np.ndarray) and set(names or ()) < set(base.dtype.names or ())
+
+
+@cache
+def _used_bytes(dtype: np.dtype[Any]) -> NDArray[np.bool_]:
+    used = np.ones(dtype.itemsize, np.bool_)
+    if dtype.subdtype:
+        return np.tile(_used_bytes(dtype.base), math.prod(dtype.shape))
+    if (fields := dtype.fields) and dtype.names:
+        # Only the gaps that alignment makes are padding.
+        members = [(name, dtype[name]) for name in dtype.names]
+        if dtype in (np.dtype(members), np.dtype(members, align=True)):
+            used[:] = False
+            for kind, offset, *_ in fields.values():
+                used[offset : offset + kind.itemsize] = _used_bytes(kind)
+    elif dtype.char in "gG" and dtype.isnative and np.finfo(dtype).nmant == _EXTENDED_MANTISSA_BITS:
+        used.reshape(-1, np.dtype(np.longdouble).itemsize)[:, _EXTENDED_BYTES:] = False
+    return used

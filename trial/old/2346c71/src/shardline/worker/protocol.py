@@ -1,0 +1,394 @@
+"""One rank's side of the protocol, with no I/O, no clock and no waiting.
+
+`AgentClient` carries its messages and keeps calls from overlapping, and `Checkpointer` makes the copies. flights.py has
+the states of a save, and the choice of its arena.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from threading import Thread
+
+import msgspec
+
+from shardline.errors import InvalidInputError, LaunchError, NotSavedError
+from shardline.format.records import Pin, ResumePoint, SaveOutcome
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
+from shardline.protocol.messages import Message
+from shardline.rpc.host_channel import Arena, SharedMemory
+from shardline.runtime import clock
+from shardline.worker.attempts import Attempts
+from shardline.worker.continuity import Continuity, ProcessMemory
+from shardline.worker.flights import Arenas, Flight, Flights, StateOnWorker
+from shardline.worker.outcome import Commit, Save
+
+Send = Callable[[Message, SharedMemory | None], bool]
+"""It may lose the message, provided that `repeat` is called once there is an agent again.
+
+It returns False if no agent can have received the message.
+"""
+
+_REFUSALS_REPEATED = 256
+_FAULTS_MAX = 2
+"""One failure may have a passing cause, such as an overflow in one step, so only the second in a row stops a job."""
+_DOUBTFUL_FAULTS_MAX = 6
+"""This many failures in a row that evaluators may have caused by chance are not held against the job."""
+_COMMITS_REMEMBERED = 10_000
+
+
+class WorkerProtocol:
+    def __init__(
+        self, launch: LaunchId, member: LaunchMember, send: Send, arenas: Arenas, memory: ProcessMemory | None = None
+    ) -> None:
+        self.member = member
+        self.fenced = ""
+        """Why the launch can commit nothing more, once the agent has said so."""
+        self.no_agent = ""
+        """Why there is no agent. `AgentClient` sets this once saves should fail rather than wait for one."""
+        self.continuity = Continuity(launch.run, member.overwrite, memory or ProcessMemory())
+        self.flights = Flights(arenas, member.mirror)
+        self.last_commit: Commit | None = None
+        self._launch = launch
+        self._send = send
+        self._attempts = Attempts()
+        self._sequence = self._committed_sequence = 0
+        self._is_restoring = self._began_with_a_snapshot = False
+        self._last_save: Flight | None = None
+        self._last_snapshot: Flight | None = None
+        self._last_not_skipped: Flight | None = None
+        """The newest save or snapshot that has an outcome other than "skipped"."""
+        self._last_whole: Flight | None = None
+        """The newest snapshot that was held or staged, since the last restore that returned."""
+        self._closing: Save | None = None
+        self._news = api.LaunchNews()
+        self._faults: deque[Flight] = deque(maxlen=_FAULTS_MAX)
+        """The last saves that failed through the program's fault, since the last commit or restore."""
+        self._doubtful_faults = 0
+        self._unequal_restores = ""
+        """Names the ranks, if the last save failed because they had made different numbers of restores."""
+        self._committed_steps: deque[int] = deque(maxlen=_COMMITS_REMEMBERED)
+        """The steps committed since the last restore."""
+        self._refusals: deque[api.Refused] = deque(maxlen=_REFUSALS_REPEATED)
+
+    @property
+    def last_not_skipped(self) -> Save | None:
+        return flight.save if (flight := self._last_not_skipped) else None
+
+    @property
+    def unsaved_snapshot(self) -> int | None:
+        """The step of the last call to `snapshot`, unless a commit or a restore has come after it."""
+        flight = self._last_snapshot
+        if flight is None or flight.attempt.restores < self.member.rolled_back:
+            return None
+        return flight.attempt.step if flight.sequence > self._committed_sequence else None
+
+    @property
+    def has_taken_snapshots(self) -> bool:
+        """Whether the program has ever called `snapshot`. Ranks may disagree on whether a restore has come since."""
+        return self._last_snapshot is not None
+
+    def admit(self, admitted: api.Admitted) -> None:
+        self.member.epoch = admitted.epoch
+        self.continuity.note_joined(
+            admitted.epoch, self.member.world_size, not self.member.read_only, admitted.run_has_checkpoints
+        )
+
+    def begin_save(self, save: Save, is_snapshot: bool = False) -> Flight | SaveOutcome:
+        """Put the save in flight, or skip it and return that outcome. Raise if the program must be stopped."""
+        if error := self._why_not_to_save(save.step):
+            self.forget_failures()
+            # The other ranks hear of the cause themselves, and would raise twice if this counted as invalid.
+            self.decline(save, is_snapshot, error, is_invalid=False)
+            raise error
+        flight = self._new_flight(save, is_snapshot)
+        if reason := self.flights.add(flight):
+            return self._end_unflown(
+                flight, SaveOutcome(flight.attempt, "skipped", f"On rank {self.member.rank}, {reason}")
+            )
+        self.continuity.note_save()
+        return flight
+
+    def decline(self, save: Save, is_snapshot: bool, error: BaseException, is_invalid: bool) -> None:
+        """Fail a save whose call raises before it is in flight, so that the other ranks do not wait for it."""
+        flight = self._new_flight(save, is_snapshot)
+        save._note_raising(error)
+        self._end_unflown(flight, SaveOutcome(flight.attempt, "failed", self.blame(error), is_invalid=is_invalid))
+        if not self.flights.undecided():
+            self._last_not_skipped = flight
+
+    def stage(
+        self, flight: Flight, layout: bytes, samples: bytes, arena: Arena, deadline: float, copied: tuple[float, float]
+    ) -> None:
+        """Hand the arena with the finished copy to the agent, which has it until the flight ends."""
+        if flight.state is StateOnWorker.COPYING:
+            points = self.continuity.points
+            staged = api.Staged(flight.attempt, layout, samples, deadline, flight.is_late, points, copied=copied)
+            staged.sequence, staged.generation = flight.sequence, arena.generation
+            staged.stall_seconds, staged.other_restores = flight.stall_seconds, flight.other_restores.in_brief()
+            staged.arenas, flight.staged = self.flights.count_ready_arenas(), (staged, arena)
+            self.flights.move(flight, StateOnWorker.STAGED)
+            flight.is_sent = not self.no_agent and self._send(staged, arena)
+
+    def fail_if_unsent(self) -> list[SaveOutcome]:
+        """Fail the staged saves that never reached an agent. They cannot commit, so the leader need not be asked."""
+        unsent = [each for each in self.flights.undecided() if each.staged and not each.is_sent and self.no_agent]
+        outcomes = [SaveOutcome(flight.attempt, "failed", self.no_agent) for flight in unsent]
+        for outcome in outcomes:
+            self.give_up(outcome)
+        return outcomes
+
+    def give_up(self, outcome: SaveOutcome) -> None:
+        self._conclude(self._refuse(outcome))
+
+    def awaits(self, outcome: SaveOutcome) -> bool:
+        """Whether the outcome is for a staged flight. One that is still copying is told again once it is staged."""
+        flight = self.flights.find(outcome.attempt)
+        return flight is not None and flight.staged is not None
+
+    def unheard_commits(self, news: api.LaunchNews) -> list[SaveOutcome]:
+        """Return the outcomes of background commits in `news` that no agent has told this rank before."""
+        commit, failure = news.snapshot_commit, news.commit_failure
+        unheard = [commit] if commit and commit != self._news.snapshot_commit else []
+        return unheard + ([failure.outcome] if failure and failure != self._news.commit_failure else [])
+
+    def hear(self, news: api.News, wall_time: float) -> None:
+        match news:
+            case api.Fenced(reason):
+                self.fenced = reason
+            case api.RollCall():
+                self._send(api.Alive(), None)
+            case api.Whole(status):
+                self._hear_status(status)
+            case api.LaunchNews():
+                unheard, self._news = self.unheard_commits(news), news
+                for outcome in unheard:
+                    self._hear_background_commit(outcome, wall_time)
+                self.flights.expect_successor(news.successor)
+            case api.Decided(outcome) if self.awaits(outcome):
+                if outcome.status == "committed":
+                    self._note_commit(outcome, wall_time)
+                self._conclude(outcome)
+            case api.Decided(outcome):
+                self._attempts.learn(outcome.attempt)
+
+    def forget_failures(self) -> None:
+        """The next `save` will not raise for any save before it."""
+        self._faults.clear()
+        self._doubtful_faults = 0
+        self._unequal_restores = ""
+
+    def begin_restore(self) -> int:
+        """Return the restore's number. Every call counts, even one that raises, so that all ranks count alike."""
+        self._is_restoring, self._began_with_a_snapshot = True, self.unsaved_snapshot is not None
+        return self.member.restores_done
+
+    def must_ask_to_return(self, pin: Pin) -> bool:
+        """Whether this restore discards a snapshot by returning. If the host is then lost, the store must know that.
+
+        It also asks if the snapshot has been committed meanwhile, since it may then be too late to go back.
+        """
+        return self._began_with_a_snapshot and not pin.is_rewind
+
+    def news_of_return(self) -> api.RestoreDone:
+        """What `end_restore` will send if the restore returns. It does no harm for the agent to hear that twice."""
+        return api.RestoreDone(self.member.restores_done + 1, self.member.restores_done + 1)
+
+    def end_restore(self, point: ResumePoint | None, thread: Thread | None = None) -> None:
+        """The point is None if the restore raises. `close` then still commits the newest snapshot, or says why not."""
+        self.continuity.note_restore(self.member.restores_done, point, thread)
+        self.forget_failures()
+        self._committed_steps.clear()
+        if point:
+            self.member.rolled_back, self._last_whole = self.member.restores_done + 1, None
+        self.end_description()
+
+    def end_description(self) -> None:
+        """End a restore that has only looked at its checkpoint. It counts, but the rank has resumed from nothing."""
+        self.member.restores_done += 1
+        self._attempts, self._is_restoring = self._attempts.after_restore(), False
+        self._send(api.RestoreDone(self.member.restores_done, self.member.rolled_back), None)
+
+    def notice_other_restores(self) -> None:
+        """Call this after another Checkpointer's restore. Other ranks may join a save in flight with a later try."""
+        for flight in self.flights.undecided():
+            if self.continuity.restores_apart > flight.other_restores.apart:
+                self._amend(flight, has_restored_since=True)
+
+    def repeat(self) -> None:
+        """Tell a new agent all that its predecessor was told."""
+        self._send(api.Hello(self._launch, self.member, clock.monotonic_offset()), None)
+        for flight in self.flights.all():
+            if flight.staged:
+                flight.is_sent, (staged, arena) = True, flight.staged
+                self._send(msgspec.structs.replace(staged, repeated=True, status=flight.status), arena)
+        for refusal in self._refusals:
+            self._send(refusal, None)
+
+    def begin_closing(self) -> Save | None:
+        """Ask for the newest snapshot to be committed if it is not yet. Return a `Save` for that commit."""
+        earlier, self._closing = self._closing, None
+        if earlier:  # the `close` that waits for it has been interrupted by a signal handler's
+            earlier._settle(None)
+        if (newest := self._last_whole) is None or newest.sequence <= self._committed_sequence:
+            return None
+        self._closing, self.member.is_closing = Save(newest.attempt.step), True
+        self._send(api.Closing(), None)
+        self._settle_closing()
+        return self._closing
+
+    def close(self) -> NotSavedError | None:
+        """Return the error to raise if the program would otherwise take its last save or snapshot for done."""
+        self.continuity.note_closed()
+        self._send(api.Closed(), None)
+        undecided = self.flights.undecided()
+        for flight in self.flights.all():
+            self.flights.move(flight, StateOnWorker.ENDED)
+            flight.save._settle(None)
+        if self._closing:
+            self._closing._settle(None)
+        if self._closing and (why := self._closing._why_not_committed()):
+            failure = self._news.commit_failure
+            if failure and failure.outcome.attempt.step == self._closing.step and not self._closing._outcome:
+                why += f" The last try failed: {failure.outcome.reason}"
+            return NotSavedError(f"The last snapshot, of step {self._closing.step}, {why}")
+        snapshots = [each for each in (self._last_not_skipped, *undecided) if each and each.attempt.is_snapshot]
+        last = self._last_snapshot
+        skipped = [last] if last and last.save._outcome and last.save._outcome._status == "skipped" else []
+        for flight in filter(None, [self._last_save, *snapshots[-1:], *skipped]):
+            save, kind = flight.save, "snapshot" if flight.attempt.is_snapshot else "save"
+            is_covered = flight.sequence <= self._committed_sequence or save.step in self._committed_steps
+            is_rolled_back = flight.attempt.is_snapshot and flight.attempt.restores < self.member.rolled_back
+            # Ranks need not agree on when to stop. The last snapshot that they all took has been committed.
+            is_beyond_the_end = flight.attempt.is_snapshot and flight.lacks_stopped_ranks and self._last_whole
+            is_excused = save._is_handled or is_covered or is_rolled_back or is_beyond_the_end
+            if not is_excused and (why := save._why_not_committed()):
+                return self.continuity.not_saved(
+                    f"The last {kind}, of step {save.step}, {why} Use `commit` for a save that must not be missed."
+                )
+        return None
+
+    def blame(self, error: BaseException) -> str:
+        return f"On rank {self.member.rank}: {str(error) or type(error).__name__}"
+
+    def _why_not_to_save(self, step: int) -> Exception | None:
+        if self.fenced:
+            return LaunchError(self.fenced)
+        if self._is_restoring:  # only a signal handler gets here
+            return InvalidInputError("A restore is still filling the state, so a save would mix two steps.")
+        if reason := self.continuity.why_not_to_save(step) or self._unequal_restores:
+            return InvalidInputError(reason)
+        if len(self._faults) == _FAULTS_MAX and not any(each.save._is_handled for each in self._faults):
+            first, last = (each.save for each in self._faults)
+            return InvalidInputError(
+                f"The saves of steps {first.step} and {last.step} both failed, and the program has looked at the "
+                f"`status` of neither. Step {last.step} {last._why_not_committed()}"
+            )
+        return None
+
+    def _new_flight(self, save: Save, is_snapshot: bool) -> Flight:
+        self._sequence += 1
+        flight = Flight(save, *self._attempts.begin(save.step, is_snapshot), self._sequence)
+        flight.other_restores = msgspec.structs.replace(self.continuity.other_restores, turns=self._attempts.turns)
+        for earlier in self.flights.undecided():
+            if save.step < earlier.attempt.step and earlier.attempt.restores == flight.attempt.restores:
+                self._amend(earlier, has_turned_since=True)
+        if is_snapshot:
+            self._last_snapshot = flight
+        else:
+            self._last_save = flight
+        return flight
+
+    def _amend(self, flight: Flight, **news: bool) -> None:
+        before, flight.other_restores = flight.other_restores, msgspec.structs.replace(flight.other_restores, **news)
+        if flight.staged and flight.other_restores != before:
+            flight.staged[0].other_restores = brief = flight.other_restores.in_brief()
+            self._send(api.RestoredSince(flight.attempt, brief), None)
+
+    def _end_unflown(self, flight: Flight, outcome: SaveOutcome) -> SaveOutcome:
+        flight.save._settle(self._refuse(outcome))
+        return outcome
+
+    def _refuse(self, outcome: SaveOutcome) -> SaveOutcome:
+        self._refusals.append(api.Refused(outcome))
+        self._send(self._refusals[-1], None)
+        return outcome
+
+    def _hear_status(self, status: SnapshotStatus) -> None:
+        if (flight := self.flights.find(status.attempt)) and flight.state is StateOnWorker.STAGED:
+            flight.status = status
+            self.flights.reserve_all()  # the agent has found room for them on the host
+            if status.outcome:
+                self._decide(flight, SaveOutcome(status.attempt, status.outcome), StateOnWorker.KEPT)
+
+    def _hear_background_commit(self, outcome: SaveOutcome, wall_time: float) -> None:
+        if outcome.status == "committed":
+            self._note_commit(outcome, wall_time)
+            # A process that reuses a launch's name hears this before it is refused, and does not have that state.
+            if self.member.epoch:
+                self.continuity.note_outcome(outcome, ())
+        else:  # it counts as a save that nobody has looked at
+            (save := Save(outcome.attempt.step))._settle(outcome)
+            self._count(Flight(save, outcome.attempt, False, 0), outcome)
+        self._settle_closing(outcome)
+
+    def _note_commit(self, outcome: SaveOutcome, wall_time: float) -> None:
+        self.last_commit = Commit(outcome.attempt.step, wall_time)
+        if flight := self.flights.find(outcome.attempt):
+            self._committed_sequence = max(self._committed_sequence, flight.sequence)
+            self.flights.note_commit(flight)
+        if outcome.attempt.restores == self.member.restores_done:
+            self.forget_failures()
+            self._committed_steps.append(outcome.attempt.step)
+
+    def _conclude(self, outcome: SaveOutcome) -> None:
+        if flight := self.flights.find(outcome.attempt):
+            if flight.state is StateOnWorker.KEPT:
+                self.flights.move(flight, StateOnWorker.ENDED)
+            else:
+                self._decide(flight, outcome, StateOnWorker.ENDED)
+            self._settle_closing()
+
+    def _decide(self, flight: Flight, outcome: SaveOutcome, state: StateOnWorker) -> None:
+        """Move the flight on before setting its outcome, or a program that saw the outcome could still be skipped."""
+        if flight.staged:
+            self.continuity.note_outcome(outcome, flight.staged[0].resumed)
+            self.continuity.note_if_sound(outcome, flight.other_restores)
+        if outcome.status != "skipped" and flight.is_after(self._last_not_skipped):
+            self._last_not_skipped = flight
+        self._count(flight, outcome)
+        flight.lacks_stopped_ranks = outcome.lacks_stopped_ranks
+        self.flights.move(flight, state)
+        flight.save._settle(outcome)
+
+    def _count(self, flight: Flight, outcome: SaveOutcome) -> None:
+        """Count failures that are the program's fault. A skip or a failure in the store changes no count."""
+        is_whole = outcome.status in ("held", "staged")
+        if outcome.attempt.restores < (self.member.rolled_back if is_whole else self.member.restores_done):
+            return  # a restore has replaced that state, or has forgiven that failure
+        if is_whole:
+            self._last_whole = flight if flight.is_after(self._last_whole) else self._last_whole
+            # This clears the faults of earlier snapshots, but not those of saves and background commits.
+            others = (each for each in self._faults if not (each.attempt.is_snapshot and each.sequence))
+            self._faults, self._doubtful_faults = deque(others, _FAULTS_MAX), 0
+        elif outcome.has_unequal_restores and not flight.is_late:  # a late rank may only be a rollback behind
+            self._unequal_restores = outcome.reason
+        elif outcome.may_be_sound and self._doubtful_faults < _DOUBTFUL_FAULTS_MAX:
+            self._doubtful_faults += 1
+        elif outcome.is_invalid:
+            self._faults.append(flight)
+
+    def _settle_closing(self, news: SaveOutcome | None = None) -> None:
+        if (closing := self._closing) is None or closing._outcome or (newest := self._last_whole) is None:
+            return
+        failure = self._news.commit_failure
+        if newest.sequence <= self._committed_sequence:
+            closing._settle(SaveOutcome(newest.attempt, "committed"))
+        elif news and news.attempt == newest.attempt and (news.status == "committed" or news.is_invalid):
+            closing._settle(news)  # after any other failure the leader tries again
+        elif news and news.attempt == newest.attempt and failure and failure.needs_operator:
+            closing._settle(None)
+        elif newest.state is StateOnWorker.ENDED:
+            reason = failure.outcome.reason if failure and failure.outcome.attempt == newest.attempt else self.fenced
+            if not reason and newest.attempt.restores < self.member.restores_done:
+                reason = "A restore that returned on another rank has discarded it, or a part of it has been lost."
+            closing._settle(SaveOutcome(newest.attempt, "failed", reason or "A part of it has been lost."))

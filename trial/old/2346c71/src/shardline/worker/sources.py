@@ -1,0 +1,62 @@
+"""Where the bytes of a state are at the moment of a save."""
+
+from collections.abc import Callable, Mapping
+from ctypes import c_size_t
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from shardline.worker.devices import DeviceArray
+from shardline.worker.padding import padded_dtypes
+from shardline.worker.scalars import PackedScalars
+from shardline.worker.state import Array, Box
+
+_DATA_FIELD = object.__basicsize__
+"""Where an array object has the address of its first item. NumPy's binary interface fixes that, since `PyArray_DATA`
+is compiled into every extension. `array.ctypes.data` gives the same, but takes several times as long."""
+
+
+@dataclass
+class Sources:
+    """Parallel lists with an entry for each box. An object for each box would trigger garbage collections."""
+
+    boxes: list[Box] = field(default_factory=list)
+    pointers: list[int] = field(default_factory=list)
+    """The address of each box's first item. That of a box on a device is not used."""
+    strides: list[tuple[int, ...]] = field(default_factory=list)
+    """In bytes. A box on a device has none."""
+    on_devices: dict[int, DeviceArray] = field(default_factory=dict)
+    """By their positions in `boxes`."""
+    keep_alive: list[object] = field(default_factory=list)
+    """What owns the memory. The copy holds this until it ends, since it knows only addresses."""
+    padded: dict[int, np.dtype[Any]] = field(default_factory=dict)
+    """The dtypes of the arrays whose items have padding, by their positions in `boxes`."""
+
+    def add(self, boxes: list[Box], arrays: list[Array | DeviceArray]) -> None:
+        # A new tuple for each array would set off garbage collections, so equal strides share one.
+        shared: dict[tuple[int, ...], tuple[int, ...]] = {}
+        for position, array in enumerate(arrays, len(self.boxes)):
+            if isinstance(array, np.ndarray):
+                self.pointers.append(c_size_t.from_address(id(array) + _DATA_FIELD).value)
+                self.strides.append(shared.setdefault(strides := array.strides, strides))
+            else:
+                self.on_devices[position] = array
+                self.pointers.append(0)
+                self.strides.append(())
+        self.padded |= padded_dtypes(boxes, arrays, len(self.boxes))
+        self.boxes += boxes
+        self.keep_alive += arrays
+
+    def copy(self) -> "Sources":
+        return Sources(*(column.copy() for column in vars(self).values()))
+
+
+class LocatedState(dict[str, Any]):
+    """A state from an adapter that has found its arrays itself. The dict has the plain values that it left."""
+
+    def __init__(self, values: Mapping[str, Any], sources: Sources, scalars: PackedScalars) -> None:
+        super().__init__(values)
+        self.sources, self.scalars = sources, scalars
+        self.require_unchanged: Callable[[], None] | None = None
+        """Set by an adapter that can tell whether the arrays have changed. The local copy calls it when it is done."""

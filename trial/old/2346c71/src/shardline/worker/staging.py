@@ -1,0 +1,286 @@
+"""The local copy: the only part of a save that training waits for."""
+
+import math
+import operator
+import time
+from collections.abc import Callable, Container, Iterator, Sequence
+from dataclasses import replace
+from functools import partial
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardline.errors import InvalidInputError
+from shardline.format.tables import pack_layout
+from shardline.format.values import pack_value
+from shardline.limits import ARENAS, KIB, MIB
+from shardline.native.copy import HASH_WHOLE, Copies
+from shardline.plan.boxes import PER_RANK, Ints, Mask, c_strides, dot, padded
+from shardline.plan.fingerprints import CheckedParts, hashed_by_worker
+from shardline.plan.layout import Holdings, Layout, arena_offsets, owned_parts, sizes_of
+from shardline.rpc.host_channel import Arena
+from shardline.worker.arenas import ArenaSlot
+from shardline.worker.copy_thread import CopyThread
+from shardline.worker.devices import PageLocker
+from shardline.worker.fetching import Fetcher
+from shardline.worker.filling import refuse_half_filled
+from shardline.worker.padding import PaddedReplica, fingerprint
+from shardline.worker.scalars import FlatToSave, PackedScalars, Scalars
+from shardline.worker.sources import LocatedState, Sources
+from shardline.worker.state import Box, FlatState, State, ValueRef, layout_of, outline_key
+
+_CONVERT = "Convert it to a built-in type and back after the restore, or give its class to `shardline.register_type`."
+
+
+class Copy(NamedTuple):
+    """A local copy that is all worked out. Making it needs the GIL only at its ends."""
+
+    arena: Arena
+    layout: bytes
+    parts: Copies
+    whole_boxes: Copies
+    """What is hashed: the boxes, and after them the `checked` parts."""
+    hash_modes: Ints
+    checked: CheckedParts
+    step: int
+    """Chooses the samples, so that all ranks take the same items, and the next save takes others."""
+    from_devices: Callable[[float], NDArray[np.uint64] | None] | None
+    """Fetches the boxes that are on devices, if there are any. `Fetcher.fetch` says what it returns."""
+    keep_alive: list[object]
+    require_unchanged: Callable[[], None] | None = None
+    """Raises InvalidInputError, with the array's name, if the program has changed one since the copy was planned."""
+    padded: Sequence[tuple[int, int, int, np.dtype[Any]]] = ()
+    """For each box whose items have padding, its row, its address in the arena, its size and its dtype."""
+    padded_replicas: Sequence[PaddedReplica] = ()
+
+    def make(self, deadline: float) -> bytes | None:
+        """Return the boxes' fingerprints and balances, or None if the copy was not done by the deadline."""
+        self.arena.begin_overwriting()
+        if time.monotonic() > deadline:
+            return None
+        fetched = self.from_devices(deadline) if self.from_devices else np.uint64(0)
+        if fetched is None or not self.parts.run(deadline):
+            return None
+        found = self.whole_boxes.fingerprints(self.hash_modes, self.step, deadline)
+        if found is None:
+            return None
+        for row, address, size, dtype in self.padded:
+            found[row] = fingerprint(address, size, dtype, self.step)
+        instead = [(each.row, *each.hash_again(found, self.step)) for each in self.padded_replicas]
+        if self.require_unchanged:
+            self.require_unchanged()
+        return self.checked.samples(found | fetched, instead)
+
+
+class _UnplacedCopies(NamedTuple):
+    """The copies for boxes with these strides and on these devices, as if each box and the arena were at address 0."""
+
+    strides: list[tuple[int, ...]]
+    on_devices: set[int]
+    parts: Copies
+    positions_of_parts: Ints
+    whole_boxes: Copies
+    hash_modes: Ints
+
+
+class _CopyPlan:
+    """What to copy where. Working it out costs more than small copies do, so it is kept while the boxes are."""
+
+    def __init__(self, boxes: tuple[list[Box], list[Box]], rank: int, *may_differ: Container[str]) -> None:
+        self.boxes = boxes
+        """Those of the sources, and then those of the scalars."""
+        self.may_differ = may_differ
+        layout, rows = layout_of(boxes[0] + boxes[1], rank)
+        self.rows = np.array(rows, np.int64)
+        is_named = np.array([any(tensor.name in each for each in may_differ) for tensor in layout.tensors], np.int64)
+        flags = layout.boxes.may_differ | is_named[layout.boxes.tensor]
+        layout = replace(layout, boxes=replace(layout.boxes, may_differ=flags))
+        self.packed_layout = pack_layout(layout)
+        self.held, self.owned = layout.boxes, owned_parts(layout)
+        sizes = sizes_of(self.owned)
+        self.offsets, self.size = arena_offsets(sizes)
+        self.is_owned = sizes > 0
+        self.hash_modes = hashed_by_worker(self.held)
+        self.checked = CheckedParts(layout)
+        self._hashed = np.concatenate([np.arange(len(self.held)), self.checked.rows])
+        """The row of each box and part that is hashed."""
+        self._fetcher = Fetcher(self.held, self.owned, self.offsets, self.hash_modes, self.rows, self.checked)
+        self._last_copies: _UnplacedCopies | None = None
+
+    def plan(self, sources: Sources, scalars: PackedScalars, arena: Arena, step: int) -> Copy:
+        copies, on_devices = self._last_copies, sources.on_devices
+        if copies is None or copies.strides != sources.strides or copies.on_devices != on_devices.keys():
+            copies = self._last_copies = self._copies_for(sources)
+        pointers = np.concatenate([np.array(sources.pointers, np.int64), scalars.pointers])
+        parts = copies.parts.moved(pointers[copies.positions_of_parts], arena.pointer)
+        whole = copies.whole_boxes.moved(pointers[self.rows[self._hashed]], 0)
+        fetch = None
+        if on_devices:
+            read = next(iter(on_devices.values())).plan_reads(on_devices.values())
+            fetch = partial(self._fetcher.fetch, on_devices, read, arena, step)
+        keep_alive = [sources.keep_alive, scalars.memory]
+        return Copy(arena, self.packed_layout, parts, whole, copies.hash_modes, self.checked, step, fetch, keep_alive)
+
+    def padded_boxes(self, sources: Sources, arena: Arena) -> list[tuple[int, int, int, np.dtype[Any]]]:
+        rows = self._padded_rows(sources, self.held.replicas == 1)
+        addresses, sizes = arena.pointer + self.offsets, sizes_of(self.owned)
+        return [(row, int(addresses[row]), int(sizes[row]), sources.padded[self.rows[row]]) for row in rows]
+
+    def padded_replicas(self, sources: Sources, modes: Ints) -> Iterator[PaddedReplica]:
+        for row in self._padded_rows(sources, self.held.replicas > 1):
+            position, first = self.rows[row], len(self.held)
+            shape, corner = sources.boxes[position].shape, self.held.lo[row]
+            hashed = [(row, tuple[slice, ...](), modes[row])]
+            for at in np.flatnonzero(self.checked.rows == row).tolist():
+                hashed.append((first + at, _slices(self.checked.boxes, at, corner)[: len(shape)], modes[first + at]))
+            staged = _slices(self.owned, row, corner)[: len(shape)]
+            address, strides = sources.pointers[position], sources.strides[position]
+            yield PaddedReplica(row, address, shape, strides, sources.padded[position], hashed, staged)
+
+    def _padded_rows(self, sources: Sources, among: Mask) -> list[int]:
+        is_padded = np.isin(self.rows, list(sources.padded))
+        return list(np.flatnonzero(is_padded & among & (self.held.may_differ == 0)).tolist())
+
+    def _copies_for(self, sources: Sources) -> _UnplacedCopies:
+        held, owned, on_devices = self.held, self.owned, set(sources.on_devices)
+        strides = padded(sources.strides + [()] * len(self.boxes[1]), held.dimensions, 0)[self.rows]
+        is_on_host = ~np.isin(self.rows, list(on_devices))
+        counts, mine = owned.hi - owned.lo, self.is_owned & is_on_host
+        starts = dot(owned.lo - held.lo, strides)
+        columns = starts, self.offsets, owned.itemsize, counts, strides, c_strides(counts, owned.itemsize)
+        parts = Copies.of(*(column[mine] for column in columns))
+        rows, checked = self._hashed, self.checked.boxes
+        lo, hi = np.concatenate([held.lo, checked.lo]), np.concatenate([held.hi, checked.hi])
+        starts, strides = dot(lo - held.lo[rows], strides[rows]), strides[rows]
+        whole = Copies.of(starts, starts, held.itemsize[rows], hi - lo, strides, strides)
+        modes = np.concatenate([self.hash_modes, np.full(len(checked), HASH_WHOLE)]) * is_on_host[rows]
+        return _UnplacedCopies(sources.strides, on_devices, parts, self.rows[mine], whole, modes)
+
+
+def _slices(boxes: Holdings, row: int, corner: Ints) -> tuple[slice, ...]:
+    return tuple(map(slice, boxes.lo[row] - corner, boxes.hi[row] - corner))
+
+
+class Stager:
+    """Plans a rank's local copies, each into the arena of the slot that the caller names.
+
+    The caller guarantees that nobody needs the bytes of that slot any more. The other slots are left as they are.
+    """
+
+    def __init__(
+        self,
+        rank: int,
+        world_size: int,
+        copy_thread: CopyThread,
+        may_differ: Container[str] = (),
+        aside: Callable[[Callable[[], Any]], Any] = operator.call,
+    ) -> None:
+        """`aside` runs each job that changes a slot, one after the other and where no signal handler can land."""
+        self._aside = aside
+        self._may_differ = may_differ
+        self._may_differ_too = frozenset[str]()
+        self._rank = rank
+        self._world_size = world_size
+        self._copy_plan: _CopyPlan | None = None
+        self._box_sizes: dict[str, int] = {}
+        """Those of the last state's PerRank and Keyed values, by name."""
+        self._last_scalars, self._last_boxes = Scalars(), list[Box]()
+        self._page_locker: PageLocker | None = None
+        self._slots = [ArenaSlot(rank, copy_thread) for _ in range(ARENAS)]
+
+    def begin_preparing(self, layout: Layout, slot: int = 0) -> None:
+        """Get the memory ready in the background, for a state of about this layout."""
+        self._aside(partial(self._slots[slot].begin_preparing, arena_offsets(sizes_of(owned_parts(layout)))[1]))
+
+    def prepare(self, state: State, slot: int = 0) -> None:
+        *_, copy_plan = self._copy_plan_for(state)
+        self._aside(partial(self._slots[slot].prepare, copy_plan.size, self._page_locker))
+
+    def reserve(self, slot: int) -> None:
+        """Get an unused slot ready for the state that was last planned or prepared, without delaying any copy.
+
+        This does nothing to a slot that has an arena, so it may be called at any time, even while that is in use.
+        It never raises for lack of memory. The slot's first `plan` does.
+        """
+        if copy_plan := self._copy_plan:
+            self._slots[slot].reserve(copy_plan.size, self._page_locker)
+
+    def is_ready(self, slot: int) -> bool:
+        """Whether a copy into the slot would be as quick as any."""
+        return self._slots[slot].is_ready
+
+    def plan(self, state: State, step: int, deadline: float = math.inf, slot: int = 0) -> Copy:
+        """If the memory is not ready by the deadline, the copy will give up before it writes anything."""
+        sources, scalars, copy_plan = self._copy_plan_for(state)
+        refuse_half_filled(sources)
+        chosen, size = self._slots[slot], copy_plan.size
+        arena = chosen.ready_arena(size) or self._aside(partial(chosen.arena_for_copy, size, deadline))
+        copy = copy_plan.plan(sources, scalars, arena, step)
+        if sources.padded and self._world_size > 1:
+            replicas = list(copy_plan.padded_replicas(sources, copy.hash_modes))
+            copy = copy._replace(padded=copy_plan.padded_boxes(sources, arena), padded_replicas=replicas)
+        return copy._replace(require_unchanged=state.require_unchanged) if isinstance(state, LocatedState) else copy
+
+    def let_differ(self, names: frozenset[str]) -> None:
+        """Treat these tensors as if `may_differ` named them, in place of those of the last call."""
+        self._may_differ_too = names
+
+    def release(self) -> None:
+        for slot in self._slots:
+            slot.release()
+
+    def _copy_plan_for(self, state: State) -> tuple[Sources, PackedScalars, _CopyPlan]:
+        names = self._may_differ_too
+        sources, scalars = self._locate(state)
+        boxes, copy_plan = (sources.boxes, scalars.boxes), self._copy_plan
+        if copy_plan is None or (copy_plan.boxes, copy_plan.may_differ) != (boxes, (self._may_differ, names)):
+            self._copy_plan = copy_plan = _CopyPlan(boxes, self._rank, self._may_differ, names)
+        self._page_locker = next((array.page_locker() for array in sources.on_devices.values()), None)
+        return sources, scalars, copy_plan
+
+    def _locate(self, state: State) -> tuple[Sources, PackedScalars]:
+        if isinstance(state, LocatedState):
+            sources, flat, packed = state.sources.copy(), FlatState(state), state.scalars
+        else:
+            sources, flat = Sources(), FlatToSave(state, scalars := Scalars(self._last_scalars), self._last_boxes)
+            packed = scalars.pack(pack_plain, flat.names)
+            self._last_scalars, self._last_boxes = scalars, flat.boxes
+        sources.add(flat.boxes, flat.arrays)
+        last_sizes, box_sizes = self._box_sizes, dict[str, int]()
+        for slot in flat.slots + _marks_of_keys(flat):
+            is_per_rank = slot.kind == PER_RANK
+            data = pack_plain(slot.name, slot.value.value if is_per_rank else slot.value)
+            if is_per_rank or slot.may_differ:
+                box_sizes[slot.name] = _box_size(len(data), last_sizes.get(slot.name, 0))
+                data = data.ljust(box_sizes[slot.name], b"\0")
+            whole, offset, shape = ((self._world_size,), (self._rank,), (1,)) if is_per_rank else ((), (), ())
+            box = Box(slot.name, slot.kind, whole, offset, shape, len(data), may_differ=slot.may_differ)
+            sources.add([box], [np.frombuffer(data, f"V{len(data)}").reshape(shape)])
+        self._box_sizes = box_sizes
+        return sources, packed
+
+
+def _marks_of_keys(flat: FlatState) -> list[ValueRef]:
+    """Earlier versions of the JAX adapter stored a list's first Keyed as `<name>.0.<key>`, and a restore looks there.
+
+    A mark tells it that a key such as "0.5" is no such name.
+    """
+    suspects = [slot.name for slot in flat.slots if slot.may_differ and ".0." in slot.name]
+    names = {name[:end] for name in suspects for end in range(len(name)) if name.startswith(".0.", end)}
+    return [ValueRef(f"{name}.{outline_key([])}", [True], 0) for name in sorted(names & flat.keyed)]
+
+
+def _box_size(size: int, last: int) -> int:
+    """Give a PerRank or Keyed value room to vary, since the leader plans the job again when any rank's box changes.
+
+    Other plain values get none. Their bytes must be the same on all ranks, whatever each has saved before.
+    """
+    return last if size <= last <= 4 * size + MIB else size + max(min(size, 64 * KIB), size // 4)
+
+
+def pack_plain(name: str, value: object, remedy: str = _CONVERT) -> bytes:
+    try:
+        return pack_value(value)
+    except (TypeError, ValueError, RecursionError) as error:
+        raise InvalidInputError(f"{name!r} cannot be saved, since nothing is pickled: {error}. {remedy}") from None

@@ -1,0 +1,372 @@
+"""The caller's state: nested dicts of shards, arrays and plain values."""
+
+import math
+import operator
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
+from dataclasses import dataclass
+from functools import cache
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardline.errors import InvalidInputError
+from shardline.format.values import check_time
+from shardline.limits import DIMENSIONS_MAX
+from shardline.plan.boxes import EMPTY_LIST, PER_RANK, VALUE, Tensor, padded
+from shardline.plan.layout import Holdings, Layout
+from shardline.plan.ranges import boxes_of_range
+from shardline.worker.devices import DeviceArray, Typed
+
+State = Mapping[Any, Any]
+Array = NDArray[Any]
+
+_OUTLINE = "shardline_outline-"
+
+
+@dataclass(slots=True, eq=False)
+class Shard:
+    """One worker's piece of a larger tensor: `data` is the box that starts at `offset` within `global_shape`.
+
+    If several workers hold the same box, each may give their count as `replicas` and its own index from 0 as `replica`.
+    They then divide the copying. A worker with several boxes of one tensor gives a list of Shards.
+    """
+
+    data: Any
+    """A NumPy array, or a `Typed` or `DeviceArray` from worker/devices.py. `restore` fills it in place."""
+    global_shape: Sequence[int]
+    offset: Sequence[int]
+    replica: int = 0
+    replicas: int = 1
+
+    @classmethod
+    def flat(
+        cls,
+        data: Any,
+        global_shape: Sequence[int],
+        start: int,
+        *,
+        offset: Sequence[int] | None = None,
+        shape: Sequence[int] | None = None,
+        replica: int = 0,
+        replicas: int = 1,
+    ) -> list["Shard"]:
+        """Return the Shards for a flat range of a tensor, as ZeRO holds it. They are views of `data`.
+
+        `data` has one dimension, and holds the items from number `start` on, counted in C order. If the range is of
+        one box of the tensor, as under tensor parallelism, give that box's `offset` and `shape`.
+        """
+        if (offset is None) != (shape is None):
+            raise InvalidInputError("A flat range of a box needs both the box's `offset` and its `shape`.")
+        corner, box = ((0,) * len(global_shape), global_shape) if offset is None or shape is None else (offset, shape)
+        if len(data.shape) != 1 or len(corner) != len(box) or not 0 <= start <= math.prod(box) - len(data):
+            raise InvalidInputError(
+                f"A flat range of shape {tuple(data.shape)} from item {start} does not fit in {tuple(box)} at "
+                f"{tuple(corner)}. It must have one dimension, and leave out any padding."
+            )
+        shards, first = [], 0
+        for within, sides in boxes_of_range(tuple(box), start, start + len(data)):
+            part = data[first : (first := first + math.prod(sides))].reshape(sides)
+            shards.append(cls(part, global_shape, tuple(map(operator.add, corner, within)), replica, replicas))
+        if not shards and len(box):  # An empty list could be taken for a plain value, so give an empty box.
+            return [cls(data.reshape((0,) * len(box)), global_shape, tuple(corner), replica, replicas)]
+        return shards
+
+
+@dataclass(slots=True)
+class PerRank:
+    """A plain value that differs by rank, such as the state of a random generator. `restore` sets `value`.
+
+    On the same world size, each rank gets back what it saved. On another, `restore` raises unless there is a `merge`.
+    That function gets the values of all ranks that saved one, in order of rank, and returns this rank's.
+
+    Set `always_merge` to call `merge` on the same world size too. That is needed if ranks may have changed roles, as
+    when tensor parallelism is halved. A rank that merges holds every rank's value at once, so large ones belong in
+    `Keyed`.
+    """
+
+    value: Any
+    merge: Callable[[list[Any]], Any] | None = None
+    always_merge: bool = False
+
+
+@dataclass
+class Keyed:
+    """A plain value that differs by something other than the rank, such as a data-parallel index.
+
+    It is stored under the name `<name>.<key>`, and `restore` sets `value` after fetching that alone. Ranks with the
+    same key may hold copies that differ, and one of those is saved. A rank with several keys gives a list of Keyed.
+    """
+
+    key: str | int
+    value: Any = None
+
+
+@dataclass
+class AnyCopy:
+    """Stands for a `Keyed` in a flattened state, where the name already ends in the key."""
+
+    value: Any
+    keyed: str | None = None
+    """The name without the key."""
+
+
+@dataclass
+class Whole:
+    """Is saved as one plain value, even if it is an array or a dict. DCP asks for those back by the one name."""
+
+    value: Any
+
+
+def by_full_name(name: str, value: object) -> list[tuple[str, Keyed]]:
+    """Return the name under which a Keyed is stored, or those of a list of them. Any other value gives none."""
+    items = value if isinstance(value, list | tuple) else (value,)
+    if not all(isinstance(each, Keyed) for each in items):
+        return []
+    for each in items:
+        if not isinstance(each.key, str | int | np.integer):
+            raise InvalidInputError(f"The key of {name!r} must be a string or an integer, and is {each.key!r}.")
+    return [(f"{name}.{each.key}", each) for each in items]
+
+
+class ValueRef(NamedTuple):
+    """Where a plain value is in the state."""
+
+    name: str
+    parent: Any
+    key: Any
+    may_differ: bool = False
+
+    @property
+    def value(self) -> Any:
+        return self.parent[self.key]
+
+    @property
+    def kind(self) -> str:
+        if isinstance(self.value, PerRank):
+            return PER_RANK
+        return EMPTY_LIST if isinstance(self.value, list) and not self.value else VALUE
+
+
+class _TupleItems(list[Any]):
+    """The items of a tuple that is walked like a list. Setting one puts a new tuple in the old one's place."""
+
+    def __init__(self, parent: Any, key: Any) -> None:
+        super().__init__(parent[key])
+        self._parent, self._key, self._kind = parent, key, type(parent[key])
+
+    def __setitem__(self, position: Any, item: Any) -> None:
+        super().__setitem__(position, item)
+        self._parent[self._key] = tuple.__new__(self._kind, self)
+
+
+class Box(NamedTuple):
+    """Describes a shard without its bytes. A save compares these to see cheaply that its layout has not changed."""
+
+    name: str
+    dtype: str
+    global_shape: tuple[int, ...]
+    offset: tuple[int, ...]
+    shape: tuple[int, ...]
+    itemsize: int
+    replica: int = 0
+    replicas: int = 1
+    may_differ: bool = False
+
+
+class FlatState:
+    """A state's leaves, under dotted names. `arrays[i]` holds the bytes of `boxes[i]`."""
+
+    def __init__(self, state: State, last_boxes: Iterable[Box] = ()) -> None:
+        """Where one of `last_boxes` is equal, it is used again. Thousands of new ones would start a full collection."""
+        self._last_boxes = iter(last_boxes)
+        self.boxes: list[Box] = []
+        self.arrays: list[Array | DeviceArray] = []
+        self.slots: list[ValueRef] = []
+        self.growing: dict[str, Mapping[Any, Any]] = {}
+        """The mappings for which `gains_keys` holds, by name."""
+        self.short: list[str] = []
+        """The names of the lists and the empty dicts. They may have had more entries when they were saved."""
+        self.keyed: set[str] = set()
+        """The names of the Keyed values, without their keys."""
+        self.names: set[str] = set()
+        if not isinstance(state, Mapping):
+            raise InvalidInputError(f"The state must be a dict, and is a {type(state).__name__}.")
+        self._descend("", state)
+
+    def _descend(self, prefix: str, parent: Any) -> None:
+        for key, value in parent.items() if isinstance(parent, Mapping) else enumerate(parent):
+            name = f"{prefix}{key}"
+            if isinstance(value, Shard):
+                self._add(name, value)
+            elif isinstance(value, np.ndarray):
+                self._add(name, Shard(value, value.shape, (0,) * value.ndim))
+            elif isinstance(value, list | tuple) and value and all(isinstance(each, Shard) for each in value):
+                for shard in value:
+                    self._add(name, shard)
+            elif isinstance(value, Whole):
+                self.slots.append(ValueRef(name, vars(value), "value"))
+            elif isinstance(value, AnyCopy):
+                self.slots.append(ValueRef(name, vars(value), "value", may_differ=True))
+                if value.keyed is not None:
+                    self.keyed.add(value.keyed)
+            elif isinstance(value, Keyed | list | tuple) and (entries := by_full_name(name, value)):
+                self.keyed.add(name)
+                for full_name, keyed in entries:
+                    self.slots.append(ValueRef(full_name, vars(keyed), "value", may_differ=True))
+                    self._claim(full_name)
+                continue
+            elif isinstance(value, Mapping) or (isinstance(value, list | tuple) and _holds_leaves(value)):
+                if gains_keys(value):
+                    self.growing[name] = value  # type: ignore[assignment]
+                elif not (isinstance(value, Mapping) and value):
+                    self.short.append(name)
+                is_replaceable = isinstance(value, tuple) and isinstance(parent, MutableMapping | list)
+                self._descend(f"{name}.", _TupleItems(parent, key) if is_replaceable else value)
+                continue
+            else:
+                self.slots.append(ValueRef(name, parent, key))
+            self._claim(name)
+
+    def passes_over(self, name: str) -> bool:
+        """Whether a saved name has no place here. An outline needs none, and nor does another key of a Keyed value."""
+        if name in self.names or is_outline(name):
+            return False
+        return not any(name[:end] in self.keyed for end, character in enumerate(name) if character == ".")
+
+    def _claim(self, name: str) -> None:
+        if name in self.names:
+            raise same_name_error(name)
+        self.names.add(name)
+
+    def _add(self, name: str, shard: Shard) -> None:
+        data = shard.data
+        if type(data) is np.ndarray and not data.dtype.hasobject:  # The usual case skips the slower tests below.
+            dtype = _name_of(data.dtype)
+        elif isinstance(data, Typed):
+            data, dtype = data
+        elif isinstance(data, np.ma.MaskedArray):
+            raise InvalidInputError(f"{name!r} is a masked array, and would lose its mask. Give data and mask apart.")
+        elif isinstance(data, np.ndarray | np.generic) and not data.dtype.hasobject:
+            data, dtype = data if isinstance(data, np.ndarray) else _as_read_only_array(data), _name_of(data.dtype)
+        elif isinstance(data, DeviceArray):
+            dtype = data.dtype
+        else:
+            raise InvalidInputError(f"The data of {name!r} must be a NumPy array with items of a fixed size.")
+        try:
+            whole, offset = tuple(shard.global_shape), tuple(shard.offset)
+        except TypeError:
+            raise InvalidInputError(f"The global shape and offset of {name!r} must be tuples.") from None
+        fields = name, dtype, whole, offset, data.shape, data.itemsize, shard.replica, shard.replicas
+        last = next(self._last_boxes, None)
+        self.boxes.append(last if last is not None and last[: len(fields)] == fields else Box(*fields))
+        self.arrays.append(data)
+
+
+def same_name_error(name: str) -> InvalidInputError:
+    return InvalidInputError(f"Two entries of the state are both named {name!r}.")
+
+
+def gains_keys(value: object) -> bool:
+    """The keys of a Counter or a defaultdict are data, so a restore must not skip those that a fresh one lacks."""
+    return isinstance(value, Counter | defaultdict)
+
+
+def outline_key(names: Iterable[str]) -> str:
+    """The key of the entry that tells a branch's form, which these names of its leaves do not.
+
+    It depends on the names, so ranks with other leaves do not collide, and a restore can see whether it fits.
+    """
+    return f"{_OUTLINE}{zlib.crc32(ascii(sorted(names)).encode()):08x}"
+
+
+def is_outline(name: str) -> bool:
+    return name.rpartition(".")[2].startswith(_OUTLINE)
+
+
+def require_saved_keys(name: str, mapping: Mapping[Any, Any], saved: Iterable[Tensor]) -> None:
+    """Raise if `mapping` lacks a saved key. A restore cannot add it, since the name does not tell 3 from "3"."""
+    keys = {f"{name}.{key}" for key in mapping}
+    for each in saved:
+        if each.name.startswith(f"{name}.") and not is_outline(each.name):
+            ends = (end for end, character in enumerate(f"{each.name}.") if character == ".")
+            if not any(each.name[:end] in keys for end in ends):
+                raise InvalidInputError(
+                    f"The state has no place for {each.name!r}: the {type(mapping).__name__} {name!r} lacks that "
+                    "key. Give it the keys that it had, or use a plain dict to ask for only some. To have one saved "
+                    "and restored whole, put it in a tuple, or under JAX in a Keyed."
+                )
+
+
+def layout_of(boxes: Sequence[Box], rank: int, is_restore: bool = False) -> tuple[Layout, list[int]]:
+    """Check the boxes. Return their layout, and for each of its rows the box that it stands for.
+
+    Nothing is stored of an array whose items have no bytes, so a restore asks for no box of it.
+    """
+    tensors: dict[str, Tensor] = {}
+    for box in boxes:
+        tensor = _check(box, rank)
+        if tensors.setdefault(box.name, tensor) != tensor:
+            views = f"{tensors[box.name].describe()} and {tensor.describe()}"
+            raise InvalidInputError(f"The boxes of {box.name!r} on rank {rank} disagree: they are {views}.")
+    numbers = {name: number for number, name in enumerate(sorted(tensors))}
+    hollow = {box.name for box in boxes if not box.itemsize and tensors[box.name].is_array} if is_restore else ()
+    rows = [row for row, box in enumerate(boxes) if all(box.shape) and box.name not in hollow]
+    rows.sort(key=lambda row: numbers[boxes[row].name])
+    held = [boxes[row] for row in rows]
+    dimensions = max([1, *(len(tensor.shape) for tensor in tensors.values())])
+    lo = padded([box.offset for box in held], dimensions, 0)
+    hi = lo + padded([box.shape for box in held], dimensions, 1)
+    columns = [(numbers[box.name], box.itemsize, rank, box.replica, box.replicas, box.may_differ) for box in held]
+    tensor_column, *others = np.array(columns, np.int64).reshape(-1, 6).T
+    return Layout([tensors[name] for name in numbers], Holdings(tensor_column, lo, hi, *others)), rows
+
+
+def locate(arrays: Sequence[Array | DeviceArray], dimensions: int) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Return the arrays' pointers and strides. Those on a device have none, and get zeros."""
+    pointers = [array.ctypes.data if isinstance(array, np.ndarray) else 0 for array in arrays]
+    strides = [array.strides if isinstance(array, np.ndarray) else () for array in arrays]
+    return np.array(pointers, np.int64), padded(strides, dimensions, 0)
+
+
+def _check(box: Box, rank: int) -> Tensor:
+    what = f"{box.name!r} on rank {rank}"
+    try:
+        shape, offset = tuple(map(operator.index, box.global_shape)), tuple(map(operator.index, box.offset))
+        replica, replicas = operator.index(box.replica), operator.index(box.replicas)
+    except TypeError:
+        raise InvalidInputError(f"The global shape, offset and replica numbers of {what} must be integers.") from None
+    if not len(shape) == len(offset) == len(box.shape) <= DIMENSIONS_MAX:
+        raise InvalidInputError(
+            f"The data {box.shape}, offset {offset} and global shape {shape} of {what} must have the same "
+            f"number of dimensions, and at most {DIMENSIONS_MAX}."
+        )
+    # An empty box may start anywhere: splitters disagree on where the ones past the end belong.
+    fits = all(0 <= start <= whole - size for start, size, whole in zip(offset, box.shape, shape, strict=True))
+    if not all(0 <= whole < 1 << 62 for whole in shape) or (all(box.shape) and not fits):
+        raise InvalidInputError(f"{what} is out of bounds: {box.shape} at offset {offset} does not fit in {shape}.")
+    if not 0 <= replica < replicas < 1 << 31:
+        raise InvalidInputError(f"{what} is replica {replica} of {replicas}. Replicas count from 0.")
+    return Tensor(box.name, box.dtype, shape)
+
+
+def _holds_leaves(value: object, in_tuple: bool = False) -> bool:
+    """A sequence is one plain value unless something in it must be filled in place. Tuples stay whole if they can."""
+    check_time.get()()
+    if isinstance(value, Mapping):
+        value = list(value.values())
+    if not isinstance(value, list | tuple):
+        return isinstance(value, Shard | PerRank | Keyed) or (isinstance(value, np.ndarray) and not in_tuple)
+    return any(_holds_leaves(item, in_tuple or isinstance(value, tuple)) for item in value)
+
+
+@cache
+def _name_of(dtype: np.dtype[Any]) -> str:
+    return str(dtype)
+
+
+def _as_read_only_array(scalar: np.generic) -> Array:
+    """Indexing a 0-d array gives a scalar. That can be saved, but there is nothing to restore into."""
+    return np.broadcast_to(scalar, ())

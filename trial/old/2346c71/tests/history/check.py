@@ -1,0 +1,257 @@
+"""Judges a history. Pure, and it knows nothing of how the store works.
+
+A save whose outcome nobody heard may have committed at any time, or never. Only what no such choice can
+explain is a violation. The rules about programs' and operators' mistakes are in `check_slips.py`,
+and those that only snapshots have are in `check_snapshots.py`.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from math import inf
+
+from history import check_describe, check_slips, check_snapshots, record
+from history.excuses import CATALOG_FAULTS, Excuses
+from history.model import FENCED, REFUSALS, Change, Model, Restore, Save, Violation
+from history.record import DRILL, PIN_SECONDS, SLIPS, SNAP, STALL_LIMIT, WARM, Entry, Launch
+
+__all__ = ["CATALOG_FAULTS", "Violation", "check", "check_and_count_excuses", "figures", "idleness", "unmet_cases"]
+
+_OVERRAN = "On rank {}, the local copy failed: overran"
+_SCHEDULING_SECONDS = 0.5
+_RATES = re.compile(r"(\S+: )?(saves committed(, overlapped)?|restores|kB from \w+)( during a fault)?")
+
+
+def check(history: Sequence[Entry]) -> list[Violation]:
+    return check_and_count_excuses(history)[0]
+
+
+def check_and_count_excuses(history: Sequence[Entry]) -> tuple[list[Violation], Excuses]:
+    judge = _Judge(history)
+    others = (each for rules in (check_slips, check_snapshots, check_describe) for each in rules.violations(judge))
+    return [*judge.violations(), *others], judge.excuses
+
+
+def idleness(history: Sequence[Entry]) -> list[Violation]:
+    """Doing nothing violates nothing, so too little is a violation of its own."""
+    counts = figures(history)
+    lacks = [f"only {counts[name]} {name}" for name, least in _floors(counts).items() if counts[name] < least]
+    if counts["kB from memory"]:
+        lacks.append("a cold run was served from memory, and so says too little about the nodes")
+    return [Violation("works", each) for each in lacks]
+
+
+def unmet_cases(counts: Counter[str], stores: int) -> list[str]:
+    """Return the floors that a store should go on for: its own, and its share of those that all stores meet together.
+
+    The floors on commits, restores and bytes are left out, so that a slow store gets no second chance at them.
+    """
+    least = {name: count for name, count in _floors(counts).items() if not _RATES.fullmatch(name)}
+    together = check_snapshots.floors(Counter({name: count * stores for name, count in counts.items()}))
+    least |= {name: max(least.get(name, 0), -(-count // stores)) for name, count in together.items()}
+    return [name for name, count in least.items() if counts[name] < count]
+
+
+def _floors(counts: Counter[str]) -> dict[str, int]:
+    least = dict.fromkeys(["saves committed", "restores"], max(10, counts["faults"] // 2))
+    least |= dict.fromkeys(["saves committed during a fault", "restores during a fault"], counts["faults"] // 10)
+    least |= {"kB from peers": 1000, "kB from peers during a fault": 100 * counts["faults"]}
+    least |= {"warm: saves committed, overlapped": max(3, counts["faults"] // 10)}
+    least |= {"warm: copies that overran": counts["faults"] // 50}
+    least |= {"warm: kB from memory": 1000, "warm: kB from memory during a fault": 100 * counts["faults"]}
+    if counts["calm-warm: launches"]:  # it must not make up for the other
+        least |= {"swift-warm: saves committed, overlapped": least["warm: saves committed, overlapped"]}
+        least |= {"swift-warm: copies that overran": least["warm: copies that overran"]}
+        least |= {"swift-warm: kB from memory": least["warm: kB from memory"]}
+        least |= {"swift-warm: kB from memory during a fault": least["warm: kB from memory during a fault"]}
+    if counts["faults against: domain"]:
+        least |= {"domains that lost all their disks": counts["faults"] // 150}
+    return least | check_slips.floors(counts) | check_snapshots.floors(counts) | check_describe.floors(counts)
+
+
+def figures(history: Sequence[Entry]) -> Counter[str]:
+    """The warm runs, slips, drills and snapshots are counted apart, so that they cannot make up for the others."""
+    model = Model(history)
+    counts = check_slips.figures(model) + check_snapshots.figures(model) + check_describe.figures(model)
+    decided, overlapped, restored, in_force = set(), set(), Counter[tuple[int, int]](), 0
+    launches = {each.number: each for each in history if isinstance(each, Launch)}
+    being_written: set[str] = set()
+
+    def add(name: str, amount: int = 1) -> None:
+        counts[name] += amount
+        counts[f"{name} during a fault"] += amount if in_force else 0
+
+    for event in history:
+        is_warm = isinstance(event, record.OfRank) and launches[event.launch].is_warm
+        sort = "warm: " if is_warm or (isinstance(event, record.Passed) and event.host.endswith(WARM)) else ""
+        if isinstance(event, record.OfRank) and launches[event.launch].run.endswith(SLIPS):
+            sort = "drills: " if launches[event.launch].run.endswith(DRILL) else "slips: "
+        if isinstance(event, record.OfRank) and launches[event.launch].run.endswith(SNAP):
+            sort = "snapshots: "
+        if is_warm and isinstance(event, record.Decided) and _OVERRAN.format(event.rank) in event.reason:
+            counts.update(f"{whose}: copies that overran" for whose in ("warm", launches[event.launch].run))
+        match event:
+            case record.Fault():
+                in_force += 1
+                counts.update(["faults", f"faults: {event.kind}", f"faults against: {event.target.split('-')[0]}"])
+                is_lost = event.kind in ("empty disk", "old disk") and event.target.startswith("domain")
+                counts["domains that lost all their disks"] += is_lost
+            case record.Lifted():
+                in_force -= 1
+            case Launch():
+                counts.update(["launches", f"{event.run}: launches"])
+            case record.Saving() if is_warm:
+                counts.update(
+                    f"{whose}: calls to save: {event.copying}" for whose in ("warm", launches[event.launch].run)
+                )
+                being_written.add(launches[event.launch].run)
+                if event.copying != "plain":
+                    overlapped.add((event.launch, event.step))
+            case record.Left() if is_warm and launches[event.launch].saves:
+                being_written.discard(launches[event.launch].run)
+            case record.Rotted():
+                counts["warm: arenas with flipped bits"] += 1
+            case record.Decided() if (event.launch, event.step, event.rollbacks) not in decided:
+                decided.add((event.launch, event.step, event.rollbacks))
+                add(f"{sort}saves {event.status}")
+                for whose in (sort, f"{launches[event.launch].run}: "):
+                    counts[f"{whose}saves {event.status}, overlapped"] += (event.launch, event.step) in overlapped
+            case record.Restored() if event.stamps:
+                restored[event.launch, event.number] += 1
+                add(f"{sort}restores", restored[event.launch, event.number] == len(launches[event.launch].hosts))
+            case record.Recalled():
+                add(f"{sort}kB from memory", event.size // 1000)
+                add(f"{event.run}: kB from memory", event.size // 1000)
+                counts[f"{sort}kB from memory after the writers left"] += 0 if being_written else event.size // 1000
+            case record.Passed():
+                add(f"{sort}kB from peers", event.size // 1000)
+            case record.Raised() | record.Refused():
+                counts[f"ranks that raised: {event.error}"] += 1
+    return +counts
+
+
+class _Judge(Model):
+    def violations(self) -> Iterator[Violation]:
+        for save in self.saves.values():
+            yield from self._of_save(save)
+        for restore in self.restores.values():
+            yield from self._of_restore(restore)
+        for event in self.history:
+            match event:
+                case record.Returned():
+                    yield from self._of_return(event)
+                case record.Staged():
+                    yield from self._of_staging(event)
+                case record.Raised():
+                    yield from self._of_error(event)
+                case record.Stuck():
+                    yield Violation("heals", event.what)
+
+    def _of_save(self, save: Save) -> Iterator[Violation]:
+        if "committed" in save.statuses and save.possible > save.known:
+            yield Violation("final", f"{save} was {sorted(save.statuses)}, and ranks {sorted(save.calls)} saved it")
+        if "skipped" in save.statuses and not save.is_snapshot and not _may_be_skipped(save):
+            yield Violation("skip", f"{save} was skipped with no save in flight")
+        if save.known < inf and save.had("overruns"):
+            yield Violation("stall", f"{save} committed, though a copy went on past the limit")
+        if save.known < inf and (began := save.possible) < inf:
+            for change in self.changes_of(save.launch.run):
+                took_over = min(change.known, change.whole) if isinstance(change, Save) else change.known
+                if took_over < began and self.fences(change, save.launch):
+                    yield Violation("fence", f"{save} committed, though it began after {change} was confirmed")
+                    break
+
+    def _of_return(self, event: record.Returned) -> Iterator[Violation]:
+        call = f"step {event.step} of launch {event.launch}, rank {event.rank},"
+        # An overlapped call must not wait for its copy, which shows when that is held up for the whole limit.
+        if event.seconds > (STALL_LIMIT if self._copying(event) == "plain" else STALL_LIMIT / 2) + _SCHEDULING_SECONDS:
+            yield Violation("stall", f"{call} blocked for {event.seconds:.1f} s")
+        if event.busy and event.status != "skipped":
+            yield Violation("skip", f"{call} was not skipped, with a save in flight")
+
+    def _of_staging(self, event: record.Staged) -> Iterator[Violation]:
+        copy = f"the copy of step {event.step} of launch {event.launch}, rank {event.rank},"
+        if event.seconds > STALL_LIMIT + _SCHEDULING_SECONDS:
+            yield Violation("stall", f"{copy} was waited for until {event.seconds:.1f} s")
+        if event.status is None and self._copying(event) == "overruns":
+            yield Violation("stall", f"{copy} was not given up at the limit")
+
+    def _copying(self, event: record.Returned | record.Staged) -> record.Copying:
+        return self.save_of(event).calls[event.rank].copying
+
+    def _of_restore(self, restore: Restore) -> Iterator[Violation]:
+        firsts = {(each.step, *each.stamps): each for each in reversed(restore.answers)}
+        if len(firsts) > 1:
+            yield Violation("one step", f"the ranks of {restore} got different steps and stamps: {list(firsts)}")
+        asked = restore.launch.restores[restore.number]
+        candidates = [each for each in self.saves_of[restore.launch.run] if asked in (None, each.step)]
+        earlier = [each for each in candidates if each.known < restore.began]
+        for answer in firsts.values():
+            if answer.step is None:
+                for save in reversed(earlier):
+                    if asked is None or not self.may_be_retired(save, answer.at):
+                        yield Violation("kept", f"{restore} found nothing, though {save} was committed")
+                        break
+                continue
+            got = self.saves.get(answer.stamps[0]) if len(answer.stamps) == 1 else None
+            if got is None or got.step != answer.step or not any(got is each for each in candidates):
+                yield Violation("bytes", f"{restore} asked for {asked}, got step {answer.step} as {answer.stamps}")
+            elif got.possible > answer.at:
+                yield Violation("final", f"{restore} got {got}, which was partial or {sorted(got.statuses)}")
+            elif newer := self._supplanter(got, restore, answer.at):
+                promise = "latest" if isinstance(newer, Save) else "rewind"
+                yield Violation(promise, f"{restore} got {got}, though {newer} was confirmed since")
+
+    def _of_error(self, event: record.Raised) -> Iterator[Violation]:
+        promise, launch = "errors", self.launches[event.launch]
+        began = launch.at if event.restore is None else self.restores[event.launch, event.restore].began
+        match event.error:
+            case "UnavailableError" if self.excuses.outage(began, event.at, launch, is_patient=True, text=event.text):
+                return
+            case "UnavailableError" if event.restore is not None and self._may_lack_a_muster(event):
+                return
+            case "LaunchError" if (event.launch, event.rank) not in self.members:
+                if FENCED in event.text and check_slips.may_be_fenced(self, launch, event.at):
+                    return  # a newer launch was quicker
+                if FENCED not in event.text and self.excuses.outage(began, event.at, launch, is_patient=True):
+                    return  # ranks are missing
+            case error if error in (*REFUSALS, "LaunchError") and self.is_of_rewind(event):
+                return  # `check_slips` asks whether it had cause
+            case "CatalogLostError" if self.excuses.lost_catalog(began, event.at):
+                return
+            case "InternalError" if self.excuses.shortage(event.text, began, event.at):
+                return
+            case "PinExpiredError" if event.restore is not None:
+                if self.excuses.allow("restore outlasted its pin", event.at - began > PIN_SECONDS):
+                    return
+                if self._may_lack_a_muster(event):
+                    return
+                promise = "pin"
+            case "DataLossError":
+                promise = "survives"
+        yield Violation(promise, f"rank {event.rank} of launch {event.launch} raised {event.error}: {event.text}")
+
+    def _may_lack_a_muster(self, event: record.Raised) -> bool:
+        """A new leader cannot know what a rank that it has not heard was told, if the answer may have changed since."""
+        launch = self.launches[event.launch]
+        others = (each for each in self.changes_of(launch.run) if each.launch is not launch)
+        changes = [min(each.over, event.at) for each in others if each.possible < event.at]
+        last_change = event.at if self.is_of_rewind(event) else max(changes, default=-inf)
+        return self.excuses.unheard_ranks(launch, event.at, last_change, event.error == "PinExpiredError")
+
+    def _supplanter(self, got: Save, restore: Restore, at: float) -> Change | None:
+        """Return a change that the restore should have seen instead of the save that it got, if there is one."""
+        run = restore.launch.run
+        earlier = [each for each in reversed(self.changes_of(run)) if each.known < restore.began]
+        again = (each for each in earlier if isinstance(each, Save) and each.step == got.step)
+        replacement = next((each for each in again if self.precedes(got, each)), None)
+        if replacement or restore.launch.restores[restore.number] is not None:
+            return replacement
+        rewinds = (each for each in self.rewinds_of[run] if each.step == got.step and each.possible < at)
+        causes: list[Change] = [got, *(each for each in rewinds if not self.precedes(each, got))]
+        newer = [next((each for each in earlier if self.precedes(cause, each)), None) for cause in causes]
+        return newer[-1] if all(newer) else None
+
+
+def _may_be_skipped(save: Save) -> bool:
+    return any(call.busy or call.may_lack_an_arena for call in save.calls.values())

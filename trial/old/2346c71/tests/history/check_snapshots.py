@@ -1,0 +1,340 @@
+"""The rules for snapshots, beyond those that they share with saves. Pure.
+
+The fifth promise has limits, and each is an excuse here. An excuse covers one snapshot, and only faults that were in
+force between the moment that could first harm it and the answer of the restore that missed it.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from math import inf
+from typing import NamedTuple
+
+from history import check_slips, record
+from history.model import EXIT_CATALOG_LOST, Model, Restore, Save, Violation
+from history.record import SNAP, Launch
+
+_PREFIX = "snapshots: "
+_TICK_SECONDS = 0.1
+_SILENCE_SECONDS = 5.0
+"""A fault this long can keep a host silent for the 10 s after which it is lost, since it must find the leader again."""
+_PATIENCE_SECONDS = 299.0
+"""For so long a restart waits for a store that can serve the last commit, but cannot make another."""
+_RESTART_SECONDS = 3.0
+"""A process that is started again needs a moment, and the leader another to hear from it."""
+
+
+@dataclass
+class _Outage:
+    kind: str
+    victims: set[str]
+    began: float
+    ended: float = inf
+
+
+class _Claim(NamedTuple):
+    """From `since` on, every restore of the latest step must get this snapshot or something later."""
+
+    promise: str
+    snapshot: Save
+    since: float
+    cause: str
+    in_memory_until: float
+    """After this the snapshot was said to be committed, so no later fault excuses its loss."""
+
+
+class _Snapshots:
+    def __init__(self, model: Model) -> None:
+        self.model = model
+        self.saves = [each for each in model.saves.values() if each.launch.run.endswith(SNAP)]
+        self.of_launch: defaultdict[int, list[Save]] = defaultdict(list)
+        for save in self.saves:
+            self.of_launch[save.launch.number].append(save)
+        self.events = [
+            each
+            for each in model.history
+            if isinstance(each, record.OfRank) and model.launches[each.launch].run.endswith(SNAP)
+        ]
+        self.gone = {each.launch: each.at for each in reversed(self.events) if isinstance(each, record.Gone)}
+        self.answers = [
+            (restore, model.saves.get(answer.stamps[0]) if answer.stamps else None, min(answer.at, restore.described))
+            for restore in model.restores.values()
+            if restore.launch.run.endswith(SNAP) and restore.launch.restores[restore.number] is None
+            for answer in restore.answers[:1]
+        ]
+        """Those of the restores that asked for the latest step."""
+        self._outages = _find_outages(model)
+        raised = {
+            (each.launch, each.rank, each.restore): each.at for each in self.events if type(each) is record.Raised
+        }
+        self._restore_ends: defaultdict[int, list[tuple[int, float]]] = defaultdict(list)
+        """By launch, the number of each rank's restore, and when it raised."""
+        for call in (each for each in self.events if isinstance(each, record.Restoring)):
+            self._restore_ends[call.launch].append(
+                (call.number, raised.get((call.launch, call.rank, call.number), inf))
+            )
+
+    def violations(self) -> Iterator[Violation]:
+        for save in self.saves:
+            yield from self._of_outcomes(save)
+        for restore, got, _ in self.answers:
+            yield from self._of_order(restore, got)
+        yield from self._of_calls()
+        for claim in self.claims():
+            yield from self._of_claim(claim)
+
+    def claims(self) -> Iterator[_Claim]:
+        for number, at in self.gone.items():
+            if snapshot := self._newest(number, inf):
+                since = max(at, snapshot.promised, self._spared_since(snapshot))
+                yield _Claim("rescue", snapshot, since, "its workers were gone", inf)
+        asked: dict[int, float] = {}
+        for event in self.events:
+            match event:
+                case record.Flushing():
+                    asked[event.launch] = event.at
+                case record.Flushed(exit_code=0) if snapshot := self._newest(event.launch, asked[event.launch]):
+                    yield _Claim("flush", snapshot, event.at, "`flush` had succeeded", event.at)
+                case record.Finished() if not event.error or self._tells_of_a_skip(event):
+                    if snapshot := self._newest_heard_by(event):
+                        yield _Claim("told", snapshot, event.at, "`close` had told of no loss of it", -inf)
+
+    def _newest(self, launch: int, before: float) -> Save | None:
+        """Return the newest snapshot that was held, or staged with no mirror asked for, and not rolled back."""
+        kept = (each for each in self.of_launch[launch] if each.promised < before)
+        kept = (each for each in kept if self._spared_since(each) < inf)
+        return max(kept, key=lambda each: each.order, default=None)
+
+    def _spared_since(self, snapshot: Save) -> float:
+        """When its launch's later restores had raised on all ranks that called them. A dead one may have returned.
+
+        It is 0 if there were none, and never if one may have rolled the snapshot back.
+        """
+        ends = [at for number, at in self._restore_ends[snapshot.launch.number] if number > snapshot.rollbacks]
+        return max(ends, default=0)
+
+    def _newest_heard_by(self, close: record.Finished) -> Save | None:
+        own = [each for each in self.events if (each.launch, each.rank) == (close.launch, close.rank)]
+        rollbacks = max(each.number for each in own if isinstance(each, record.Restoring))
+        whole = [each for each in own if isinstance(each, record.Decided) and each.status in record.WHOLE]
+        return self.model.save_of(whole[-1]) if whole and whole[-1].rollbacks == rollbacks else None
+
+    def _of_claim(self, claim: _Claim) -> Iterator[Violation]:
+        snapshot = claim.snapshot
+        for restore, got, at in self.answers:
+            if restore.began > claim.since and (got is None or self.model.precedes(got, snapshot)):
+                if not self._may_be_lost(claim, min(at, claim.in_memory_until)):
+                    what = f"{snapshot} was {'/'.join(sorted(snapshot.statuses))} and {claim.cause}"
+                    yield Violation(claim.promise, f"{restore} got {got}, though {what}")
+                return
+
+    def _may_be_lost(self, claim: _Claim, at: float) -> bool:
+        snapshot, allow = claim.snapshot, self.model.excuses.allow
+        launch, hosts = snapshot.launch, set(snapshot.launch.hosts)
+        if at < snapshot.began:
+            return False
+        newer = (each for each in self.saves if each.launch is not launch and each.began < at)
+        newer = (each for each in newer if not (each.lacks_a_rank or each.has_raised))  # those fence nobody
+        if any(not self.model.is_older(each.launch, launch) for each in newer):
+            return allow("snapshot of a launch that a newer one has fenced", True)
+        bearable = 1 if launch.mirror and len(hosts) > 1 else 0
+        lost = hosts & self._victims(snapshot.began, at, "kill", "kill all")
+        if len(lost) > bearable:
+            return allow("snapshot of which every copy may have been lost", True)
+        if self._spared_since(snapshot):  # Only a rank's own host knows that its restore raised. See the known issues.
+            if lost:
+                return allow("snapshot behind a restore that raised, of which a host was lost", True)
+            bearable = 0
+        # Other faults end, so they explain only what a restore gave up on while they lasted.
+        waits = [
+            (each.began, min(end, at)) for each, _, end in self.answers if each.began < at and snapshot.began < end
+        ]
+        for began, end in waits:
+            moments = [self._ailing_at(began + n * _TICK_SECONDS) for n in range(int((end - began) / _TICK_SECONDS))]
+            if sum(len(lost | hosts & each) > bearable for each in moments) * _TICK_SECONDS >= _SILENCE_SECONDS:
+                return allow("snapshot of which every copy was out of reach", True)
+        seconds = (snapshot.began + n for n in range(int(at - snapshot.began)))
+        full = (self._victims(each, each, "full disk") for each in seconds)
+        full_seconds = sum(sum(name.startswith(("node", "domain")) for name in each) > 1 for each in full)
+        return allow("snapshot that met full disks for five minutes", full_seconds >= _PATIENCE_SECONDS)
+
+    def _ailing_at(self, moment: float) -> set[str]:
+        restarting = self._victims(moment - _RESTART_SECONDS, moment, "kill", "kill all", "empty disk", "old disk")
+        return restarting | self._victims(moment, moment)
+
+    def _victims(self, began: float, ended: float, *kinds: str) -> set[str]:
+        overlapping = (each for each in self._outages if each.began < ended and began < each.ended)
+        return {victim for each in overlapping if not kinds or each.kind in kinds for victim in each.victims}
+
+    def _of_outcomes(self, save: Save) -> Iterator[Violation]:
+        if save.statuses & ({"committed"} if save.is_snapshot else set(record.WHOLE)):
+            yield Violation("held", f"{save} was {sorted(save.statuses)}, which that call must never report")
+        if "held" in save.statuses and not save.launch.mirror:
+            yield Violation("held", f"{save} was held, though the launch has no mirror")
+        if save.whole < inf and (save.lacks_a_rank or save.had("dies")):
+            yield Violation("held", f"{save} was {sorted(save.statuses)}, though some rank never finished its copy")
+        if save.known < inf and save.possible > save.known:
+            yield Violation("final", f"{save} became visible, though it was partial or {sorted(save.statuses)}")
+        if save.is_snapshot and "skipped" in save.statuses and not self._may_be_skipped(save):
+            yield Violation("skip", f"{save} was skipped, though every rank had an arena: {sorted(save.reasons)}")
+
+    def _may_be_skipped(self, snapshot: Save) -> bool:
+        """A commit alone causes no skip, since it needs one arena of three, and the newest held snapshot another."""
+        own, allow = self.of_launch[snapshot.launch.number], self.model.excuses.allow
+        if any(call.busy for call in snapshot.calls.values()):
+            return True
+        newer = [each for each in own if each.order > snapshot.order and each.began < snapshot.answered]
+        replaced = min((each.order for each in newer if each.promised < inf), default=None)
+        if replaced and any(not each.is_snapshot and each.order > replaced for each in newer):
+            return allow("skip of a replaced snapshot whose arena a save took", True)
+        earlier = [each for each in own if each.order < snapshot.order and each.whole < inf]
+        if earlier and snapshot.launch.mirror and "staged" in earlier[-1].statuses:
+            return allow("skip beside a held snapshot and a staged one", True)
+        stops = (each for each in self.events if isinstance(each, record.AgentStopped) and each.at < snapshot.answered)
+        stops = (each for each in stops if snapshot.failed_for(f"'{each.host}{SNAP}' is about to stop"))
+        return allow("skip by an agent that was told to stop", any(self._may_drain(each, snapshot) for each in stops))
+
+    def _may_drain(self, stop: record.AgentStopped, skipped: Save) -> bool:
+        """One snapshot may overtake the signal. A second that is whole shows that a new agent has the host."""
+        since = (each for each in self.saves if stop.at < each.began and each.whole < skipped.began)
+        return sum(stop.host in each.launch.hosts for each in since) < 2
+
+    def _of_order(self, restore: Restore, got: Save | None) -> Iterator[Violation]:
+        """A snapshot that the restore did not get was not committed then, and in these two cases never may be."""
+        taken_over = [each for each in self.saves if each.whole < restore.began]
+        for late in (each for each in self.saves if each.is_snapshot and each.known < inf and each is not got):
+            if got and not self.model.precedes(got, late):
+                continue
+            if late.launch is restore.launch and late.rollbacks < restore.number:
+                yield Violation("rollback", f"{late} was committed after {restore} had discarded it")
+            elif fence := next((each for each in taken_over if self.model.fences(each, late.launch)), None):
+                yield Violation("order", f"{late} was committed after {fence}: {restore} still got {got}")
+
+    def _of_calls(self) -> Iterator[Violation]:
+        last_commits: dict[tuple[int, int], int] = {}
+        for event in self.events:
+            launch, who = self.model.launches[event.launch], f"rank {event.rank} of launch {event.launch}"
+            match event:
+                case record.Committed():
+                    before = last_commits.get((event.launch, event.rank), -1)
+                    if event.step < before or all(each.step != event.step for each in self.of_launch[event.launch]):
+                        yield Violation("order", f"`last_commit` gave {who} step {event.step} after step {before}")
+                    last_commits[event.launch, event.rank] = event.step
+                case record.Finished() if self._tells_of_a_skip(event):
+                    pass
+                case record.Finished() if event.error and not self._may_fail(launch, event.at):
+                    yield Violation("errors", f"`close` raised on {who} for no cause: {event.error}")
+                case record.Looked() if event.error and not self._may_fail_to_look(launch, event):
+                    yield Violation("errors", f"a look at the run raised {event.error} on {who}: {event.text}")
+                case record.Flushed() if event.exit_code:
+                    if event.exit_code == EXIT_CATALOG_LOST and self.model.excuses.lost_catalog(launch.at, event.at):
+                        continue
+                    if event.exit_code == EXIT_CATALOG_LOST or not self._may_fail(launch, event.at):
+                        yield Violation("errors", f"`flush` exited with {event.exit_code} on {who}: {event.text}")
+
+    def _tells_of_a_skip(self, event: record.Finished) -> bool:
+        """Whether `close` has raised for the rank's last snapshot, and that was indeed skipped."""
+        own = [each for each in self.of_launch[event.launch] if each.is_snapshot and event.rank in each.calls]
+        last = max(own, key=lambda each: each.order, default=None)
+        said = f"of step {last.step}, did not commit (skipped)" if last and "skipped" in last.statuses else None
+        return said is not None and said in event.error
+
+    def _may_fail_to_look(self, launch: Launch, event: record.Looked) -> bool:
+        """`describe` needs every rank, and some may have stopped for the fence or been lost with their host."""
+        began = next(
+            each.at for each in self.events if isinstance(each, record.Looking) and each.launch == event.launch
+        )
+        if event.error == "CatalogLostError":
+            return self.model.excuses.lost_catalog(began, event.at)
+        if event.error == "PinExpiredError":
+            return self.model.excuses.allow("restore outlasted its pin", event.at - began > record.PIN_SECONDS)
+        return event.error in ("UnavailableError", "LaunchError") and self._may_fail(launch, event.at)
+
+    def _may_fail(self, launch: Launch, at: float) -> bool:
+        if check_slips.may_be_fenced(self.model, launch, at) or self.model.excuses.outage(launch.at, at, launch):
+            return True
+        return self.model.excuses.allow("commit that met a lost host", bool(self._victims(launch.at, at, "kill")))
+
+    def cases(self) -> Iterator[tuple[str, object]]:
+        for save in self.saves:
+            if not save.is_snapshot:
+                if save.known < inf and any(call.is_behind_others and not call.busy for call in save.calls.values()):
+                    yield "saves committed behind snapshots in flight", save
+                continue
+            if save.whole < inf:
+                yield "whole, overlapped" if save.had("overlapped") else "whole, not overlapped", save
+            if save.promised < inf:
+                yield "held" if save.launch.mirror else "staged with no mirror", save
+            if save.known < self.gone.get(save.launch.number, inf) and save.launch.commit_every < record.SELDOM:
+                yield "commits by the clock", save
+        for restore, got, _ in self.answers:
+            own = (each for each in self.of_launch[restore.launch.number] if each.rollbacks < restore.number)
+            if any(each.whole < restore.began and each.known == inf for each in own):
+                yield "rollbacks that discarded one", restore.launch.number
+            if got and got.is_snapshot and got.launch.commit_every == record.SELDOM:
+                yield from ((name, got) for name in self._rescues(got))
+        for claim in self.claims():
+            if claim.promise != "rescue":
+                yield "flushes" if claim.promise == "flush" else "commits by close", claim.snapshot
+
+    def _rescues(self, got: Save) -> Iterator[str]:
+        """Nothing but the failure can have had these committed, since the launch's clock is slow."""
+        own = [each for each in self.events if each.launch == got.launch.number]
+        if got.known < self.gone.get(got.launch.number, inf) or got.launch.program in ("closes", "flushes"):
+            return
+        yield "rescues"
+        if any(each.order > got.order for each in self.of_launch[got.launch.number]):
+            yield "rescues behind a snapshot that was not whole"
+        if any(isinstance(each, record.HostLost) for each in own):
+            yield "rescues by a partner"
+        if any(isinstance(each, record.AgentStopped) for each in own):
+            yield "rescues after SIGTERM"
+        if any(isinstance(each, record.Looked) and not each.error and each.at < got.known for each in own):
+            yield "rescues after describe and a missing step"
+        if any(each.startswith("coordinator") for each in self._victims(got.promised, got.known)):
+            yield "rescues while a coordinator failed"
+
+
+def _find_outages(model: Model) -> list[_Outage]:
+    outages: list[_Outage] = []
+    in_force: defaultdict[tuple[str, str], list[_Outage]] = defaultdict(list)
+    for event in model.history:
+        match event:
+            case record.Fault() if not event.target.startswith("worker"):
+                outages.append(_Outage(event.kind, set(event.victims), event.at))
+                in_force[event.kind, event.target].append(outages[-1])
+            case record.Lifted() if in_force[event.kind, event.target]:
+                in_force[event.kind, event.target].pop(0).ended = event.at
+            case record.HostLost():
+                outages.append(_Outage("kill", {event.host}, event.at))
+                in_force["rank", f"{event.launch} {event.rank}"].append(outages[-1])
+            case record.Gone() if in_force["rank", f"{event.launch} {event.rank}"]:
+                in_force["rank", f"{event.launch} {event.rank}"].pop().ended = event.at
+    return outages
+
+
+def violations(model: Model) -> Iterator[Violation]:
+    return _Snapshots(model).violations()
+
+
+def figures(model: Model) -> Counter[str]:
+    return Counter(_PREFIX + name for name, _ in set(_Snapshots(model).cases()))
+
+
+def floors(counts: Counter[str]) -> dict[str, int]:
+    """A run that never met a rescue, or a partner's upload, says nothing about the fifth promise.
+
+    A store gets through the ten endings once in about 150 faults, so the rarer cases are asked only of that many. The
+    stores of a shorter run must show them together.
+    """
+    if not any(name.endswith(f"{SNAP}: launches") for name in counts):
+        return {}
+    faults = counts["faults"]
+    least = {"held": faults // 3, "whole, overlapped": faults // 4, "rescues": max(2, faults // 40)}
+    least |= {"rescues by a partner": 1, "rescues behind a snapshot that was not whole": 1}
+    if faults >= 150:
+        rarer = ["staged with no mirror", "whole, not overlapped", "saves committed behind snapshots in flight"]
+        rarer += ["commits by the clock", "commits by close", "rollbacks that discarded one"]
+        rarer += ["rescues after describe and a missing step"]
+        least |= dict.fromkeys([*rarer, "flushes", "rescues after SIGTERM"], 1)
+    return {_PREFIX + name: count for name, count in least.items()}

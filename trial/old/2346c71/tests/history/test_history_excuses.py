@@ -1,0 +1,173 @@
+"""Each excuse of the history checker rests on a fault that can cause the error, and ends with that fault."""
+
+import pytest
+
+from history import record
+from history.check import check, check_and_count_excuses
+from history.excuses import NO_WITNESSES, WAITS_FOR_A_LAUNCH
+from history.test_history import RANKS, Story
+from history.test_history_snapshots import Snapshots
+
+
+def fault(kind: str, victim: str, target: str = "") -> record.Fault:
+    return record.Fault(kind, target or victim, (victim,))
+
+
+def passed(kind: str, victim: str, target: str = "") -> list[record.Entry]:
+    return [fault(kind, victim, target), record.Lifted(kind, target or victim)]
+
+
+def silent(*events: record.Entry, after: float = 1) -> Story:
+    """These happen during a restore, which raises so long after the last of them. Nothing commits meanwhile."""
+    return Story().ask().add(*events).fail("UnavailableError", after)
+
+
+def waiting(*events: record.Entry, after: float) -> Story:
+    """Likewise, but the restore says that it waits for another launch."""
+    return Story().ask().add(*events).add(record.Raised(1, 0, 0, "UnavailableError", WAITS_FOR_A_LAUNCH), after=after)
+
+
+def cut(seconds: float, after: float) -> Story:
+    story = Story().ask().add(fault("partition", "a")).add(record.Lifted("partition", "a"), after=seconds)
+    return story.fail("UnavailableError", after)
+
+
+def short(*events: record.Entry, text: str = "MemoryError") -> Story:
+    return Story().add(*events).ask().add(record.Raised(1, 0, 0, "InternalError", text))
+
+
+def led(*events: record.Entry) -> Story:
+    """Coordinator 0 leads, and then these happen."""
+    return Story().add(record.Leading("coordinator-0"), *events)
+
+
+def refused(story: Story) -> Story:
+    return story.add(record.Rewinding("run", 1), record.Rewound(6, NO_WITNESSES))
+
+
+def cut_from_the_nodes(coordinator: str) -> record.Fault:
+    return record.Fault("partition", coordinator, (coordinator,), ("node-0", "node-1"))
+
+
+def lost(*events: record.Entry, after: float = 1) -> Story:
+    """Another fault stays in force, so no commit shows that the store has healed."""
+    story = Story().add(fault("pause", "node-0"), *passed("old catalog", "catalog"), *events)
+    return story.add(record.Passed("a", 0), after=after).ask().fail("CatalogLostError")
+
+
+def starved(seconds: int) -> list[record.Entry]:
+    return [record.Passed("a", 0) for _ in range(30)] + [record.Starved() for _ in range(seconds)]
+
+
+def overwriting(*faults: record.Fault, commits: bool = False) -> Story:
+    """An operator's rewind to step 1 with `overwrite` is refused for lack of witnesses."""
+    story = Story().add(*faults, record.Rewinding("run", 1, overwrite=True))
+    story = story.launch().save(1, 3, ()) if commits else story
+    return story.add(record.Rewound(6, NO_WITNESSES))
+
+
+def taken(status: str) -> Snapshots:
+    """Step 3 is skipped only after step 4 has got this outcome, and a save of step 5 has begun."""
+    story = Snapshots().add(*(record.Saving(1, rank, 3, False, is_snapshot=True) for rank in RANKS))
+    return story.snapshot(1, 4, status).save(1, 5, ()).add(record.Decided(1, 0, 3, "skipped"))
+
+
+def unheard(error: str, after: float, victim: str = "a", server: str = "coordinator-0", commits: bool = True) -> Story:
+    """A reader loses a host, a server restarts, and the store heals. So long after that, a restore raises."""
+    story = Story().launch(writes=False).add(*passed("kill", victim), *passed("kill", server))
+    story = story.save(0, 3) if commits else story.launch(run="other").save(2, 1)
+    return story.add(record.Restoring(1, 1, 0), after=after).add(record.Raised(1, 1, 0, error))
+
+
+def unheard_since_its_launch(seconds: float) -> Story:
+    """The reader comes only as a coordinator's long pause ends."""
+    story = Story().add(fault("pause", "coordinator-0")).add(record.Lifted("pause", "coordinator-0"), after=50)
+    story = story.launch(writes=False).add(*passed("kill", "a")).save(0, 3)
+    return story.add(record.Restoring(1, 1, 0), after=seconds).add(record.Raised(1, 1, 0, "PinExpiredError"))
+
+
+def away(kind: str, *victims: str) -> list[record.Fault]:
+    return [fault(kind, each) for each in victims]
+
+
+STORIES = {
+    "a leader that was just restarted": ("", silent(*passed("kill", "coordinator-0"), after=15)),
+    "a leader that was restarted long ago": ("errors", silent(*passed("kill", "coordinator-0"), after=21)),
+    "a transfer that a cut has silenced": ("", waiting(*passed("partition", "a"), after=30)),
+    "a cut long ago": ("errors", waiting(*passed("partition", "a"), after=36)),
+    "a long cut": ("", cut(15, after=30)),
+    "a long cut that has been over for longer": ("errors", cut(15, after=37)),
+    "a short cut": ("errors", cut(1, after=15)),
+    "a fault in only the last seconds of a wait": (
+        "errors",
+        Story().add(fault("pause", "node-0")).ask().add(fault("pause", "a"), after=12).fail("UnavailableError", 3),
+    ),
+    "a wait for another launch that a short pause began anew": ("", waiting(*passed("pause", "a"), after=19)),
+    "a server with no memory": ("", short(fault("no memory", "coordinator-0"))),
+    "one that has memory again": ("errors", short(*passed("no memory", "coordinator-0"))),
+    "one that names another cause": ("errors", short(fault("no memory", "coordinator-0"), text="KeyError")),
+    "a node with no memory": ("errors", short(fault("no memory", "node-0"))),
+    "signals": ("errors", silent(fault("signals", "a", "worker-of-a"))),
+    "a paused leader": ("", led(fault("pause", "coordinator-0")).ask().fail("UnavailableError")),
+    "a paused standby": ("errors", led(fault("pause", "coordinator-1")).ask().fail("UnavailableError")),
+    "no witnesses for a standby that wakes": ("rewind", refused(led(*passed("pause", "coordinator-1")))),
+    "no witnesses for a standby that is cut off": ("rewind", refused(led(cut_from_the_nodes("coordinator-1")))),
+    "no witnesses for a leader that is cut off": ("", refused(led(cut_from_the_nodes("coordinator-0")))),
+    "no witnesses for a standby that has taken over": (
+        "",
+        refused(led(cut_from_the_nodes("coordinator-1"), record.Leading("coordinator-1"))),
+    ),
+    "no witnesses for a standby whose leader has died": (
+        "",
+        refused(led(cut_from_the_nodes("coordinator-1"), fault("kill", "coordinator-0"))),
+    ),
+    "one domain that is away": ("errors", silent(fault("pause", "domain-0"), fault("full disk", "domain-0"))),
+    "two domains that are away": ("", silent(*away("pause", "domain-0", "domain-1"))),
+    "rot alone": ("errors", silent(*away("flipped bits", "node-0"))),
+    "old rot and another node that is away": (
+        "",
+        silent(*passed("flipped bits", "node-0"), *starved(0), fault("kill", "node-1"), after=15),
+    ),
+    "a rank that was killed long ago": ("", silent(*passed("kill", "a", "worker-of-a"), after=60)),
+    "a rank of another host that was killed": ("errors", silent(*passed("kill", "c", "worker-of-c"), after=60)),
+    "an agent that was killed long ago": ("errors", silent(*passed("kill", "a", "agent-of-a"), after=60)),
+    "an overloaded machine": ("", silent(*passed("kill", "node-0"), *starved(3))),
+    "a moment of load": ("errors", silent(*passed("kill", "node-0"), *starved(2))),
+    "load long ago": ("errors", silent(*passed("kill", "node-0"), *starved(9), after=21)),
+    "load alone": ("errors", silent(*starved(9))),
+    "a new leader that waits for a lost rank": ("", unheard("UnavailableError", 40)),
+    "one that waits too long": ("errors", unheard("UnavailableError", 90)),
+    "one that gives it up after a minute": ("", unheard("PinExpiredError", 60)),
+    "one that gives it up too soon": ("pin", unheard("PinExpiredError", 20)),
+    "one that has lost no rank": ("pin", unheard("PinExpiredError", 60, victim="c")),
+    "one under which the run has not changed": ("pin", unheard("PinExpiredError", 60, commits=False)),
+    "an old leader that gives a rank up": ("pin", unheard("PinExpiredError", 60, server="node-0")),
+    "one that gives a later launch its minute": ("", unheard_since_its_launch(60)),
+    "one that counts that minute from the fault": ("pin", unheard_since_its_launch(20)),
+    "a catalog that nobody has recovered": ("", lost(after=60)),
+    "a catalog that was just recovered": ("", lost(record.Recovered())),
+    "a catalog that was recovered long ago": ("errors", lost(record.Recovered(), after=11)),
+    "a refused rewind with overwrite": ("", overwriting(*away("kill", "node-0", "node-1")).ask().get(2)),
+    "one that happens": ("latest", overwriting(*away("kill", "node-0", "node-1")).ask().get(1)),
+    "one whose first try may have succeeded": (
+        "",
+        overwriting(*away("kill", "node-0", "node-1"), commits=True).ask().get(1),
+    ),
+    "no witnesses for rot": ("rewind", overwriting(fault("kill", "node-0"), fault("flipped bits", "node-1"))),
+    "no witnesses for a leader that wakes": ("", overwriting(fault("pause", "coordinator-0"))),
+    "no rescue after a lost catalog": ("rescue", Snapshots().die().suffer("old catalog", "catalog").restart(1)),
+    "a save that takes the arena of a replaced snapshot": ("", taken("held")),
+    "a save that takes the arena of one that is needed": ("skip", taken("failed")),
+}
+
+
+@pytest.mark.parametrize("name", STORIES)
+def test_a_history_with_an_excuse_is_judged_rightly(name: str) -> None:
+    broken, story = STORIES[name]
+    assert {violation.promise for violation in check(story.history)} == ({broken} if broken else set())
+
+
+def test_the_share_of_a_run_that_is_excused_counts_the_time_after_a_fault() -> None:
+    story = Story().add(*passed("kill", "coordinator-0")).add(record.Passed("a", 0), after=100)
+    seconds = check_and_count_excuses(story.history)[1].seconds()
+    assert (seconds["outage"], seconds["outage in a wait for another launch"]) == (9, 20)

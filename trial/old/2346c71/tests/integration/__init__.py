@@ -1,0 +1,1 @@
+"""Tests on real processes, for what only those show: signals, threads, memory, TLS, etcd and PyTorch."""

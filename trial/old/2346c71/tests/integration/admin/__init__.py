@@ -1,0 +1,1 @@
+"""Tests of the operator's commands, on real processes."""

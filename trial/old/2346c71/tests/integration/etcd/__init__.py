@@ -1,0 +1,1 @@
+"""Tests of etcd's members, on real processes."""

@@ -1,0 +1,1 @@
+"""Tests of the leader and its records, on real processes."""

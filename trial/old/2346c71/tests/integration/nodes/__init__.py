@@ -1,0 +1,1 @@
+"""Tests of storage nodes and repair, on real processes."""

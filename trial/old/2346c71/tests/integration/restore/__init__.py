@@ -1,0 +1,1 @@
+"""Tests of restores, on real processes."""

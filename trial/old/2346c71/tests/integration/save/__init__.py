@@ -1,0 +1,1 @@
+"""Tests of saves and snapshots, on real processes."""

@@ -1,0 +1,86 @@
+"""Values that differ by a key other than the rank."""
+
+import logging
+import secrets
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+from harness import Cluster, eventually
+
+import shardline.torch
+from shardline import InvalidInputError, Keyed, NotFoundError, Outcome
+from shardline.limits import MIB
+from shardline.torch.tree import Tree
+from shardline.worker.state import FlatState
+
+
+def test_copies_of_a_key_may_differ_in_content_and_size(healthy: Cluster, caplog: pytest.LogCaptureFixture) -> None:
+    def copy_on(rank: int, step: int) -> bytes:
+        return bytes([rank]) * int(10 ** ((rank + step) % 6))
+
+    with healthy.launch(run := secrets.token_hex(8), 6) as job:
+        for step in 1, 2:
+            outcome = job.save(step, lambda rank: {"loader": Keyed(rank % 2, copy_on(rank, step))})  # noqa: B023
+            assert outcome == Outcome("committed")
+    assert not [each for each in caplog.records if each.levelno >= logging.WARNING]
+    with healthy.launch(run, 1, read_only=True) as job:
+        job.ranks[0].restore({"loader": (both := [Keyed(0), Keyed(1)])})
+        assert (described := job.ranks[0].describe()) and described.values == {"loader.0", "loader.1"}
+        job.ranks[0].restore({"loader": Keyed(0)}, unexpected="raise")
+        job.ranks[0].restore(by_name := {"loader": {"1": None}})
+        with pytest.raises(NotFoundError, match=r"loader\.2"):
+            job.ranks[0].restore({"loader": Keyed(2)})
+    assert both == [Keyed(0, copy_on(0, 2)), Keyed(1, copy_on(1, 2))]
+    assert by_name["loader"]["1"] == both[1].value
+
+
+def test_a_reader_fetches_only_its_key(cluster: Cluster) -> None:
+    values = [np.random.default_rng(key).bytes(MIB) for key in range(32)]
+    with cluster.launch(run := secrets.token_hex(8), 2) as job:
+        job.save(1, lambda rank: {"loader": [Keyed(key, values[key]) for key in range(rank, 32, 2)]})
+    with cluster.launch(run, 1, site="reader", read_only=True) as job:
+        job.ranks[0].restore({"loader": (mine := Keyed(7))})
+    assert mine.value == values[7]
+    eventually(lambda: cluster.bytes_out_of_nodes() >= MIB)
+    assert cluster.bytes_out_of_nodes() < 8 * MIB
+
+
+@pytest.mark.parametrize(
+    ("state", "words"),
+    [
+        ({"a": Keyed(None, 1)}, "key of 'a' must be a string or an integer"),  # type: ignore[arg-type]
+        ({"a": [Keyed(1, 1), Keyed("1", 2)]}, r"both named 'a\.1'"),
+        ({"a": Keyed(1, 1), "a.1": 2}, r"both named 'a\.1'"),
+    ],
+)
+def test_bad_keys_are_refused(state: Any, words: str) -> None:
+    for flatten in FlatState, Tree:
+        with pytest.raises(InvalidInputError, match=words):
+            flatten(state)
+
+
+class Holder:
+    def __init__(self, state: Any) -> None:
+        self.state = state
+
+    def state_dict(self) -> Any:
+        return self.state
+
+    def load_state_dict(self, state: Any) -> None:
+        self.state = state
+
+
+def test_objects_and_tensors_under_keys(healthy: Cluster, caplog: pytest.LogCaptureFixture) -> None:
+    options: Any = {"host": healthy.host("host-0"), "rank": 0, "world_size": 1, "launch": "a"}
+    with shardline.torch.Checkpointer(healthy.store, secrets.token_hex(8), **options) as ckpt:
+        loaders = [Keyed(f"dp_rank_{key}", Holder({"seen": [key], "rng": torch.full([2], key)})) for key in (1, 2)]
+        ckpt.commit(1, {"loader": loaders, "app": Holder({"count": [Keyed(1, "one"), Keyed(2, "two")]})})
+        loader, app = Holder({}), Holder({"count": Keyed(2)})
+        ckpt.restore({"loader": Keyed("dp_rank_2", loader), "app": app}, unexpected="raise")
+        ckpt.restore({"loader": Keyed("dp_rank_3", absent := Holder("as it was"))}, missing="skip")
+    assert absent.state == "as it was"
+    assert (loader.state["seen"], loader.state["rng"].tolist()) == ([2], [2, 2])
+    assert app.state == {"count": Keyed(2, "two")}
+    assert not [each for each in caplog.records if each.levelno >= logging.WARNING]

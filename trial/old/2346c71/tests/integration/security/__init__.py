@@ -1,0 +1,1 @@
+"""Tests of authentication and hostile input, on real processes."""

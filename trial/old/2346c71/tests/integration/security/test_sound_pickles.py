@@ -1,0 +1,37 @@
+"""Sound pickles that have the shape of hostile ones."""
+
+import pickle
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch.distributed.checkpoint as dcp
+
+from shardline import InvalidInputError
+from shardline.torch.dcp.folders import read_folder
+from shardline.torch.dcp.unpickling import load_state
+
+pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is")
+
+
+@pytest.fixture
+def folder(tmp_path: Path) -> Path:
+    dcp.save({"masks": [np.zeros(1 << 20, np.uint8)] * 900}, checkpoint_id=tmp_path)
+    return tmp_path
+
+
+def test_a_value_that_repeats_one_array_is_not_called_damaged(folder: Path) -> None:
+    with pytest.raises(InvalidInputError, match=r"'masks' in .* is not imported, since .* Leave it out with --exclude"):
+        read_folder(folder)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="It would take 900 times the folder's size.")
+def test_a_value_that_repeats_one_array_is_imported(folder: Path) -> None:
+    read_folder(folder)
+
+
+@pytest.mark.xfail(strict=True, raises=pickle.UnpicklingError, reason="All of a circle counts as one nest.")
+def test_a_loader_s_state_with_thousands_of_objects_in_a_circle_is_read() -> None:
+    parent: list[object] = []
+    parent += [[parent] for _ in range(3000)]
+    assert len(load_state(pickle.dumps(parent))) == 3000

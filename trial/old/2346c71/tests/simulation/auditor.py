@@ -1,0 +1,394 @@
+"""Checks the invariants that no client can see at once, by looking into the catalog and the disks.
+
+It also tells the fault injector how much damage the store has promised to survive.
+"""
+
+import contextlib
+import math
+import re
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Iterator
+from functools import lru_cache, partial
+from itertools import combinations
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from shardline.coordinator.records import pieces
+from shardline.errors import VersionError
+from shardline.format.manifest import unpack_manifest
+from shardline.format.records import STORE_KEY, Checkpoint, Run, SaveId, Store
+from shardline.format.segments import M_MAX, Segment, check, decode
+from shardline.protocol.coordinator_api import NodeHeartbeat
+from shardline.protocol.messages import Failure, Message
+from shardline.protocol.node_api import GetRecords, Inspect, Inspected, NodeReport, PollNode, PutFragment
+from simulation.cluster import ROOT, Cluster
+from simulation.disk import File, Mount
+from simulation.doubts import Doubts
+from simulation.history import History, Launch
+from simulation.loop import Process
+from simulation.snapshot_checks import SnapshotChecks
+from simulation.succession import Succession, why_retention_is_wrong, wrongly_abandoned
+from simulation.witnesses import Witnesses, note_in
+
+_RECORDS = b"shardline/records/"
+_SAVE_PATH = re.compile(rf"{ROOT}/saves(?:/([^/]+)/(\d+)(?:/.*)?)?")
+_FRAGMENT_PATH = re.compile(rf"{ROOT}/saves/([^/]+)/(\d+)/(\w{{16}})-(\d+)-(\d)\+(\d)\.(\d)")
+
+
+class Copy(NamedTuple):
+    """A fragment on a disk."""
+
+    save: SaveId
+    segment: Segment
+    index: int  # type: ignore[assignment]
+    node: str
+    file: File
+
+
+class Auditor:
+    def __init__(self, cluster: Cluster, history: History) -> None:
+        self.store = Store()
+        self.runs: dict[str, Run] = {}
+        self.segments: dict[SaveId, list[Segment]] = {}
+        """Of each save that has committed."""
+        self.may_lose_catalog = self.has_lost_catalog = False
+        self.removals = Counter[SaveId]()
+        self.releases = Counter[tuple[str, int]]()
+        """These two count the operator's commands that may yet take effect."""
+        self.asked_to_drain: set[str] = set()
+        self.doubts = Doubts(cluster, lambda: self.store, self.asked_to_drain)
+        self.witnesses = Witnesses(cluster)
+        self.snapshots = SnapshotChecks(cluster, history)
+        self.blocks_read = 0.0
+        """How many blocks the agents have asked the nodes for. One fragment's record is 1/k of a block."""
+        self._cluster, self._history = cluster, history
+        self._succession = Succession(cluster, history)
+        self._term = 0
+        self._without_commit: dict[str, Run] = {}
+        """For each run whose last record is unsettled, what it is without that commit."""
+        self._retired: dict[bytes, set[int]] = {}
+        """For every record that the catalog has had, the saves that it retires and must not delete yet."""
+        self._released: set[tuple[str, int]] = set()
+        self._dead: set[SaveId] = set()
+        self._settled: dict[tuple[Launch | None, int], float] = {}
+        """When a commit of each launch and step was first settled."""
+        self._last_put: dict[SaveId, float] = {}
+        """When a leader last sent a fragment of each save's manifest."""
+        self._asked: dict[str, float] = {}
+        self._answered: dict[str, float] = {}
+        """When a poll was last sent to each machine, and when each node last answered one."""
+        self._destroyed: list[tuple[float, Copy]] = []
+        """Each with the time of the last poll that may have seen it."""
+        self._drops: dict[str, tuple[str, str]] = {}
+        """For each node that has asked about a duplicate, the file's path and the machine that it has asked."""
+        self._vouched: dict[str, str] = {}
+        """For each such node, the path, once the other node has answered that it has the file, and really had it."""
+        cluster.etcd.on_write = self._check_record
+        cluster.taps.append(self._check_message)
+        for name in cluster.nodes:
+            self.watch(name)
+
+    def watch(self, node: str) -> None:
+        self._cluster.drives[node].watchers.append(partial(self._check_deletion, node))
+
+    def copies(self, nodes: Collection[str] | None = None) -> Iterator[Copy]:
+        """The fragments that would outlast a power cut, rotten or not."""
+        for node in self._cluster.nodes if nodes is None else nodes:
+            for path, file in self._cluster.drives[node].root.durable_files():
+                if fragment := _parse_fragment(path):
+                    yield Copy(*fragment, node, file)
+
+    def can_spare(self, lost: Collection[Copy]) -> bool:
+        """Whether every segment that can be read now could still be read without these, and without a draining node."""
+        now, after, files = defaultdict(set), defaultdict(set), {each.file for each in lost}
+        for copy in self.copies():
+            if not copy.file.is_rotten:
+                now[copy.segment].add(copy.index)
+                if copy.file not in files and copy.node not in self.asked_to_drain:
+                    after[copy.segment].add(copy.index)
+        hit = (each.segment for each in lost if each.save not in self._dead)
+        return all(len(after[segment]) >= segment.k or len(now[segment]) < segment.k for segment in hit)
+
+    def can_rot(self, file: File) -> bool:
+        """Nobody notices rot at once, so a segment that is still being written must not get any."""
+        copies = list(self.copies())
+        if (hit := next((each for each in copies if each.file is file), None)) is None:
+            return True
+        intact = {each.index for each in copies if each.segment == hit.segment and not each.file.is_rotten}
+        return len(intact) > hit.segment.k and self.can_spare([hit])
+
+    def note_loss(self, node: str, only: File | None = None) -> None:
+        """Call this just before a disk loses its contents, or one file."""
+        self.witnesses.note_loss(node)
+        asked = self._asked.get(self._cluster.nodes[node], 0)
+        self._destroyed += [(asked, copy) for copy in self.copies([node]) if only in (None, copy.file)]
+
+    def forget_commands(self) -> None:
+        """Call this when no request of the operator's can be on its way any more."""
+        for pending in (self.removals, self.releases, self.witnesses.recoveries):
+            pending.clear()
+
+    def check_outcomes(self) -> None:
+        """Call this at the end. Nobody may hear of a commit that the loss of the catalog could still undo."""
+        for version in self._history.committed():
+            if version.confirmed < self._settled.get(
+                (version.launch, version.step), self._settled.get((None, version.step), math.inf)
+            ):
+                self._cluster.violate("safety", "unwitnessed commit", f"{version} was confirmed before it was settled")
+        self.snapshots.check_record()
+
+    def margins(self, nodes: Collection[str], in_nodes: bool = False) -> Iterator[tuple[SaveId, Segment, int]]:
+        """How many domains, or nodes, each segment of each checkpoint can lose, if only these nodes count."""
+        copies = _by_segment(each for each in self.copies(nodes) if not each.file.is_rotten)
+        for run in self.runs.values():
+            for save in (SaveId(run.name, checkpoint.serial) for checkpoint in run.checkpoints):
+                for segment in self.segments[save]:
+                    yield save, segment, self._margin(segment, copies[segment], in_nodes)
+
+    def garbage(self, nodes: Collection[str]) -> Iterator[str]:
+        """The folders of dead saves that these nodes still have."""
+        for node in nodes:
+            files = Mount(self._cluster.drives[node])
+            for save in sorted(self._dead, key=str):
+                if files.exists(path := Path(ROOT, "saves", save.run, str(save.serial))):
+                    yield f"{path} on {node}"
+
+    def whereabouts(self, segment: Segment) -> str:
+        return _describe(segment, (each for each in self.copies() if each.segment == segment))
+
+    def reread_catalog(self) -> None:
+        """Call this when the catalog has been emptied or rolled back."""
+        self.has_lost_catalog = True
+        record_copies = [
+            note_in(self._whole(value))
+            for key, (value, _) in self._cluster.etcd.keys.items()
+            if key.startswith(_RECORDS)
+        ]
+        self.doubts.note_catalog_loss(record_copies)
+        self.snapshots.catalog_lost_at = self._cluster.loop.now
+        self.witnesses.reread(record_copies)
+        runs = (msgspec.msgpack.decode(note.body, type=Run) for note in record_copies if note.key != STORE_KEY)
+        before, self.runs = self.runs, {run.name: run for run in runs}
+        for name in before:
+            self._succession.start_over(self.runs.get(name, Run(name)))
+
+    def _margin(self, segment: Segment, copies: list[Copy], in_nodes: bool = False) -> int:
+        held = {(copy.node if in_nodes else self._cluster.nodes[copy.node], copy.index) for copy in copies}
+        for losses in range(M_MAX + 1):
+            for lost in combinations({domain for domain, _ in held}, losses):
+                if len({index for domain, index in held if domain not in lost}) < segment.k:
+                    return losses - 1
+        return M_MAX
+
+    def _check_message(self, sender: Process, target: str, message: Message) -> None:
+        cluster = self._cluster
+        match message:
+            case PollNode():
+                self._asked[target] = cluster.loop.now
+            case NodeReport():
+                self._answered[sender.name] = cluster.loop.now
+                self.witnesses.note_answer(target, message)
+                self.doubts.note_message(sender.name, target, message)
+            case NodeHeartbeat():
+                self.doubts.note_message(sender.name, target, message)
+            case PutFragment() if sender.name == cluster.leader():
+                self._last_put[message.fragment.save] = cluster.loop.now
+            case Inspect(fragment, is_for_a_drop=True) if sender.name in cluster.nodes:
+                own = (path for path, _ in cluster.drives[sender.name].root.durable_files())
+                wanted = fragment.save, fragment.segment, fragment.index
+                self._drops[sender.name] = next((each for each in own if _parse_fragment(each) == wanted), ""), target
+                self._vouched.pop(sender.name, None)
+            case Inspected(is_intact=True) if sender.name in cluster.nodes:
+                for node, (path, machine) in self._drops.items():
+                    is_answer = node != sender.name and (machine, cluster.nodes[node]) == (sender.machine, target)
+                    file = cluster.drives[sender.name].root.durable_file(path) if is_answer and path else None
+                    if file and not file.is_rotten:
+                        self._vouched[node] = path
+            case GetRecords() if sender.machine in cluster.hosts:
+                self.blocks_read += len(message.blocks) / message.fragment.segment.k
+            case Failure(kind="CatalogLostError"):
+                self.doubts.judge(sender.name, self.witnesses.recoveries[True] > 0)
+
+    def _check_deletion(self, node: str, verb: str, path: str) -> None:
+        """Invariant 7: bytes are deleted only if the catalog has their save as dead, or as committed without them.
+
+        What a commit retires is dead only once the commit is settled.
+        A surplus copy may go too, if another node has the same file, synced and intact.
+        """
+        if verb == "remove" and (file := _FRAGMENT_PATH.fullmatch(path)):
+            named = self.segments.get(SaveId(file[1], int(file[2])))
+            if named and all(segment.id != int(file[3], 16) for segment in named):
+                return
+            others = (self._cluster.drives[name].root for name in self._cluster.nodes if name != node)
+            replica_pairs = (root.durable_file(path) for root in others)
+            was_vouched_for = self._vouched.pop(node, None) == path
+            self._drops.pop(node, None)
+            if named and any(other_copy and not other_copy.is_rotten for other_copy in replica_pairs):
+                return
+            if named and self._cluster.excuses("duplicate lost after its node had vouched for it", was_vouched_for):
+                return
+        match = _SAVE_PATH.fullmatch(path) if verb == "remove" and node not in self.store.drained else None
+        if match and not (match[1] and SaveId(match[1], int(match[2])) in self._dead):
+            self._cluster.violate("safety", "wrong deletion", f"{node} removes {path}, which is not dead")
+
+    def _whole(self, value: bytes) -> bytes:
+        return pieces.join(value, lambda name: self._cluster.etcd.keys[f"shardline/{name}".encode()][0])
+
+    def _check_record(self, key: bytes, value: bytes) -> None:
+        if key == b"shardline/leader":
+            self.witnesses.note_election(self._cluster.leader())
+        if not key.startswith(_RECORDS):
+            return
+        value = self._whole(value)
+        note, is_recovered = note_in(value), value in self._retired
+        retired = self._retired.setdefault(value, set())
+        self.witnesses.check(note, is_recovered)
+        self.doubts.note_write(note, is_recovered)
+        if note.term.number != self._term:
+            self._term, self._history.last_election = note.term.number, self._cluster.loop.now
+        if note.key == STORE_KEY:
+            self.store = msgspec.msgpack.decode(note.body, type=Store)
+            return
+        run = msgspec.msgpack.decode(note.body, type=Run)
+        before, self.runs[run.name] = self.runs.get(run.name, Run(run.name)), run
+        if (earlier := self._without_commit.pop(run.name, None)) and note.settled_body and not is_recovered:
+            # After an `rm`, a stuck commit may spare what it was to retire. That checkpoint has never left the run.
+            left = msgspec.msgpack.decode(note.settled_body, type=Run).checkpoints
+            candidates = earlier.checkpoints if any(each not in left for each in earlier.checkpoints) else []
+            spared = [each for each in candidates if each in run.checkpoints and each not in before.checkpoints]
+            abandoned = [each.serial for each in spared if each.serial in earlier.abandoned]
+            before = msgspec.structs.replace(
+                before, checkpoints=spared + before.checkpoints, abandoned=abandoned + before.abandoned
+            )
+        if not (note.is_settled or is_recovered):
+            # While a commit is stuck, `rm` takes a checkpoint out of both bodies. The commit has not retired that one.
+            without_commit = msgspec.msgpack.decode(note.settled_body, type=Run) if note.settled_body else before
+            retired |= _live(without_commit) - _live(run)
+            self._without_commit[run.name] = without_commit
+        self._dead |= {SaveId(run.name, serial) for serial in range(run.next_serial)}
+        self._dead -= {SaveId(run.name, serial) for serial in _live(run) | retired}
+        if note.is_settled and run.checkpoints:
+            latest = run.checkpoints[-1]
+            self._settled.setdefault((self._launch_of(run, latest), latest.step), self._cluster.loop.now)
+        for detail in self._succession.follow(before, run):
+            self._cluster.violate("safety", "first save", detail)
+        if is_recovered:
+            self._succession.start_over(run)
+        if not is_recovered:
+            self._check_kept_steps(before, run)
+            if wrong := wrongly_abandoned(before, run):
+                self._cluster.violate("safety", "retention", f"no rewind of {run.name} went past the steps {wrong}")
+            self.snapshots.follow(before, run)
+            commit = next((each for each in run.checkpoints if each not in before.checkpoints), None)
+            if commit:
+                self._check_commit(SaveId(run.name, commit.serial), commit)
+            for gone in (each for each in before.checkpoints if each not in run.checkpoints):
+                if reason := self._why_to_keep(gone, before, run, commit):
+                    self._cluster.violate("safety", "retention", f"step {gone.step} of {run.name} is gone, {reason}")
+
+    def _check_kept_steps(self, before: Run, run: Run) -> None:
+        for step in sorted(set(before.kept_steps) - set(run.kept_steps)):
+            self._released.add((run.name, step))
+            if self.releases[run.name, step] <= 0:
+                self._cluster.violate(
+                    "safety", "retention", f"step {step} is no longer kept, and nobody asked for that"
+                )
+        if missing := set(run.kept_steps) - {each.step for each in run.checkpoints}:
+            self._cluster.violate("safety", "retention", f"the kept steps {sorted(missing)} of {run.name} are gone")
+
+    def _check_commit(self, save: SaveId, checkpoint: Checkpoint) -> None:
+        """Invariant 3: data and manifest are fsynced, and can lose any one domain, as their nodes have just confirmed.
+
+        The leader asks them after it has written the manifest. It cannot know of a fragment that is lost later still.
+        """
+        written = self._last_put[save]
+        lost_since = [copy for asked, copy in self._destroyed if asked >= written]
+        copies = _by_segment(each for each in (*self.copies(), *lost_since) if each.save == save)
+        data, self.segments[save] = bytearray(), list(checkpoint.manifest)
+        for segment in checkpoint.manifest:
+            intact = {
+                each.index: memoryview(bytearray(each.file.data)) for each in copies[segment] if not each.file.is_rotten
+            }
+            out = bytearray(segment.size)
+            with contextlib.suppress(ValueError):
+                decode(segment, segment.blocks, dict(list(intact.items())[: segment.k]), memoryview(out))
+            data += out
+        with contextlib.suppress(ValueError, VersionError):  # its own margin then says why
+            self.segments[save] += unpack_manifest(data).segments
+        for segment in self.segments[save]:
+            confirmed = [each for each in copies[segment] if self._answered.get(each.node, 0) >= written]
+            what = f"step {checkpoint.step} of {save.run} commits with"
+            if self._margin(segment, confirmed) < 1:
+                detail = f"{what} {_describe(segment, copies[segment])}, {len(confirmed)} of them just confirmed"
+                self._cluster.violate("safety", "unsafe commit", detail)
+            elif lost_since:
+                is_short = self._margin(segment, [each for each in confirmed if each not in lost_since]) < 1
+                self._cluster.excuses("fragment lost after the check before the commit", is_short)
+            if damaged := [each for each in copies[segment] if not (each.file.is_rotten or _is_intact(each))]:
+                self._cluster.violate("safety", "unsafe commit", f"{what} wrong bytes in {_describe(segment, damaged)}")
+
+    def _launch_of(self, run: Run, checkpoint: Checkpoint) -> Launch | None:
+        """None for a launch that the history or the record lacks, as an import's."""
+        name = next((each.token for each in run.launches if each.epoch == checkpoint.epoch), None)
+        return next((each for each in self._history.launches if each.name == name), None)
+
+    def _why_to_keep(self, gone: Checkpoint, before: Run, run: Run, commit: Checkpoint | None) -> str:
+        """Invariants 6 and 9."""
+        if commit is None:
+            if self.removals[SaveId(run.name, gone.serial)] <= 0:
+                return "and nobody asked for that"
+            is_needed = (
+                gone == before.checkpoints[-1] or gone.step in before.kept_steps or gone.serial in _pinned(before)
+            )
+            return "though it was the latest, kept or being read" if is_needed else ""
+        if reason := why_retention_is_wrong(gone, before, run, self._launch_of(run, commit)):
+            return reason
+        author = self._launch_of(before, gone)
+        is_multiple = author and author.keep_every and gone.step % author.keep_every == 0
+        is_kept = gone.step in before.kept_steps or (is_multiple and (run.name, gone.step) not in self._released)
+        if gone.step != commit.step and is_kept:
+            return "though it was kept"
+        return ""
+
+
+def _describe(segment: Segment, copies: Iterable[Copy]) -> str:
+    places = ", ".join(f"{each.index} on {each.node}{' (rotten)' * each.file.is_rotten}" for each in copies)
+    return f"the {segment.k}+{segment.m} segment {segment.id:x} as fragments {places}"
+
+
+@lru_cache(1 << 14)
+def _parse_fragment(path: str) -> tuple[SaveId, Segment, int] | None:
+    if not (match := _FRAGMENT_PATH.fullmatch(path)):
+        return None
+    return SaveId(match[1], int(match[2])), Segment(int(match[3], 16), *map(int, match.group(4, 5, 6))), int(match[7])
+
+
+def _is_intact(copy: Copy) -> bool:
+    segment, data = copy.segment, copy.file.data
+    return len(data) == segment.fragment_size and all(
+        check(segment, copy.index, blocks, _records(copy, blocks)).all()
+        for blocks in map(segment.section, range(segment.sections))
+    )
+
+
+def _records(copy: Copy, blocks: range) -> memoryview:
+    ((offset, size),) = copy.segment.record_ranges(blocks)
+    return memoryview(bytearray(copy.file.data[offset : offset + size]))
+
+
+def _live(run: Run) -> set[int]:
+    opened = {each.open.serial for each in run.launches if each.open}
+    return {each.serial for each in run.checkpoints} | opened | _pinned(run)
+
+
+def _pinned(run: Run) -> set[int]:
+    return {pin.checkpoint.serial for launch in run.launches for pin in launch.pins if pin.checkpoint}
+
+
+def _by_segment(copies: Iterable[Copy]) -> defaultdict[Segment, list[Copy]]:
+    grouped = defaultdict(list)
+    for copy in copies:
+        grouped[copy.segment].append(copy)
+    return grouped

@@ -1,0 +1,209 @@
+"""One seed from start to end: build a store, run programs and an operator through a storm, then check progress."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass, replace
+from functools import cache, partial
+from random import Random
+from typing import TypeVar
+
+from shardline.node.index import PAGE_SAVES
+from shardline.runtime.tasks import cancel_all
+from simulation.auditor import Auditor
+from simulation.cluster import Cluster, Shape, TraceHandler, Violation, format_trace
+from simulation.disk import Folder
+from simulation.drills import DRILLS, DRILLS_AFTER_A_STORM, DRILLS_ALONE
+from simulation.faults import Storm
+from simulation.history import History
+from simulation.incidents import INCIDENTS, Incidents
+from simulation.loop import Loop
+from simulation.mistakes import check_mistake
+from simulation.operators import Operator
+from simulation.programs import Action, Job, Model, Program, Scheduler
+from simulation.progress import AFTERMATHS, Aftermath
+from simulation.scale import RESERVED_BYTES, scaled_down
+
+T = TypeVar("T")
+
+_STORM_SECONDS = 30.0
+ENDINGS = AFTERMATHS | INCIDENTS | DRILLS
+_SCALED_SHARE, _NEARLY_FULL_SHARE = 0.25, 0.5
+"""Of all seeds whose ending leaves it open, and of the scaled ones."""
+_LAYOUTS = [
+    *[(3, 1, 0), (4, 1, 0), (4, 1, 1), (5, 1, 0), (6, 1, 0), (6, 1, 1), (7, 1, 2)],
+    *[(3, 2, 0), (4, 2, 0), (3, 3, 0)],
+]
+"""Domains, disks in each, and how many of the domains are spare."""
+
+
+@dataclass
+class Result:
+    seed: int
+    aftermath: str
+    faults: Counter[str]
+    excuses: Counter[str]
+    traits: list[str]
+    commits: int
+    restores: int
+    violations: list[Violation]
+    waits: dict[str, float]
+    snapshots: Counter[str]
+    seconds: float
+    """Of virtual time."""
+    digest: str
+    trace: list[tuple[float, str, str]]
+
+
+def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> Result:
+    """`aftermath` overrides the one that the seed would choose."""
+    foreign_disk = _foreign_disk()
+    loop = Loop(seed)
+    drawn = loop.random.choices(list(ENDINGS), [each.weight for each in ENDINGS.values()])[0]
+    has_snapshots = seed % 3 == 1 or aftermath in DRILLS
+    if has_snapshots and loop.random.random() < 0.5:
+        drawn = DRILLS_AFTER_A_STORM
+    aftermath, history = aftermath or drawn, History()
+    shape = _draw_shape(loop.random, ENDINGS[aftermath], page_saves=(PAGE_SAVES, 1)[seed % 2])
+    if has_snapshots and "hosts" not in ENDINGS[aftermath].shape:
+        shape = replace(shape, hosts=loop.random.randint(2, 5))
+    cluster = Cluster(loop, shape)
+    if traces_messages:
+        cluster.taps.append(lambda _, target, message: cluster.note(f"  to {target}: {str(message)[:1000]}"))
+    with _traced(cluster):
+        return loop.run(_storm_and_check(cluster, history, seed, aftermath, foreign_disk, has_snapshots))
+
+
+async def _storm_and_check(
+    cluster: Cluster, history: History, seed: int, aftermath: str, foreign_disk: Folder, has_snapshots: bool
+) -> Result:
+    random, auditor = cluster.random, Auditor(cluster, history)
+    auditor.may_lose_catalog = random.random() < 0.15
+    is_scaled = bool(cluster.shape.section_blocks)
+    sizes = [(192, 200), (240, 300), (300, 333)] if is_scaled else [(12, 16), (12, 16), (96, 300)]
+    models = [
+        Model(run, random.choice(sizes), random.random() < 0.5)
+        for run in ("main", "other")[: random.choice([1, 1, 1, 2])]
+    ]
+    if is_nearly_full := is_scaled and random.random() < _NEARLY_FULL_SHARE:
+        share = 1.5 * sum(model.size for model in models) / len(cluster.nodes)
+        for drive in cluster.drives.values():
+            drive.capacity = RESERVED_BYTES + int(share * random.uniform(3, 6))
+    operator = Operator(cluster, history, auditor, models)
+    operator.flushes = has_snapshots
+    schedulers = [Scheduler(cluster, history, model, has_snapshots) for model in models]
+    storm = Storm(cluster, auditor, foreign_disk, has_snapshots)
+    progress = Incidents(cluster, history, auditor, operator, models[0])
+    cluster.note(f"seed {seed}: {cluster.shape}")
+    cluster.start_servers()
+    await asyncio.sleep(1.5)
+    users = [asyncio.create_task(job) for job in (operator.meddle(), *(each.run() for each in schedulers))]
+    for task in users:
+        task.add_done_callback(lambda task: task.cancelled() or task.result())
+    if aftermath != DRILLS_ALONE:
+        await asyncio.sleep(random.uniform(0, 2))
+        await storm.rage(_STORM_SECONDS, mean_gap=random.choice([0.25, 0.5, 1]))
+    await cancel_all(users)
+    cluster.note("the storm is over")
+    for drive in cluster.drives.values():
+        drive.capacity = None
+    await progress.check([job for scheduler in schedulers for job in scheduler.jobs], aftermath, ENDINGS[aftermath])
+    if cluster.phase in ("all healed", *DRILLS) and not cluster.violations:
+        await check_mistake(cluster, history, has_snapshots=has_snapshots)
+    auditor.check_outcomes()
+    for name, detail in history.check():
+        cluster.violate("safety", name, detail)
+    restores = len({(each.launch, each.number) for each in history.restores if each.version})
+    return Result(
+        seed,
+        aftermath,
+        storm.counts + cluster.drilled,
+        +cluster.excused,
+        ["scaled down"] * is_scaled
+        + ["nearly full"] * is_nearly_full
+        + ["with snapshots"] * has_snapshots
+        + [cluster.phase] * (cluster.phase == "random mix"),
+        len(history.committed()),
+        restores,
+        list(cluster.violations),  # ending the processes runs code that a real kill would not
+        progress.waits | cluster.waits,
+        auditor.snapshots.checked,
+        cluster.loop.now,
+        cluster.network.digest.hexdigest(),
+        list(cluster.trace),
+    )
+
+
+def _draw_shape(random: Random, needs: Aftermath, page_saves: int) -> Shape:
+    layout = random.choice([each for each in _LAYOUTS if each[0] >= needs.domains and each[2] >= needs.spares])
+    shape = Shape(
+        *layout,
+        coordinators=max(needs.coordinators, random.choice([1, 2, 2])),
+        hosts=random.randint(1, 3),
+        latency=random.choice([0.0002, 0.002, 0.01]),
+        sync_seconds=random.choice([0, 0.002, 0.02]),
+        is_warm=random.random() < 0.4,
+        pin_seconds=random.choice([600, 600, 600, 4]),
+        page_saves=page_saves,
+        section_blocks=random.choice([1, 1, 2]) if random.random() < _SCALED_SHARE else 0,
+    )
+    return replace(shape, **needs.shape)
+
+
+@cache
+def _foreign_disk() -> Folder:
+    """From another store, whose run has the same name and has got further, so that its notes would delete ours."""
+    cluster = Cluster(Loop(-1), Shape(domains=2))
+
+    async def train() -> Folder:
+        cluster.start_servers()
+        job = Job(cluster, History(), Model("main"), Program([Action("save")] * 30, 1))
+        await job.changed.until(lambda: job.is_over, 100)
+        await asyncio.sleep(5)
+        assert job.outcomes.count("committed") == 30, "a store with no faults does not commit"
+        cluster.drives["node0"].root.sync_all()
+        return cluster.drives["node0"].root.after_power_cut()
+
+    with _traced(cluster):
+        return cluster.loop.run(train())
+
+
+def play(script: Callable[[Cluster, History], Awaitable[T]], shape: Shape, seed: int = 0) -> T:
+    """Run a script of one's own on a new store, in place of a storm. Raise if it breaks a promise or an invariant."""
+    cluster, history = Cluster(Loop(seed), shape), History()
+
+    async def main() -> T:
+        auditor = Auditor(cluster, history)
+        cluster.start_servers()
+        try:
+            result = await script(cluster, history)
+            auditor.check_outcomes()
+            assert [*cluster.violations, *history.check()] == []
+        except AssertionError as error:
+            error.add_note(format_trace(cluster.trace))
+            raise
+        return result
+
+    with _traced(cluster):
+        return cluster.loop.run(main())
+
+
+@contextlib.contextmanager
+def _traced(cluster: Cluster) -> Iterator[None]:
+    """The garbage collector is off meanwhile: what it finalises can run code, at a time that no seed decides."""
+    logger = logging.getLogger("shardline")
+    with contextlib.ExitStack() as undo:
+        undo.callback(partial(setattr, logger, "propagate", logger.propagate))
+        undo.callback(logger.setLevel, logger.level)
+        undo.callback(logger.removeHandler, handler := TraceHandler(cluster))
+        undo.callback(gc.enable)
+        undo.enter_context(scaled_down(cluster.shape.section_blocks))
+        logger.propagate = False
+        logger.setLevel(logging.INFO)
+        logger.addHandler(handler)
+        gc.collect()
+        gc.disable()
+        yield

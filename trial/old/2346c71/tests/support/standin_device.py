@@ -1,0 +1,167 @@
+"""A stand-in for CUDA on the CPU: its streams, events, current device and page-locking.
+
+It follows CUDA's documented rules, so it shows what Shardline asks of a device, but not how a real one answers.
+Nothing in it takes time. Where a real call would wait for kernels that are still running, it raises `WouldBlock`.
+"""
+
+import contextlib
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+from unittest import mock
+
+import torch
+from torch.utils._pytree import tree_map_only
+
+from shardline.torch import devices
+
+GPU = torch.device("cuda", 3)
+aten = torch.ops.aten
+
+
+class WouldBlock(AssertionError):
+    pass
+
+
+class _PerThread(threading.local):
+    """As in CUDA, a thread begins on device 0, whichever device the thread that started it had."""
+
+    device = 0
+    stream: "Stream | None" = None
+
+
+class Stream:
+    """Its copies arrive only when somebody waits for them."""
+
+    def __init__(self, device: torch.device) -> None:
+        self.device, self.is_idle = device, threading.Event()
+        self.queued: list[tuple[torch.Tensor, torch.Tensor]] = []
+        self._working = threading.Lock()
+        self.is_idle.set()
+
+    @contextlib.contextmanager
+    def running_kernels(self) -> Iterator[None]:
+        self.is_idle = threading.Event()
+        try:
+            yield
+        finally:
+            self.is_idle.set()
+
+    def record_event(self) -> Any:
+        return SimpleNamespace(query=self.is_idle.is_set)
+
+    def synchronize(self) -> None:
+        if not self.is_idle.is_set():
+            raise WouldBlock("This call would wait for the kernels that are queued.")
+        with self._working:
+            while self.queued:
+                target, source = self.queued.pop(0)
+                target.copy_(source)
+
+
+class Cuda:
+    """One process's runtime, which records what was asked of it."""
+
+    active: "Cuda"
+
+    def __init__(self) -> None:
+        self.trainer_stream, self._stream_of_device_0 = Stream(GPU), Stream(torch.device("cuda", 0))
+        self.contexts = set[int]()
+        self.streams_taken = self.bytes_copied = self.bytes_to_pageable = self.most_bytes_queued = 0
+        self.locked: dict[int, int] = {}
+        """The size of each locked range, by its address."""
+        self.locking_threads: list[threading.Thread] = []
+        self.refuses_locks = self.was_unmapped_while_locked = False
+        self._here = _PerThread()
+
+    @contextlib.contextmanager
+    def installed(self) -> Iterator[None]:
+        torch.optim.SGD([torch.zeros(1)])  # The first optimizer imports modules that need the real `torch.Stream`.
+        Cuda.active = self
+        self.set_device(GPU)
+        accelerator: Any = {"current_stream": self.current_stream, "set_stream": self.set_stream}
+        with (
+            mock.patch.multiple(torch.accelerator, is_available=lambda: True, **accelerator),
+            mock.patch.object(torch.accelerator, "set_device_index", self.set_device),
+            mock.patch.multiple(torch.cuda, cudart=lambda: self, set_device=self.set_device, device=self._on_device),
+            mock.patch.object(torch, "Stream", self._take_stream),
+        ):
+            try:
+                yield
+            finally:
+                devices._side_stream.cache_clear()
+
+    def set_device(self, device: torch.device | int) -> None:
+        self._here.device = device if isinstance(device, int) else device.index
+        self.contexts.add(self._here.device)
+
+    def set_stream(self, stream: Stream) -> None:
+        self.set_device(stream.device)
+        self._here.stream = stream
+
+    def current_stream(self, device: torch.device | None = None) -> Stream:
+        is_own = (device.index if device else self._here.device) == GPU.index
+        return self._here.stream or (self.trainer_stream if is_own else self._stream_of_device_0)
+
+    def copy_to_host(self, target: torch.Tensor, source: torch.Tensor, non_blocking: bool) -> None:
+        is_locked = any(0 <= target.data_ptr() - at <= size - target.nbytes for at, size in self.locked.items())
+        (stream := self.current_stream()).queued.append((target, source))
+        self.bytes_copied += target.nbytes
+        self.bytes_to_pageable += 0 if is_locked else target.nbytes
+        self.most_bytes_queued = max(self.most_bytes_queued, sum(each.nbytes for each, _ in stream.queued))
+        if not (is_locked and non_blocking):
+            stream.synchronize()
+
+    def cudaHostRegister(self, pointer: int, size: int, flags: int) -> int:
+        self.contexts.add(self._here.device)
+        self.locking_threads.append(threading.current_thread())
+        if self.refuses_locks or pointer in self.locked:
+            return 2
+        self.locked[pointer] = size
+        return 0
+
+    def cudaHostUnregister(self, pointer: int) -> int:
+        self.contexts.add(self._here.device)
+        mappings = Path("/proc/self/maps").read_text().splitlines()
+        self.was_unmapped_while_locked |= not any(m.startswith(f"{pointer:x}-") and "arena" in m for m in mappings)
+        del self.locked[pointer]
+        return 0
+
+    def _take_stream(self, device: torch.device) -> Stream:
+        self.streams_taken += 1
+        return Stream(device)
+
+    @contextlib.contextmanager
+    def _on_device(self, device: torch.device) -> Iterator[None]:
+        before = self._here.device
+        self.set_device(device)
+        yield
+        self._here.device = before  # `torch.cuda.device` opens no context on the way back.
+
+
+class OnGpu(torch.Tensor):
+    """Writing to `hidden` is what the replay of a CUDA graph does: it runs no hook and raises no version."""
+
+    hidden: torch.Tensor
+    device = GPU
+    __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
+
+    def __new__(cls, hidden: torch.Tensor) -> "OnGpu":
+        tensor = torch.Tensor._make_wrapper_subclass(cls, hidden.shape, hidden.stride(), dtype=hidden.dtype)
+        tensor.hidden = hidden
+        return tensor
+
+    @classmethod
+    def __torch_dispatch__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
+        is_to_host = function in (aten._foreach_copy_.default, aten.copy_.default) and not isinstance(args[0], OnGpu)
+        args, kwargs = tree_map_only(OnGpu, lambda tensor: tensor.hidden, (args, kwargs or {}))
+        if is_to_host:
+            is_list = isinstance(args[0], list)
+            for target, source in zip(*args[:2], strict=True) if is_list else [args[:2]]:
+                Cuda.active.copy_to_host(target, source, args[2:] == (True,) or kwargs.get("non_blocking", False))
+            return None if is_list else args[0]
+        if function in (aten.index.Tensor, aten.equal.default, aten.copy_.default):  # Each waits for a transfer.
+            Cuda.active.current_stream().synchronize()
+        return tree_map_only(torch.Tensor, OnGpu, function(*args, **kwargs))

@@ -1,0 +1,131 @@
+"""When an agent frees memory, and how it counts what is left."""
+
+import asyncio
+import contextlib
+import gc
+import os
+import queue
+import threading
+from collections.abc import Callable, Iterator
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from shardline.agent.context import AgentContext
+from shardline.agent.save import freeing, memory
+from shardline.agent.save.mirror import Mirrors
+from shardline.agent.save.saves import HostSaves
+from shardline.agent.save.state import Staging
+from shardline.agent.server import Conversation
+from shardline.format.records import Attempt
+from shardline.limits import ARENAS, MIB
+from shardline.protocol.agent_api import Staged
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
+from shardline.protocol.peer_api import BeginMirror
+from shardline.rpc.host_channel import Arena, SharedMemory
+from shardline.worker.copy_thread import CopyThread
+from shardline.worker.staging import Stager
+
+LAUNCH, PATIENCE = LaunchId("run", "only"), 60
+
+
+def staged_of(step: int, size: int = 4096) -> tuple[Staged, Arena]:
+    copy = Stager(0, 1, CopyThread()).plan({"w": np.zeros(size, np.uint8)}, step)
+    samples, attempt = copy.make(float("inf")), Attempt(step, 0, is_snapshot=True)
+    assert samples is not None
+    return Staged(
+        attempt, copy.layout, samples, 0, False, (), sequence=step, generation=copy.arena.generation
+    ), copy.arena
+
+
+def mirror_of(step: int, size: int = 4096) -> BeginMirror:
+    staged = staged_of(step, size)[0]
+    return BeginMirror(LAUNCH, SnapshotStatus(staged.attempt, step), {0: staged})
+
+
+def is_open(inode: int) -> bool:
+    for name in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            if "shardline" in os.readlink(path := f"/proc/self/fd/{name}") and os.stat(path).st_ino == inode:
+                return True
+    return False
+
+
+@pytest.fixture
+def free_next(monkeypatch: pytest.MonkeyPatch) -> Iterator[Callable[[], bool]]:
+    """The test plays the thread that frees arenas, and no collection of garbage helps it."""
+    monkeypatch.setattr(freeing, "_thread", threading.current_thread())
+    monkeypatch.setattr(freeing, "_dropped", queue.SimpleQueue())
+    monkeypatch.setattr(freeing, "_sizes", {})
+    gc.disable()
+    yield lambda: freeing._try_to_free(freeing._dropped.get_nowait())
+    gc.enable()
+
+
+def test_the_loop_does_not_free_a_dead_worker_s_arena(free_next: Callable[[], bool]) -> None:
+    """The conversation, the parts and the warm cache all hold this one object."""
+    (staged, arena), anything = staged_of(1), mock.Mock(stage=lambda *_: None, clock_offset=0)
+    received = SharedMemory(os.dup(arena.fd))
+    conversation = Conversation(anything, anything, anything, anything)
+    conversation.hear(staged, received)
+    del arena, conversation
+    assert is_open(received.inode)
+    assert free_next() and not is_open(received.inode) and not freeing.pending_bytes()
+
+
+def test_a_mirror_that_lacks_room_waits_for_the_arenas_that_it_replaces(free_next: Callable[[], bool]) -> None:
+    async def main() -> None:
+        await (mirrors := Mirrors()).begin(mirror_of(1))
+        inode, larger, connection = mirrors.parts[0].arenas[0].inode, mirror_of(2, MIB), mock.AsyncMock()
+        mirrors.drop(mirrors.parts[0])
+        with mock.patch.object(memory, "available_bytes", lambda: 0 if is_open(inode) else 1 << 40):
+            waiting = asyncio.create_task(mirrors.make_room(larger, connection))
+            await asyncio.sleep(0.05)
+            assert not waiting.done() and free_next()
+            await waiting
+            await mirrors.begin(larger)
+
+    asyncio.run(main())
+
+
+def test_a_slice_that_outlives_its_arena_stays_valid_and_frees_nothing(free_next: Callable[[], bool]) -> None:
+    arena = freeing.AgentArena.create("test", 4096)
+    inode, piece = arena.inode, arena.view[:8]
+    del arena
+    assert not freeing._try_to_free(parcel := freeing._dropped.get_nowait()) and bytes(piece) == bytes(8)
+    del piece
+    assert is_open(inode) and freeing._try_to_free(parcel) and not is_open(inode)
+
+
+def saves_of_rank_0() -> HostSaves:
+    context = AgentContext("shardline://127.0.0.1:1", "job-token", "", is_warm=False)
+    return HostSaves(LAUNCH, context, lambda: [LaunchMember(1, 0, 2, False, epoch=1, mirror=True)], lambda _: None)
+
+
+def test_the_mirrors_of_a_launch_go_when_it_ends() -> None:
+    async def main() -> None:
+        saves = saves_of_rank_0()
+        for step in (1, 2):
+            await saves.mirrors.begin(mirror_of(step))
+        inodes = [part.arenas[0].inode for part in saves.mirrors.parts]
+        saves.mirrors.drop(saves.mirrors.parts[0])
+        await saves.close()
+        assert not any(map(is_open, inodes))
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    ("arenas", "shares_free", "fits"), [(ARENAS, 3.5, True), (ARENAS, 2.5, False), (1, 3.5, False)]
+)
+def test_a_new_agent_counts_the_arenas_that_its_workers_have(arenas: int, shares_free: float, fits: bool) -> None:
+    async def main() -> None:
+        saves, (staged, arena) = saves_of_rank_0(), staged_of(9, MIB)
+        staged.arenas = arenas
+        saves.stage(0, Staging(None, staged, arena))
+        with mock.patch.object(memory, "available_bytes", lambda: memory._RESERVE_BYTES + shares_free * MIB):
+            await saves.pack(False)
+        assert (saves.own[staged.attempt].failure is None) == fits
+
+    asyncio.run(main())

@@ -1,0 +1,50 @@
+"""The leader's decisions about snapshots, in orders of events that the simulator needed a thousand seeds to find."""
+
+import pytest
+
+from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
+from shardline.coordinator.launch.snapshots import Mirroring, needless
+from shardline.format.records import Attempt, SaveOutcome
+from shardline.protocol.coordinator_api import HostSave, SnapshotOutcome, UploadGrant, UploadResult
+
+
+def part(attempt: Attempt, rank: int, upload: UploadGrant | None = None, is_mirror: bool = False) -> HostSave:
+    report = UploadResult(upload, [], b"", "") if upload else None
+    return HostSave(attempt, [rank], 600, 0, [()], bytes([rank]), report, is_mirror=is_mirror)
+
+
+def test_a_partner_s_report_of_an_earlier_upload_does_not_hide_the_owner_s_of_this_one() -> None:
+    """The second try of a rescue waited for that part until its deadline, and the restart waited with it."""
+    attempt = Attempt(1, 0, 0, True)
+    first, second = (UploadGrant(attempt, serial, b"plan") for serial in (1, 2))
+    barrier = SaveBarrier(attempt, 1, Membership(), 0, 600)
+    barrier.add(part(attempt, 0, second), agent=1, now=0)
+    barrier.add(part(attempt, 0, first, is_mirror=True), agent=2, now=0)
+    assert [each.upload for each in barrier.reports(second) or ()] == [second]
+
+
+@pytest.mark.parametrize(("second_outcome", "step_mirrored"), [(None, 1), ("held", 3), ("staged", 3)])
+def test_a_leader_does_not_mirror_a_snapshot_that_its_predecessor_has_passed(
+    second_outcome: SnapshotOutcome | None, step_mirrored: int
+) -> None:
+    """The hosts had dropped the first on the old leader's word, so no later one was held for a minute."""
+    membership, snapshots = Membership(), []
+    for step in 1, 2, 3:
+        barrier = SaveBarrier(attempt := Attempt(step, 0, 0, True), 2, membership, 0, 600)
+        for agent in 0, 1:
+            membership.hear_agent(agent, 1, f"host{agent}:1")
+            barrier.add(part(attempt, rank=agent), agent, 0)
+        snapshots.append(LeaderSave(barrier, StateOnLeader.STAGED, sequence=step))
+    snapshots[1].outcome = second_outcome
+    (mirroring := Mirroring(membership)).advance(snapshots, 0)
+    assert mirroring.attempt == snapshots[step_mirrored - 1].attempt
+
+
+def test_a_snapshot_that_a_host_has_given_up_does_not_displace_the_one_before() -> None:
+    barriers = (SaveBarrier(Attempt(step, 0, 0, True), 1, Membership(), 0, 600) for step in (1, 2))
+    first, second = (LeaderSave(each, StateOnLeader.STAGED, each.attempt.step, outcome="staged") for each in barriers)
+    assert needless([first, second], committed_sequence=0, now=0) == [first]
+    second.refusal = SaveOutcome(second.attempt, "failed")
+    assert needless([first, second], committed_sequence=0, now=0) == [second]

@@ -1,0 +1,49 @@
+"""Every error that Shardline raises on purpose. Each also extends the builtin that a caller would catch."""
+
+
+class ShardlineError(Exception):
+    """The base of all our errors."""
+
+
+class InvalidInputError(ShardlineError, ValueError):
+    """The caller's state or options are wrong. Trying again will not help."""
+
+
+class NotFoundError(ShardlineError, LookupError):
+    """The step or tensor that was asked for is not in the store."""
+
+
+class LaunchError(ShardlineError):
+    """The workers of a launch do not fit together, or a newer launch has taken the run."""
+
+
+class PinExpiredError(ShardlineError):
+    """A restore outlived the pin on its checkpoint."""
+
+
+class StagingError(ShardlineError, MemoryError):
+    """The host has too little memory for the local copy."""
+
+
+class UnavailableError(ShardlineError, ConnectionError):
+    """A server gave no answer. What was asked of it may or may not have happened."""
+
+
+class AuthenticationError(ShardlineError, PermissionError):
+    """The two ends of a connection do not hold the same token."""
+
+
+class VersionError(ShardlineError):
+    """A peer or a stored checkpoint is of a version that this release does not know."""
+
+
+class DataLossError(ShardlineError):
+    """Too few intact fragments are within reach to give the right bytes."""
+
+
+class DiskError(ShardlineError):
+    """A storage node could not write or read its disk."""
+
+
+class CatalogLostError(ShardlineError):
+    """The catalog knows less than the storage nodes, and must be recovered before it is believed."""

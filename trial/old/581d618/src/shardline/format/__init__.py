@@ -1,0 +1,3 @@
+"""The bytes that are stored or sent: pure, versioned, and never pickled."""
+
+FORMAT_VERSION = 1
