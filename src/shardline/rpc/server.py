@@ -75,6 +75,9 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
 
     async def accept_one() -> None:
         sock, _ = await asyncio.get_running_loop().sock_accept(listener)
+        if _has_given_up(sock):
+            sock.close()
+            return
         try:
             await _make_room()
             _accepted.add(sock)
@@ -99,6 +102,14 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
                     await asyncio.sleep(0)  # a flood of new clients must not starve the work already under way
     finally:
         await connections.close()
+
+
+def _has_given_up(sock: socket.socket) -> bool:
+    """A client that has waited too long connects anew. Greeting its old connections would keep the queue long."""
+    try:
+        return not sock.recv(1, socket.MSG_PEEK)
+    except OSError as error:
+        return isinstance(error, ConnectionError)
 
 
 def _forget(sock: socket.socket, _: object) -> None:
@@ -168,6 +179,7 @@ async def serve(
                 reply = Failure.of(as_shardline_error(error, "server"))
             if reply is not None:
                 await connection.send(reply)
+            del request, reply  # Every collection of garbage would walk those of all idle connections.
 
     async def serve_one(sock: socket.socket) -> None:
         with contextlib.suppress(OSError), contextlib.closing(Connection(sock, TRANSFER_SECONDS)) as connection:
