@@ -2,10 +2,10 @@
 
 import contextlib
 import math
-import operator
 from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass
 from functools import cache
+from operator import add, index
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -68,7 +68,7 @@ class Shard:
         shards, first = [], 0
         for within, sides in boxes_of_range(tuple(box), start, start + len(data)):
             part = data[first : (first := first + math.prod(sides))].reshape(sides)
-            shards.append(cls(part, global_shape, tuple(map(operator.add, corner, within)), replica, replicas))
+            shards.append(cls(part, global_shape, tuple(map(add, corner, within)), replica, replicas))
         if not shards and len(box):  # An empty list could be taken for a plain value, so give an empty box.
             return [cls(data.reshape((0,) * len(box)), global_shape, tuple(corner), replica, replicas)]
         return shards
@@ -252,11 +252,15 @@ class FlatState:
             dtype = data.dtype
         else:
             raise InvalidInputError(f"The data of {name!r} must be a NumPy array with items of a fixed size.")
-        try:
-            whole, offset = tuple(shard.global_shape), tuple(shard.offset)
+        try:  # A box is kept until the next save, so it must hold no number that can change, such as a tensor's item.
+            whole, offset = tuple(map(index, shard.global_shape)), tuple(map(index, shard.offset))
+            replica, replicas = index(shard.replica), index(shard.replicas)
         except TypeError:
-            raise InvalidInputError(f"The global shape and offset of {name!r} must be tuples.") from None
-        fields = name, dtype, whole, offset, data.shape, data.itemsize, shard.replica, shard.replicas
+            raise InvalidInputError(
+                f"The global shape and offset of {name!r} must be tuples. Their items and its replica numbers "
+                "must be integers."
+            ) from None
+        fields = name, dtype, whole, offset, data.shape, data.itemsize, replica, replicas
         last = next(self._last_boxes, None)
         self.boxes.append(last if last is not None and last[: len(fields)] == fields else Box(*fields))
         self.arrays.append(data)
@@ -336,11 +340,7 @@ def _check(box: Box, rank: int) -> Tensor:
     if box.dtype in (VALUE, EMPTY_LIST) and box.shape == box.offset == box.global_shape == ():
         return Tensor(box.name, box.dtype, ())  # a state may have ten thousand, and Shardline has made their boxes
     what = f"{box.name!r} on rank {rank}"
-    try:
-        shape, offset = tuple(map(operator.index, box.global_shape)), tuple(map(operator.index, box.offset))
-        replica, replicas = operator.index(box.replica), operator.index(box.replicas)
-    except TypeError:
-        raise InvalidInputError(f"The global shape, offset and replica numbers of {what} must be integers.") from None
+    shape, offset, replica, replicas = box.global_shape, box.offset, box.replica, box.replicas
     if not len(shape) == len(offset) == len(box.shape) <= DIMENSIONS_MAX:
         raise InvalidInputError(
             f"The data {box.shape}, offset {offset} and global shape {shape} of {what} must have the same "
