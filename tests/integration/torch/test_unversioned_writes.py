@@ -1,5 +1,6 @@
 """No write gets into an overlapped save, whatever makes it and whatever memory it is to."""
 
+import ctypes
 import faulthandler
 import gc
 import mmap
@@ -7,6 +8,7 @@ import os
 import secrets
 import sys
 from collections.abc import Callable, Iterator
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -224,3 +226,19 @@ def test_nor_does_a_kept_interrupt(healthy: Cluster, ckpt: Checkpointer) -> None
         assert_failed_for(save_around(ckpt, {"w": weight}, lambda: items.put(9001, 7)), "'w'")
         other.commit(2, {"w": weight})
     assert kept.value
+
+
+def test_a_second_watch_does_not_hide_new_memory_at_the_first_one_s_addresses() -> None:
+    (memory := mmap.mmap(-1, ITEMS, mmap.MAP_PRIVATE)).write(bytes(ITEMS))
+    box = np.array([start := np.frombuffer(memory, np.uint8).ctypes.data]), np.array([ITEMS])
+    with closing(written.PageWatch()) as first, closing(written.PageWatch()) as second:
+        assert first.begin(*box)[1].all()
+        in_its_place = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | 0x10
+        ctypes.CDLL(None).mmap(
+            *map(ctypes.c_long, (start, ITEMS, mmap.PROT_READ | mmap.PROT_WRITE, in_its_place, -1, 0))
+        )
+        memory[:] = b"\1" * ITEMS
+        second.begin(*box)
+        assert first.first_changed() == 0
+    with closing(written.PageWatch()) as third:
+        assert third.begin(*box)[1].all()

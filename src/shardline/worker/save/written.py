@@ -43,6 +43,9 @@ _PRIVATE_MAPPING = re.compile(rb"\n(\w{1,15})-(\w+) r..p \w+ 00:00 0 ")
 
 _libc = ctypes.PyDLL(None)
 """Its calls keep the GIL. Beside a busy thread, each would otherwise wait 5 ms to get it back."""
+_claims: dict["PageWatch", Ints] = {}
+"""The starts and stops of the ranges that each open watch wants, in order."""
+os.register_at_fork(after_in_child=_claims.clear)
 
 
 def watchable_bytes(itemsizes: Ints, shapes: Ints, strides: Ints) -> Ints:
@@ -106,6 +109,7 @@ class PageWatch:
             if descriptor >= 0:
                 _libc.close(descriptor)
         self._faults = self._pages = -1
+        _claims.pop(self, None)
 
     def _open(self) -> bool:
         self._faults = _libc.syscall(_USERFAULTFD, os.O_CLOEXEC | _USER_MODE_ONLY) if _USERFAULTFD else -1
@@ -117,11 +121,24 @@ class PageWatch:
 
     def _mark(self, starts: Ints, stops: Ints, boxes: Ints) -> tuple[Ints, Ints]:
         """Return the runs of pages that got a mark, in order. A gap between two boxes may end a run."""
+        starts, stops, boxes = np.stack([starts, stops, boxes])[:, self._claim(starts, stops)]
         is_ours = control_each(self._faults, _REGISTER, starts, stops - starts, _FOR_PROTECTING, 0) == 0
-        self._registered = np.stack([starts, stops])[:, is_ours]
+        _claims[self] = self._registered = np.stack([starts, stops])[:, is_ours]
         runs = self._scan(starts[is_ours], stops[is_ours], boxes[is_ours], _PRESENT, flags=_PROTECT_OR_FAIL)
         runs = runs[runs[:, 1] > 0]
         return runs[:, 0], runs[:, 1]
+
+    def _claim(self, starts: Ints, stops: Ints) -> Mask:
+        """Return which ranges no other watch has.
+
+        The kernel forgets a watch on memory that is freed, and a mark does not say whose it is. So marks on new memory
+        at the same addresses would hide that change. Claiming before looking keeps two threads from both going on.
+        """
+        _claims[self] = np.stack([starts, stops])
+        is_free = np.ones(len(starts), np.bool_)
+        for their_starts, their_stops in (ranges for watch, ranges in _claims.copy().items() if watch is not self):
+            is_free &= np.searchsorted(their_stops, starts, "right") == np.searchsorted(their_starts, stops)
+        return is_free
 
     def _are_all(self, starts: Ints, stops: Ints, any_of: int, none_of: int) -> Mask:
         """The first run of pages that match must be the whole range."""
