@@ -1,12 +1,13 @@
 """What a restore in the middle of a job does to its saves and snapshots."""
 
 import secrets
+from unittest import mock
 
 import pytest
 from harness import PATIENCE, Cluster, Job, eventually, tensor_of
 
 from integration.save.test_snapshots import crash, crashing, snapshot
-from shardline import Admin, Checkpointer, NotFoundError
+from shardline import Admin, Checkpointer, NotFoundError, NotSavedError
 
 
 def ask_for_a_wrong_name(ckpt: Checkpointer) -> None:
@@ -74,3 +75,12 @@ def test_a_restore_reads_the_described_step_though_a_commit_has_retired_it(healt
         step, restored = job.restore_tensor(tensor_of(0))
         assert step == 1 and (restored == tensor_of(1)).all()
         eventually(lambda: len(healthy.stored_serials(run)) == 1)
+
+
+def test_close_raises_for_a_lost_second_try_at_a_step_whose_first_try_is_committed(healthy: Cluster) -> None:
+    (ckpt,) = healthy.launch(secrets.token_hex(8), 1).ranks
+    ckpt.commit(100, {"try": 1})
+    with mock.patch.object(ckpt._protocol.flights, "add", return_value="another save is in flight."):
+        ckpt.save(100, {"try": 2}, generation=1)
+    with pytest.raises(NotSavedError, match="The last save, of step 100"):
+        ckpt.close()

@@ -77,8 +77,8 @@ class WorkerProtocol:
         """Attempts that failed by the program's fault without this rank. If it comes late, it shares that fault."""
         self._unequal_restores = ""
         """Names the ranks, if the last save failed because they had made different numbers of restores."""
-        self._committed_steps: deque[int] = deque(maxlen=_COMMITS_REMEMBERED)
-        """The steps committed since the last restore."""
+        self._committed_steps: deque[tuple[int, int]] = deque(maxlen=_COMMITS_REMEMBERED)
+        """The steps committed since the last restore, each with its generation."""
         self._refusals: deque[api.Refused] = deque(maxlen=_REFUSALS_REPEATED)
         self._past = Past()
 
@@ -284,7 +284,8 @@ class WorkerProtocol:
         skipped = [last] if last and last.save._outcome and last.save._outcome._status == "skipped" else []
         for flight in filter(None, [self._last_save, *snapshots[-1:], *skipped]):
             save, kind = flight.save, "snapshot" if flight.attempt.is_snapshot else "save"
-            is_covered = flight.sequence <= self._committed_sequence or save.step in self._committed_steps
+            is_repeated = (save.step, flight.attempt.generation) in self._committed_steps
+            is_covered = flight.sequence <= self._committed_sequence or is_repeated
             is_rolled_back = flight.attempt.is_snapshot and flight.attempt.restores < self._restored
             # Ranks need not agree on when to stop. The last snapshot that they all took has been committed.
             is_beyond_the_end = flight.attempt.is_snapshot and flight.lacks_stopped_ranks and self._last_whole
@@ -371,7 +372,7 @@ class WorkerProtocol:
             self.flights.note_commit(flight)
         if outcome.attempt.restores == self.member.restores_done:
             self.forget_failures()
-            self._committed_steps.append(outcome.attempt.step)
+            self._committed_steps.append((outcome.attempt.step, outcome.attempt.generation))
 
     def _conclude(self, outcome: SaveOutcome) -> None:
         if flight := self.flights.find(outcome.attempt):
