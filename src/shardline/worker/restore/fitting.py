@@ -15,6 +15,7 @@ from shardline.worker.patterns import Patterns
 from shardline.worker.state import Array, Box, FlatState
 
 Rename = Mapping[str, str] | Callable[[str], str]
+_WHOLE_NUMBERS = "bool", "int", "uint"
 
 
 class RestoreOptions(TypedDict, total=False):
@@ -184,23 +185,35 @@ def _can_cast(saved: str, wanted: str) -> bool:
     if source.kind in "mM" or target.kind in "mM" or source.names or target.names:
         return bool(np.can_cast(source, target, "equiv"))  # NumPy calls it safe to cast seconds to nanoseconds.
     saved, wanted = source.name, target.name  # These do not depend on the order of bytes.
-    if saved.startswith(("int", "uint")) and wanted.startswith(("float", "complex")):
+    if saved.startswith(_WHOLE_NUMBERS) and any(each in wanted for each in ("int", "float", "complex")):
         import ml_dtypes
 
-        # NumPy calls it safe to cast int64 to float64, and uint8 to float8, though both round.
-        integers, floats = ml_dtypes.iinfo(saved), ml_dtypes.finfo(wanted)  # type: ignore[no-untyped-call]
-        return bool(integers.max < 2 ** (floats.nmant + 1))
+        # NumPy calls it safe to cast int64 to float64, and uint8 to float8, though both round. The largest integer
+        # needs every bit, so a dtype that has it, the smallest and zero has all between.
+        info: Any = ml_dtypes.iinfo("uint8" if saved == "bool" else saved)  # type: ignore[no-untyped-call]
+        edges = [info.min, 0, 1 if saved == "bool" else info.max]
+        with np.errstate(all="ignore"):
+            return bool(
+                np.can_cast(source, target, "unsafe") and np.array(edges, source).astype(target).tolist() == edges
+            )
     return ("float" in saved and "float" in wanted) or bool(np.can_cast(source, target, "safe"))
 
 
 def _cast(source: Array, dtype: np.dtype[Any]) -> Array:
     """In a format with no infinity, a value that is too large becomes the largest one, as in PyTorch, and not NaN."""
     items = source.astype(dtype)
-    if dtype.name.startswith("float8") and (is_nan := np.isnan(items)).any():
-        import ml_dtypes
+    if dtype.itemsize == 1 and dtype.name.startswith("float"):
+        is_odd = np.isnan(items) != np.isnan(source)  # Some of these formats have no sign, no zero or no NaN.
+        if is_odd.any():
+            import ml_dtypes
 
-        largest, were = float(ml_dtypes.finfo(dtype).max), source[is_nan].astype(np.float64)  # type: ignore[no-untyped-call]
-        items[is_nan] = np.where(abs(were) > largest, np.copysign(largest, were).astype(dtype), items[is_nan])
+            info: Any = ml_dtypes.finfo(dtype)  # type: ignore[no-untyped-call]
+            were = source[is_odd].astype(np.float64)
+            items[is_odd] = largest = np.copysign(float(info.max), were).astype(dtype)
+            if (lost := were[np.isnan(largest) | ~(abs(were) > float(info.max))]).size:
+                raise InvalidInputError(
+                    f"`cast` cannot convert the saved value {lost[0]}, since {dtype} has none like it."
+                )
     return items
 
 
