@@ -4,9 +4,10 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+import numpy as np
 import pytest
 
-from shardline.agent.restore import cache
+from shardline.agent.restore import cache, peer_server
 from shardline.coordinator.launch.owners import SILENT_SECONDS_MAX
 from shardline.limits import BLOCK_BYTES
 from shardline.plan.restore import overlaps, owners
@@ -177,3 +178,17 @@ def test_peers_that_are_busy_but_alive_cause_no_further_reads_of_storage() -> No
     seen = restore_with(keep_half_of_the_agents_busy)
     assert seen.restored == RANKS
     assert seen.checkpoints_read == pytest.approx(1)
+
+
+def test_an_owner_vouches_for_no_strips_of_blocks_that_have_changed_in_its_memory(monkeypatch) -> None:
+    def cut_from_damaged(request, parts):
+        if damaged:
+            return cut(request, parts)
+        damaged.extend(np.asarray(part) for _, part in parts)
+        for each in damaged:
+            each ^= 1
+        return cut(request, parts)
+
+    cut, damaged = peer_server._cut, []
+    monkeypatch.setattr(peer_server, "_cut", cut_from_damaged)
+    assert restore_with(lambda *_: asyncio.sleep(0)).restored == RANKS and damaged

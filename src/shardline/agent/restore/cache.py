@@ -10,14 +10,14 @@ from itertools import accumulate
 import numpy as np
 
 from shardline.format.records import SaveId
-from shardline.format.segments import Segment
+from shardline.format.segments import ArrivingBlocks, Blocks, Segment
 from shardline.limits import BLOCK_BYTES, MIB, SECTION_BYTES
 from shardline.plan.restore.fetches import BlockRun, by_section, size_of
 from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES
 from shardline.protocol.coordinator_api import RestoreId
 from shardline.protocol.peer_api import Partition
 from shardline.runtime import clock
-from shardline.runtime.tasks import Notifier
+from shardline.runtime.tasks import Notifier, maybe_in_thread
 
 HELD_BYTES_MAX = 4096 * MIB
 """Room for three partitions of a large restore: one being served, one being read, and one for a lost owner."""
@@ -30,13 +30,34 @@ _NOBODY = 1e-6
 _Key = tuple[SaveId, tuple[BlockRun, ...]]
 
 
+class LoadedExtent:
+    """Tells whether an extent's blocks still match their writer's checksums."""
+
+    def __init__(self, segment: Segment, blocks: Blocks, place: int, checksums: bytes) -> None:
+        self._segment, self._blocks, self._place, self._checksums = segment, blocks, place, checksums
+        self._checking = asyncio.Lock()
+        self._checks_begun = self._last_ended = 0
+        self._is_intact = True
+
+    async def is_still_intact(self, partition: memoryview) -> bool:
+        """Judge by a check that begins after this call. Hundreds of hosts ask at once, so all that wait share one."""
+        too_early = self._checks_begun
+        async with self._checking:
+            if self._is_intact and self._last_ended <= too_early:
+                self._checks_begun += 1
+                data = partition[self._place :][: self._segment.plain_size(self._blocks)]
+                found = await maybe_in_thread(len(data), ArrivingBlocks(self._segment, self._blocks, data).checksums)
+                self._is_intact, self._last_ended = found == self._checksums, self._checks_begun
+        return self._is_intact
+
+
 class CachedPartition:
     """A partition's runs of blocks, end to end. It is loaded an extent at a time, as each is first needed."""
 
     def __init__(self, save: SaveId, partition: Partition, unserved: float, memory: mmap.mmap) -> None:
         self.save, self.partition, self.unserved, self.memory = save, partition, unserved, memory
         self.extents = {runs[0][0] // SECTION_BYTES: runs for runs in by_section(partition.runs)}
-        self.loads: dict[int, asyncio.Task[None]] = {}
+        self.loads: dict[int, asyncio.Task[LoadedExtent]] = {}
         self.segments: dict[int, Segment] = {}
         """For each section whose load has begun, the segment that its blocks are checked against."""
         self.data = memoryview(memory)

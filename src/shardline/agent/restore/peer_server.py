@@ -9,7 +9,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from shardline.agent.restore.cache import KEEP_SECONDS, CachedPartition, PartitionCache
+from shardline.agent.restore.cache import KEEP_SECONDS, CachedPartition, LoadedExtent, PartitionCache
 from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import DataLossError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.parsing import require
@@ -98,13 +98,18 @@ class PeerServer:
                 if checksums := await self._read_own_warm_cache(
                     request, buffer, must_verify=request.strips is not None
                 ):
-                    await self._send(request, connection, parts_of(request.wanted, buffer), checksums)
+                    await self._send(
+                        connection, *await self._answer(request, parts_of(request.wanted, buffer), checksums)
+                    )
                     return
             connection.silence_seconds = TRANSFER_SECONDS
         _require_may_load(request)
-        async with self._holding(request, reassure, None) as cached:
+        async with self._holding(request, reassure, None) as (cached, loads):
             checksums = b"" if request.strips is not None else cached.checksums_of(request.wanted)
-            await self._send(request, connection, list(cached.parts(request.wanted)), checksums)
+            answer = await self._answer(request, list(cached.parts(request.wanted)), checksums)
+            for section, load in loads.items() if request.strips is not None else ():
+                await _require_still_intact(cached, section, load)
+            await self._send(connection, *answer)
 
     async def read(self, request: GetBlocks, cutter: Cutter | None, out: memoryview) -> None:
         """For this host's own workers. Fill `out` with the wanted blocks, or with their strips, checked."""
@@ -119,7 +124,7 @@ class PeerServer:
                         await maybe_in_thread(cutter.size, cutter.cut, parts_of(request.wanted, buffer), out)
                     return
         _require_may_load(request)
-        async with self._holding(request, go_on_waiting, request.segments) as cached:
+        async with self._holding(request, go_on_waiting, request.segments) as (cached, _):
             if cutter:
                 await maybe_in_thread(cutter.size, cutter.cut, cached.parts(request.wanted), out)
             else:
@@ -178,7 +183,7 @@ class PeerServer:
     def count_warm(self, run: str, size: int) -> None:
         self._traffic.bytes_warm[run] = self._traffic.bytes_warm.get(run, 0) + size
 
-    async def _send(self, request: GetBlocks, connection: Connection, parts: _Parts, checksums: bytes) -> None:
+    async def _answer(self, request: GetBlocks, parts: _Parts, checksums: bytes) -> tuple[bytes, list[memoryview]]:
         if request.strips is None:
             payload = [part for _, part in parts]
             start, stop = request.wanted[-1]
@@ -188,13 +193,16 @@ class PeerServer:
             async with self._cutting:
                 packed, checksums = await maybe_in_thread(size_of(request.wanted) // 8, _cut, request, parts)
             payload = [packed]
+        return checksums, payload
+
+    async def _send(self, connection: Connection, checksums: bytes, payload: list[memoryview]) -> None:
         await connection.send(Served(checksums), *payload)
         self._traffic.bytes_out += sum(map(len, payload))
 
     @contextlib.asynccontextmanager
     async def _holding(
         self, request: GetBlocks, reassure: Callable[[float], Awaitable[None]], located: Segments | None
-    ) -> AsyncIterator[CachedPartition]:
+    ) -> AsyncIterator[tuple[CachedPartition, dict[int, asyncio.Task[LoadedExtent]]]]:
         """Wait until the wanted blocks are in memory. Meanwhile, tell `reassure` since when storage is awaited.
 
         `located` must come from the leader. It is None for a peer's request.
@@ -207,13 +215,13 @@ class PeerServer:
                 await reassure(clock.now())
         cached.users += 1
         try:
-            loads = [self._start_loading(cached, section, segment, located) for section, segment in segments.items()]
-            while pending := [load for load in loads if not load.done()]:
+            loads = {each: self._start_loading(cached, each, segment, located) for each, segment in segments.items()}
+            while pending := [load for load in loads.values() if not load.done()]:
                 if (await asyncio.wait(pending, timeout=self._until_next_keepalives()))[1]:
                     await reassure(cached.last_load_began)
-            for load in loads:
+            for load in loads.values():
                 load.result()
-            yield cached
+            yield cached, loads
         finally:
             cached.users -= 1
             cached.unserved -= request.portion
@@ -246,16 +254,16 @@ class PeerServer:
 
     def _start_loading(
         self, cached: CachedPartition, section: int, segment: Segment, located: Segments | None
-    ) -> asyncio.Task[None]:
-        def on_done(load: asyncio.Task[None]) -> None:
+    ) -> asyncio.Task[LoadedExtent]:
+        def on_done(load: asyncio.Task[LoadedExtent]) -> None:
             if load.cancelled() or load.exception():
                 del cached.loads[section], cached.segments[section]
                 if cached.save in self._located:  # its holders may have changed
                     self._located[cached.save][1].pop(segment, None)
             self._cache.settle(cached)
 
-        async def load() -> None:
-            await self._load(cached, cached.extents[section], located or await self._locate(cached, segment))
+        async def load() -> LoadedExtent:
+            return await self._load(cached, cached.extents[section], located or await self._locate(cached, segment))
 
         if section not in cached.loads:
             cached.segments[section] = segment
@@ -284,7 +292,7 @@ class PeerServer:
                 raise NotFoundError("The leader knows of no such segment in that part of the save.")
             return located
 
-    async def _load(self, cached: CachedPartition, runs: tuple[BlockRun, ...], segments: Segments) -> None:
+    async def _load(self, cached: CachedPartition, runs: tuple[BlockRun, ...], segments: Segments) -> LoadedExtent:
         (placement, blocks), place = segments.find(runs), cached.place_of(runs[0][0])
         async with self._loading:
             out = cached.data[place:][: placement.segment.plain_size(blocks)]
@@ -292,6 +300,7 @@ class PeerServer:
             checksums = checksums or await self.read_from_storage(cached.save, placement, blocks, out)
         cached.checksums[place // BLOCK_BYTES :][: len(blocks)] = np.frombuffer(checksums, np.uint64)
         self._last_loaded = clock.now()
+        return LoadedExtent(placement.segment, blocks, place, checksums)
 
     async def read_from_holders(
         self, save: SaveId, segments: Segments, runs: tuple[BlockRun, ...], out: memoryview
@@ -327,6 +336,14 @@ class PeerServer:
         checksums = await self._reader.read(stored, placement, blocks, out)
         self._traffic.bytes_in += placement.segment.plain_size(blocks)
         return checksums.tobytes()
+
+
+async def _require_still_intact(cached: CachedPartition, section: int, load: asyncio.Task[LoadedExtent]) -> None:
+    """Strips get a new checksum, which would vouch for any damage that the blocks took before they were cut."""
+    if not await load.result().is_still_intact(cached.data):
+        if cached.loads.get(section) is load:
+            del cached.loads[section], cached.segments[section]
+        raise UnavailableError("the blocks have been damaged in this host's memory")
 
 
 def _require_may_load(request: GetBlocks) -> None:
