@@ -130,3 +130,17 @@ def test_one_group_s_buffers_do_not_replace_another_s(healthy: Cluster) -> None:
     assert restored == (own[0], own[0], own[2], own[2]) and own[0] != own[1]
     with exporting(healthy.store, f"{run}-equal", 1, PATIENCE, lambda *_: None) as exporter:
         assert {each.name for each in exporter.tensors} == {f"model.{key}" for key in nn.BatchNorm1d(4).state_dict()}
+
+
+def save_a_stranger_under_a_buffer_s_name(store: str, run: str) -> list[str]:
+    model, stranger = DistributedDataParallel(nn.BatchNorm1d(2)), nn.BatchNorm1d(2)
+    for each in (model.module, stranger):
+        each.running_mean += dist.get_rank()
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        states = ({"model": each} for each in (model.module, stranger, model.module))
+        return [ckpt.save(step, state).wait(PATIENCE).status for step, state in enumerate(states)]
+
+
+def test_a_name_that_no_longer_stands_for_a_broadcast_buffer_is_compared(healthy: Cluster) -> None:
+    outcomes = on_ranks(healthy, 2, save_a_stranger_under_a_buffer_s_name, secrets.token_hex(8))
+    assert outcomes == [["committed", "failed", "committed"]] * 2
