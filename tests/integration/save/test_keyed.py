@@ -86,3 +86,9 @@ def test_objects_and_tensors_under_keys(healthy: Cluster, caplog: pytest.LogCapt
     assert (loader.state["seen"], loader.state["rng"].tolist()) == ([2], [2, 2])
     assert app.state == {"count": Keyed(2, "two")}
     assert not [each for each in caplog.records if each.levelno >= logging.WARNING]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The values under one key are not compared.")
+def test_different_values_under_one_key_are_not_dropped_in_silence(healthy: Cluster) -> None:
+    with healthy.launch(secrets.token_hex(8), 2) as job:
+        assert job.save(1, lambda rank: {"loader": Keyed(0, {"position": rank})}).status == "failed"

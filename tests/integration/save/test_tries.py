@@ -148,3 +148,11 @@ def test_a_commit_of_the_next_generation_follows_a_save_that_a_rank_has_left_out
         job.each(lambda ckpt: ckpt.commit(10, {"w": split(tensor_of(10), ckpt.rank, 2)}, generation=1))
         assert first_try.wait(0).status == "failed"
     healthy.assert_restores(run, 10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The read cannot be told from an evaluation.")
+def test_a_rollback_through_a_reader_that_is_open_already_joins_no_two_tries(healthy: Cluster) -> None:
+    with two_processes(healthy) as both, both.readers() as readers:
+        first_try = both.begin("save", 0, 10, 100)
+        readers.ranks[1].restore({"w": tensor_of(0)})
+        assert outcome_of([first_try, both.begin("save", 1, 10, 10)]).status != "committed"
