@@ -1,0 +1,126 @@
+"""After a restore on another layout, a job can take its next step."""
+
+import contextlib
+import secrets
+from pathlib import Path
+
+import pytest
+import torch
+import torch.distributed as dist
+from harness import PATIENCE
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import DTensor
+from torch.optim import lr_scheduler as schedulers
+from torch_ranks import on_ranks
+
+import shardline.torch
+from integration.torch.test_torch_oracle import Holder
+from shardline import InvalidInputError, PerRank
+from shardline.torch import Checkpointer
+
+
+def restore_beside_a_sharded_model(store, run):
+    state = {"model": fully_shard(nn.Linear(4, 6)), **{name: Holder(None) for name in ("stats", "named", "listed")}}
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        ckpt.restore(state)
+    assert [(type(each), each.tolist()) for each in state["stats"].state.values()] == [(torch.Tensor, [1] * 6)] * 2
+    for average in (state["named"].state.values(), state["listed"].state["shadow"]):
+        for each, parameter in zip(average, state["model"].parameters(), strict=True):
+            assert isinstance(each, DTensor) and torch.equal(each.to_local(), 2 * parameter.to_local())
+
+
+def test_a_plain_tensor_is_sharded_only_if_it_belongs_to_a_parameter(healthy):
+    model, run = nn.Linear(4, 6), secrets.token_hex(8)
+    state = {
+        "model": model,
+        "stats": Holder({"mean": torch.ones(6), "variance": torch.ones(6)}),
+        "named": Holder({name: 2 * each.detach() for name, each in model.named_parameters()}),
+        "listed": Holder({"shadow": [2 * each.detach() for each in model.parameters()]}),
+    }
+    with Checkpointer(healthy.store, run, host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, state)
+    on_ranks(healthy, 2, restore_beside_a_sharded_model, run)
+
+
+SCHEDULERS = {
+    "lambda": lambda optimizer, _: schedulers.LambdaLR(optimizer, lambda step: 1 / (step + 1)),
+    "cyclic": lambda optimizer, _: schedulers.CyclicLR(optimizer, 0.01, 0.1, 4),
+    "sequential": lambda optimizer, _: schedulers.SequentialLR(
+        optimizer, [schedulers.LinearLR(optimizer), schedulers.CosineAnnealingLR(optimizer, 9)], [4]
+    ),
+    "own decay": lambda optimizer, layers: schedulers.ExponentialLR(optimizer, 0.5 + layers[0] / 10),
+}
+
+
+def train_a_stage(store, run, stages, kinds, are_rates_equal):
+    """Each layer has a group of its own. Return each one's rates in the three steps after the checkpoint."""
+    layers, rates = stages[dist.get_rank()], {}
+    for kind in kinds:
+        model = nn.ModuleDict({str(layer): nn.Linear(2, 2) for layer in layers})
+        groups = [
+            {"params": model[str(each)].parameters(), "lr": 1 if are_rates_equal else 1 + each} for each in layers
+        ]
+        scheduler = SCHEDULERS[kind](optimizer := torch.optim.AdamW(groups), layers)
+        state = {"model": model, "optimizer": optimizer, "lr_scheduler": scheduler}
+        with Checkpointer(store, f"{run} {kind}", timeout=PATIENCE) as ckpt:
+            for step in range((ckpt.restore(state) or 0) + 1, 7):
+                optimizer.step()
+                scheduler.step()
+                if step == 3:
+                    ckpt.commit(step, state)
+                for layer, group in zip(layers, optimizer.param_groups, strict=True) if step > 3 else ():
+                    rates[kind, layer, step] = group["lr"]
+    return rates
+
+
+def rates_on(cluster, run, stages, *options):
+    return dict(
+        item for each in on_ranks(cluster, len(stages), train_a_stage, run, stages, *options) for item in each.items()
+    )
+
+
+@pytest.mark.parametrize(
+    "splits", [([[0, 1, 2]], [[0, 1], [2]]), ([[0], [1, 2]], [[0, 1, 2]])], ids=["split", "merged"]
+)
+def test_a_scheduler_s_lists_follow_the_groups(healthy, splits):
+    run = secrets.token_hex(8)
+    unbroken, resumed = (rates_on(healthy, run, each, ["lambda", "cyclic", "sequential"], True) for each in splits)
+    assert resumed == unbroken
+
+
+OTHER_VALUES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only its rates follow the parameters.")
+
+
+@pytest.mark.parametrize("kind", ["lambda", pytest.param("own decay", marks=OTHER_VALUES)])
+def test_a_stage_that_has_moved_to_another_rank_keeps_its_schedule(healthy, kind):
+    unbroken = rates_on(healthy, run := secrets.token_hex(8), [[0], [1]], [kind], False)
+    for stages in ([[1], [0]], [[0], [1], [1]]):
+        assert rates_on(healthy, run, stages, [kind], False) == unbroken
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing names the parameters, so they go by position.")
+def test_reordered_parameters_of_an_optimizer_without_its_model_do_not_swap_their_state(healthy):
+    first, second = nn.Parameter(torch.ones(2)), nn.Parameter(torch.zeros(2))
+    first.grad, second.grad = torch.ones(2), -torch.ones(2)
+    (saved := torch.optim.Adam([first, second])).step()
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, {"optimizer": saved})
+        with contextlib.suppress(InvalidInputError):
+            ckpt.restore({"optimizer": (reordered := torch.optim.Adam([second, first]))})
+            assert torch.equal(reordered.state[first]["exp_avg"], saved.state[first]["exp_avg"])
+
+
+def run_the_manual_s_first_example(store, run):
+    example = (Path(__file__).parents[3] / "docs/pytorch.md").read_text().split("```")[1].removeprefix("python")
+    model, step = fully_shard(nn.Linear(4, 6)), dist.get_world_size()
+    names = {"shardline": shardline, "PerRank": PerRank, "store": store, "step": step, "model": model}
+    names |= {"optimizer": torch.optim.AdamW(model.parameters()), "generator_state": torch.get_rng_state()}
+    exec(example.replace("my-run", run), names)
+    names["ckpt"].close()
+    return names["last"]
+
+
+def test_the_manual_s_first_example_resumes_on_another_world_size(healthy):
+    assert on_ranks(healthy, 1, run_the_manual_s_first_example, run := secrets.token_hex(8)) == [None]
+    assert on_ranks(healthy, 2, run_the_manual_s_first_example, run) == [1, 1]
