@@ -215,8 +215,8 @@ async def leave(context: AgentContext, launch: HostLaunch, worker: Worker, call:
     call.answer(Done())
 
 
-async def list_steps(context: AgentContext, run: str, call: Call) -> None:
-    call.answer(await _persist(call, lambda: context.leader.call(ListSteps(run), Steps)))
+async def list_steps(context: AgentContext, run: str, only_spared: bool, call: Call) -> None:
+    call.answer(await _persist(call, lambda: context.leader.call(ListSteps(run, only_spared), Steps)))
 
 
 async def change(context: AgentContext, request: KeepStep | StartFrom, call: Call) -> None:

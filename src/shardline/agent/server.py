@@ -425,9 +425,11 @@ class Conversation:
                     reading = self._batches.read(launch, restore, SaveId(launch.id.run, ask.serial), self._reader)
                     await calls.unless_pinned_anew(launch, self._worker, call, ask, reading)
                 case api.AskSteps():
-                    await calls.list_steps(self._context, launch.id.run, call)
+                    await calls.list_steps(self._context, launch.id.run, ask.only_spared, call)
                 case api.AskToKeep():
-                    await calls.change(self._context, KeepStep(launch.id, ask.step, clock.new_id()), call)
+                    await calls.change(
+                        self._context, KeepStep(launch.id, ask.step, clock.new_id(), ask.is_spared), call
+                    )
                 case api.AskToStartFrom():
                     await calls.change(self._context, StartFrom(launch.id, ask.parent), call)
                 case api.AskContents():

@@ -245,6 +245,8 @@ class Handlers(abc.ABC):
         match request:
             case operator_api.AwaitRescue(run, step):
                 return await self._readers.await_rescue(run, step, partial(self._launches, run))
+            case query_api.ListSteps(run, only_spared=True):
+                return query_api.Steps(rules.spared_steps(self._records.run(run)))
             case query_api.ListSteps(run):
                 return query_api.Steps([checkpoint.step for checkpoint in self._records.run(run).checkpoints])
             case query_api.ListHeld(run):
@@ -263,6 +265,9 @@ class Handlers(abc.ABC):
             raise LaunchError(reason)
         if isinstance(request, api.StartFrom):
             await self._branches.start(request)
+        elif (is_spared := request.is_spared) is not None:
+            rule = partial(rules.set_spared, token=request.launch.token, step=request.step, is_spared=is_spared)
+            await self._records.update(run.name, rule, caller_repeats=True)
         else:
             await self._keep(
                 operator_api.Keep(run.name, request.step, True, wait_seconds=CONTROL_SECONDS, id=request.id)

@@ -168,11 +168,13 @@ class Read(Ask):
 
 
 class AskSteps(Ask):
-    pass
+    only_spared: bool = False
 
 
 class AskToKeep(Ask):
     step: int
+    is_spared: bool | None = None
+    """As in `KeepStep`."""
 
 
 class AskToStartFrom(Ask):

@@ -453,6 +453,8 @@ class KeepStep(Message):
     step: Step
     id: Natural
     """A random number, the same in all tries."""
+    is_spared: bool | None = None
+    """If it is set, the step is not kept, but spared for the trainer or released."""
 
 
 class StartFrom(Message):

@@ -13,6 +13,7 @@ from shardline.protocol.messages import Message
 
 class ListSteps(Message):
     run: str
+    only_spared: bool = False
 
 
 class Steps(Message):

@@ -452,6 +452,35 @@ class Checkpointer:
         """Treat these tensors as if `may_differ` named them, in place of those of the last call."""
         self._stager.let_differ(names)
 
+    def spare_saves(self) -> None:
+        """Have retention spare each later save from its commit until `release`, but no snapshot. All ranks call this.
+
+        It is for a trainer that decides by itself which of its checkpoints go.
+        """
+        self._protocol.spares_saves = True
+
+    def spare(self, step: int) -> None:
+        """Have retention spare a committed step until `release`, if the run has it. One rank's call is enough."""
+        self._set_spared(step, True)
+
+    def release(self, step: int) -> None:
+        """Retire a spared step, or leave it to the other rules of retention if one keeps it. One rank's call is enough.
+
+        It does nothing to any other step. It waits for no save, so call it only once the replacement has committed.
+        """
+        self._set_spared(step, False)
+
+    def spared_steps(self) -> list[int]:
+        """The committed steps that are spared, latest last."""
+        self._require_open()
+        ask = partial(api.AskSteps, only_spared=True)
+        return self._link.ask_for(ask, Steps, min(self._timeout, _STEPS_SECONDS_MAX)).steps
+
+    def _set_spared(self, step: int, is_spared: bool) -> None:
+        self._require_writer("spare a step" if is_spared else "release a step")
+        ask = partial(api.AskToKeep, step=check_integer("step", step, INT64), is_spared=is_spared)
+        self._link.ask_for(ask, Done, min(self._timeout, _STEPS_SECONDS_MAX))
+
     def choice_of_rank_0(self, own: tuple[int, int]) -> tuple[int, int] | None:
         """Return what rank 0 passes, or None if there is no way to learn that. Both numbers fit in 64 bits.
 

@@ -80,6 +80,8 @@ def _rules(run: Run, retention: Retention) -> Iterator[tuple[str, Sequence[Check
     yield "keep_daily", _last_of_periods(history, _DAY_SECONDS, retention.keep_daily)
     yield "keep_every", [each for each in ranked if each.step in kept and each.step in periodic]
     yield "operator", [each for each in ranked if each.step in kept and each.step not in periodic]
+    spared = set(run.spared_steps)
+    yield "trainer", [each for each in ranked if each.step in spared]
     followed, branched = set(_followed(run)), {each.checkpoint.serial for each in run.branches}
     yield "follower", [each for each in ranked if each.serial in followed]
     yield "branch", [each for each in ranked if each.serial in branched]

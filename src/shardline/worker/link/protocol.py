@@ -56,6 +56,7 @@ class WorkerProtocol:
         self.last_commit: Commit | None = None
         self._launch = launch
         self._send = send
+        self.spares_saves = False
         self._attempts = Attempts()
         self._no_room = ""
         self._last_attempt: Attempt | None = None
@@ -326,7 +327,8 @@ class WorkerProtocol:
             if is_alike and save.step < earlier.attempt.step:
                 self.withdraw(earlier, "earlier step")
         self._sequence += 1
-        flight = Flight(save, *self._attempts.begin(save.step, is_snapshot, generation), self._sequence)
+        is_spared = self.spares_saves and not is_snapshot
+        flight = Flight(save, *self._attempts.begin(save.step, is_snapshot, generation, is_spared), self._sequence)
         flight.has_all_ranks = self.member.world_size == 1
         flight.previous, self._last_attempt = self._last_attempt, flight.attempt
         self._past = self._past.with_call(flight.attempt)

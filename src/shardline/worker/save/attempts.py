@@ -34,10 +34,12 @@ class Attempts:
     def goes_back(self, step: int, is_snapshot: bool) -> bool:
         return step <= self._last_steps.get(is_snapshot, step - 1)
 
-    def begin(self, step: int, is_snapshot: bool = False, generation: int = 0) -> tuple[Attempt, bool]:
+    def begin(
+        self, step: int, is_snapshot: bool = False, generation: int = 0, is_spared: bool = False
+    ) -> tuple[Attempt, bool]:
         """Return the next attempt, and whether this rank missed the one before."""
         key = step, generation
-        attempt = Attempt(step, self._number(key), self._restores, is_snapshot, generation)
+        attempt = Attempt(step, self._number(key), self._restores, is_snapshot, generation, is_spared)
         is_late = key in self._missed
         self._missed.discard(key)
         self._use(key, attempt.number)

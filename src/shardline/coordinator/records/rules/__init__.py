@@ -61,6 +61,7 @@ from shardline.coordinator.records.rules.saves import (
     require_continuation,
     require_replaceable,
 )
+from shardline.coordinator.records.rules.sparing import set_spared, spared_steps
 from shardline.coordinator.records.rules.steps import (
     find_step,
     history_of,
@@ -119,7 +120,9 @@ __all__ = [
     "set_ended",
     "set_kept",
     "set_parent",
+    "set_spared",
     "settle_pin",
+    "spared_steps",
     "stop_following",
     "successors",
     "take_over_for_operator",

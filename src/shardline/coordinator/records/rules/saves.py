@@ -21,6 +21,7 @@ from shardline.coordinator.records.rules.launches import (
 )
 from shardline.coordinator.records.rules.pins import serial_of, with_commit
 from shardline.coordinator.records.rules.rewinds import is_stale, note_turn, require_not_undone, set_abandoned
+from shardline.coordinator.records.rules.sparing import spared_steps
 from shardline.coordinator.records.rules.steps import find_step, history_of, require_step
 from shardline.errors import InvalidInputError, LaunchError, RefusedError
 from shardline.format.records import (
@@ -137,6 +138,9 @@ def commit_save(
     require_replaceable(run, step := checkpoint.step, intent)
     if not run.checkpoints:
         run.parent = launch.parent or next((each.parent for each in run.launches if each.epoch == launch.job), None)
+    run.spared_steps = spared_steps(run)
+    if launch.open.attempt.is_spared and step not in run.spared_steps:
+        run.spared_steps.append(step)
     warnings += add_checkpoint(run, checkpoint, intent)
     checkpoint = run.checkpoints[-1]
     point = ResumePoint(step, checkpoint.serial, job_of(launch))
