@@ -361,7 +361,8 @@ class Handlers(abc.ABC):
     def _save_in_flight(self, operation: api.OperationId) -> TraceBuilder | None:
         launch_state = self._launch_states.get(operation.launch)
         attempt = Attempt(operation.step, operation.number, operation.restores)
-        save = launch_state.saves.ledger.live.get(attempt) if launch_state else None
+        live = launch_state.saves.ledger.live if launch_state else {}
+        save = live.get(attempt) or live.get(msgspec.structs.replace(attempt, is_spared=True))
         return save.barrier.trace_builder if save else None
 
     def _launches(self, name: str) -> dict[str, Saves]:
