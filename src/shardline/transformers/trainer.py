@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import json
 import logging
+import os
 import sys
 import tempfile
 from collections.abc import Mapping
@@ -11,13 +12,16 @@ from pathlib import Path
 from typing import Any, Literal
 
 import transformers
+from accelerate.utils import broadcast_object_list
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState
+from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
-from shardline import InvalidInputError, PerRank, UnavailableError
+from shardline import InvalidInputError, LaunchError, PerRank, Pinned, UnavailableError
 from shardline.adapter import StoreAddress, check_if_named, check_run_name, check_store
 from shardline.torch import Checkpointer
 from shardline.transformers.generators import generator_states, set_generator_states
+from shardline.transformers.rotation import Rotation
 
 log = logging.getLogger("shardline")
 
@@ -31,7 +35,7 @@ class Trainer(transformers.Trainer):
     For a subclass of Transformers' Trainer, put this first: `class Mine(shardline.transformers.Trainer, Other)`.
 
     store, run: as for a Checkpointer, which is open during each `train`.
-    options: the Checkpointer's options. `keep_last` is by default the arguments' `save_total_limit`.
+    options: the Checkpointer's options. `keep_last` takes the place of the arguments' `save_total_limit`.
     snapshot_every: also take a snapshot at each multiple of this, and commit the last step.
     resume_from_held: resume from the snapshot in the hosts' memory without waiting for its commit.
     """
@@ -57,30 +61,60 @@ class Trainer(transformers.Trainer):
         self._saved: int | None = None
         self._snapped: int | None = None
         self._generators: dict[str, Any] | None = None
+        self._has_best_weights = False
         super().__init__(*arguments, **keywords)
 
-    def train(self, resume_from_checkpoint: Any = None, trial: Any = None, *arguments: Any, **keywords: Any) -> Any:
+    def train(
+        self,
+        resume_from_checkpoint: Any = None,
+        trial: Any = None,
+        *arguments: Any,
+        # This is off for the reasons that `shardline.Checkpointer.restore` gives. See journal/jobs-and-runs.md.
+        rewind: bool = False,
+        **keywords: Any,
+    ) -> Any:
         """With True, resume from the run's latest step, or begin the run if it has none.
 
         An integer names a step of the run, and a path is a checkpoint that Transformers itself wrote.
+        With `rewind`, that step becomes the run's latest. A job needs this to go on from three or more commits back.
         """
         if trial is not None:
             raise InvalidInputError("The trials of a search would share one run. Give each a Trainer of its own.")
         source = resume_from_checkpoint
+        if rewind and type(source) is not int:
+            raise InvalidInputError(f"`rewind` needs a step as `resume_from_checkpoint`, which is {source!r}.")
         with self._open() as self._ckpt, contextlib.ExitStack() as stack:
             self._resumed = self._saved = self._snapped = None
+            self._rotation = Rotation(self._ckpt, self._limit)
             if isinstance(source, int) and source is not False:
-                state, self._asked = {"trainer_state": ""}, self._latest if source is True else source
-                self._resumed = self._saved = self._ckpt.restore(state, self._asked)
-                source, self._resumed_state = None, state["trainer_state"]
+                self._asked, source = self._latest if source is True else source, None
+                self._restore_trainer_state(rewind)
                 if self._resumed is not None:  # The base class reads this one file by itself.
                     source = stack.enter_context(tempfile.TemporaryDirectory(prefix="shardline-trainer-"))
-                    Path(source, TRAINER_STATE_NAME).write_text(state["trainer_state"])
+                    Path(source, TRAINER_STATE_NAME).write_text(self._resumed_state)
             return super().train(source, None, *arguments, **keywords)
+
+    @property
+    def _limit(self) -> int | None:
+        return self._options.get("keep_last") or max(self.args.save_total_limit or 0, 0) or None
+
+    def _restore_trainer_state(self, rewind: bool) -> None:
+        def fill(pinned: Pinned) -> None:
+            state: dict[str, Any] = {"trainer_state": ""}
+            if "best_steps" in pinned.values:
+                state["best_steps"] = ()
+            self._ckpt.fill(pinned, state)
+            self._resumed_state = state["trainer_state"]
+            best = json.loads(self._resumed_state)["best_global_step"]
+            best_steps[:] = state.get("best_steps", [best] if best else [])
+
+        best_steps = list[int]()
+        self._resumed = self._saved = self._ckpt.restore_with(fill, self._asked, rewind=rewind)
+        self._rotation.resume(tuple(best_steps) if self._resumed is not None else ())
 
     def _open(self) -> Checkpointer:
         store, run = self._place
-        options: dict[str, Any] = {"keep_last": self.args.save_total_limit or None} | self._options
+        options: dict[str, Any] = {"keep_last": self._limit} | self._options
         if not self.is_deepspeed_enabled:
             return Checkpointer(store, run, **options)
         import shardline.deepspeed
@@ -103,32 +137,91 @@ class Trainer(transformers.Trainer):
             fields = {field.name: getattr(self.state, field.name) for field in dataclasses.fields(self.state)}
             state["trainer_state"] = json.dumps(fields | {"stateful_callbacks": fresh.stateful_callbacks})
             state["batch_size"] = self.get_total_train_batch_size(self.args)
+            state["best_steps"] = self._rotation.best_steps
         return state
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
         args, step = self.args, self.state.global_step
-        if args.push_to_hub or (args.load_best_model_at_end and self.state.best_global_step == step):
-            super()._save_checkpoint(model, trial)  # Transformers will read these files.
         self._ckpt.wait()  # Transformers never asks whether a save was skipped. It is not, once all ranks have waited.
+        self._rotation.rotate()
+        is_best = self.state.best_global_step == step
+        has_folder = args.push_to_hub or (args.load_best_model_at_end and is_best)  # Transformers will read its files.
+        if is_best:
+            self._rotation.best_steps += (step,)
+            self.state.best_model_checkpoint = self._folder() if has_folder else None
         self.store_flos()
-        self._ckpt.save(step, self._to_save())
+        self._rotation.follow(save := self._ckpt.save(step, self._to_save()))
         self._saved = step
+        if has_folder:
+            # The base class replaces and removes folders, which a job that may not write the run must leave alone.
+            error = self._ckpt.error_for(outcome) if (outcome := save.wait()).reason else None
+            if isinstance(error, InvalidInputError | LaunchError):
+                raise error
+            super()._save_checkpoint(model, trial)
 
-    def _maybe_log_save_evaluate(self, *arguments: Any, **keywords: Any) -> None:
-        super()._maybe_log_save_evaluate(*arguments, **keywords)
+    def _folder(self) -> str:
+        return os.path.join(self._get_output_dir(None), f"{PREFIX_CHECKPOINT_DIR}-{self.state.global_step}")
+
+    def get_batch_samples(self, *arguments: Any, **keywords: Any) -> Any:
+        """Only the next batch shows that the last step has not ended its epoch, since the data may have no length."""
+        fetched = super().get_batch_samples(*arguments, **keywords)
+        if fetched[0]:
+            self._after_step()
+        return fetched
+
+    def _run_epoch(self, *arguments: Any, **keywords: Any) -> None:
+        if self.state.global_step >= self.state.max_steps:  # The base class would give a finished run one more step.
+            self.control.should_training_stop = True
+            return
+        super()._run_epoch(*arguments, **keywords)
+        self._after_step()
+
+    def _after_step(self) -> None:
+        """Call this once the step's evaluation and save are done, and its epoch's. A resumed job makes up for none."""
+        self._rotation.rotate()
         step = self.state.global_step
         if self._snapshot_every and step % self._snapshot_every == 0 and step not in (self._saved, self._snapped):
             self._ckpt.snapshot(step, self._to_save())
             self._snapped = step
 
     def _finalize_training(self, *arguments: Any, **keywords: Any) -> Any:
-        """The base class may load the best weights here, which must not be saved with the last step's optimizer."""
+        """The best weights may be loaded here, which must not be saved with the last step's optimizer."""
         if self.state.global_step == self._resumed and self._asked == "held":  # This waits for that step's rescue.
             self._saved = self._ckpt.restore({"trainer_state": ""})
+        self._ckpt.wait()
+        self._rotation.rotate()
         if self._snapshot_every and self.state.global_step != self._saved:
             self._ckpt.commit(self.state.global_step, self._to_save())
+            if self._ckpt.rank == 0:  # Transformers has not asked for it, so it must not count towards the limit.
+                self._ckpt.release(self.state.global_step)
+        self._has_best_weights = self.args.load_best_model_at_end and self._restore_inherited_best()
         self.accelerator.wait_for_everyone()
-        return super()._finalize_training(*arguments, **keywords)
+        try:
+            return super()._finalize_training(*arguments, **keywords)
+        finally:
+            self._has_best_weights = False
+
+    def _restore_inherited_best(self) -> bool:
+        """The folder of an earlier job's best step may have been lost with its host, so read that from the store."""
+        best = max(self._rotation.best_steps, default=None)
+        if best is None or self._resumed is None or best > self._resumed or best not in self._ckpt.steps():
+            return False
+        self._ckpt.restore({key: each for key, each in self._objects().items() if key in ("model", "engine")}, best)
+        self._ckpt.restore({"trainer_state": ""})  # Or this process could go on to save over the steps after the best.
+        return True
+
+    def _load_best_model(self) -> None:
+        if not self._has_best_weights:
+            super()._load_best_model()
+
+    def _finish_best_folder(self) -> None:
+        """The job that committed the latest step may have died before its folder was whole."""
+        if self.args.load_best_model_at_end and self._resumed in self._rotation.best_steps:
+            is_latest = not isinstance(self._asked, int) or self._ckpt.steps()[-1] == self._resumed
+            is_whole = Path(self._folder(), TRAINER_STATE_NAME).exists()  # The base class writes this file last.
+            if broadcast_object_list([is_latest and not is_whole])[0]:
+                self._load_rng_state(None)
+                super()._save_checkpoint(self.model_wrapped, None)
 
     def _load_from_checkpoint(self, *arguments: Any, **keywords: Any) -> None:
         if self._resumed is None:
@@ -137,6 +230,7 @@ class Trainer(transformers.Trainer):
     def _prepare_for_training(self, max_steps: int, train_dataloader: Any, resume_from_checkpoint: Any) -> Any:
         """Restore once the model is wrapped and sharded, and has its optimizer and scheduler."""
         if self._resumed is None:
+            self._snapped = self.state.global_step  # The job has yet to train, and to load its generators.
             return super()._prepare_for_training(max_steps, train_dataloader, resume_from_checkpoint)
         prepared = super()._prepare_for_training(max_steps, train_dataloader, None)
         generators = PerRank(None, merge=lambda _: None)  # On another world size, each rank keeps its own.
@@ -148,6 +242,7 @@ class Trainer(transformers.Trainer):
         before, now = state["batch_size"], self.get_total_train_batch_size(self.args)
         if before != now and not self.args.ignore_data_skip:
             log.warning("A step had %d samples and now has %d, so the data goes on at another place.", before, now)
+        self._finish_best_folder()
         return prepared
 
     def _load_rng_state(self, checkpoint: str | None) -> None:
