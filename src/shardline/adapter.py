@@ -33,6 +33,7 @@ from shardline.worker.restore.filling import keep_from_saves
 from shardline.worker.restore.fitting import numpy_dtype
 from shardline.worker.restore.pinned import Contents
 from shardline.worker.restore.template import Template, blank_array, holds_dicts
+from shardline.worker.rotation import Rotation
 from shardline.worker.save.continuity import ProcessMemory, memory_of
 from shardline.worker.save.scalars import SCALAR_TYPES, PackedScalars, Scalars, tree_entries
 from shardline.worker.save.sources import LocatedState, Sources
@@ -119,6 +120,8 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "check_store",
     "memory_of",
     "parse_store",
+    # Keeping the steps that the trainer itself would keep
+    "Rotation",
     # Checking an option of the adapter's own
     "check_if_named",
 ]

@@ -452,12 +452,12 @@ class Checkpointer:
         """Treat these tensors as if `may_differ` named them, in place of those of the last call."""
         self._stager.let_differ(names)
 
-    def spare_saves(self) -> None:
+    def spare_saves(self, is_on: bool = True) -> None:
         """Have retention spare each later save from its commit until `release`, but no snapshot. All ranks call this.
 
         It is for a trainer that decides by itself which of its checkpoints go.
         """
-        self._protocol.spares_saves = True
+        self._protocol.spares_saves = is_on
 
     def spare(self, step: int) -> None:
         """Have retention spare a committed step until `release`, if the run has it. One rank's call is enough."""
