@@ -417,3 +417,31 @@ def clip_a_weight() -> None:
 
     Trainer.train_step, overlap.UNKNOWN_BYTES_MAX = clip_and_step, 0
     copy_slowly()
+
+
+def test_a_resized_job_goes_on_with_the_run_s_count_of_tokens(healthy: Cluster, start: Start) -> None:
+    jobs = [start(ranks, *COUNTING, "--training.steps", 3, *use(healthy, "tokens")).finish() for ranks in (2, 1)]
+    before, after = (sum(each["tokens"] for each in job.records("state") if each["step"] == 3) for job in jobs)
+    assert before == after > 0
+
+
+def _commit_each_snapshot() -> None:
+    """Every step then commits, however slow the machine is."""
+    from shardline import Admin
+    from shardline.torchtitan import CheckpointManager
+
+    save = CheckpointManager._save
+
+    def save_and_flush(manager: Any, *arguments: Any, **keywords: Any) -> bool:
+        has_saved = save(manager, *arguments, **keywords)
+        if manager.checkpointer.wait().status != "committed":
+            Admin(manager._store).flush(manager.checkpointer.run)
+        return bool(has_saved)
+
+    mock.patch.object(CheckpointManager, "_save", save_and_flush).start()
+
+
+def test_committed_snapshots_do_not_count_towards_keep_latest_k(healthy: Cluster, start: Start) -> None:
+    options = *use(healthy, "latest-k", snapshot_interval=1), "--checkpoint.keep_latest_k", 2
+    start(1, *TEXT, *options, setup=_commit_each_snapshot).finish()
+    assert healthy.steps("latest-k") == [6, 8, 9]

@@ -142,7 +142,7 @@ def _rank(
     goes_on = Trainer.should_continue_training
 
     def between_steps(trainer: Any) -> Any:
-        record("state", step=trainer.step, digest=digest_of(trainer))
+        record("state", step=trainer.step, digest=digest_of(trainer), tokens=trainer.ntokens_seen)
         if trainer.step in pause_after:
             record("paused", step=trainer.step)
             while not Path(f"go-on-{trainer.step}").exists():

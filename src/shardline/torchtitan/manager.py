@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, Any
 
+import numpy as np
 import torch
 import torch.distributed as dist
 import tyro
@@ -19,7 +20,7 @@ from torchtitan.config.override import derive
 from torchtitan.tools.logging import logger
 
 from shardline import Admin, Description, InvalidInputError, NotFoundError, ShardlineError
-from shardline.adapter import check_store
+from shardline.adapter import Rotation, check_store, outline_key
 from shardline.torch import Checkpointer
 from shardline.torchtitan.loader import (
     guard_unpickling,
@@ -30,6 +31,8 @@ from shardline.torchtitan.loader import (
 from shardline.torchtitan.weights import Weights
 
 _KEEP_ALL = (1 << 63) - 1
+_TOKEN_SHARES = f"{outline_key([])}-token-shares"
+"""An array under the key of an outline is left out of exports, which so have only torchtitan's names."""
 _RECEIPT = ".shardline-whole"
 _RECEIPT_SECONDS = 30.0
 _SET_ELSEWHERE = {"keep_last": "keep_latest_k", "read_only": "load_only"}
@@ -100,6 +103,7 @@ class CheckpointManager(stock.CheckpointManager):
         keep_last = config.keep_latest_k or _KEEP_ALL
         options: dict[str, Any] = {"start_from": config.start_from, **config.options}
         self._checkpointer = Checkpointer(store, config.run, read_only=config.load_only, keep_last=keep_last, **options)
+        self._rotation = Rotation(self._checkpointer, config.keep_latest_k)  # Committed snapshots must oust no save.
         logger.info(
             f"Shardline replaces that folder with run {config.run!r} at {store}. Saves go on in the background, "
             "whatever checkpoint.async_mode says, and one that comes while another is in flight is skipped."
@@ -169,8 +173,13 @@ class CheckpointManager(stock.CheckpointManager):
         # The restore lasts until the objects have their state, so that a signal handler cannot save them before.
         with source.broadcasting(self._config.broadcast), source.pin(saved.step, rewind=rewind) as pinned:
             assert pinned, "A step that is named is found, or `pin` raises."
+            if shares := TRAIN_STATE in state and _TOKEN_SHARES in pinned.contents() and self._token_shares():
+                state[_TOKEN_SHARES] = np.zeros(1, np.int64)
             with pinned.filling():
                 source.fill(pinned, state, cast=True)
+                if shares:
+                    trainer = self.states[TRAIN_STATE]
+                    trainer.ntokens_seen = trainer.ntokens_seen * state.pop(_TOKEN_SHARES).item() // shares
                 if OPTIMIZER in state:
                     self.states[OPTIMIZER].load_state_dict(state[OPTIMIZER])
                 # Some entries are only copies, such as those cut from a fused attention weight. This puts them in.
@@ -202,10 +211,12 @@ class CheckpointManager(stock.CheckpointManager):
             return False
         was_prepared, self._is_prepared = self._is_prepared, True
         every = self._config.snapshot_interval
+        self._rotation.rotate()
         if last_step:
             self._commit_last(curr_step)
         elif self._should_save(curr_step):
             self.save_future = self.checkpointer.save(curr_step, self._state(), overlap=True)
+            self._rotation.follow(self.save_future)
         elif every and curr_step % every == 0:
             self.save_future = self.checkpointer.snapshot(curr_step, self._state(), overlap=True)
         else:
@@ -217,6 +228,7 @@ class CheckpointManager(stock.CheckpointManager):
     def _commit_last(self, step: int) -> None:
         """The run's latest step must be one that a restart can resume, so the final weights alone go to the folder."""
         self.checkpointer.commit(step, self._seed() if step == 0 else self._state())
+        self._rotation.release_oldest()
         logger.info(f"Committed step {step} of run {self._config.run!r}.")
         self._write_final_weights(step)
 
@@ -246,7 +258,17 @@ class CheckpointManager(stock.CheckpointManager):
 
     def _state(self) -> dict[str, Any]:
         others = {name: part for name, part in self.states.items() if name != MODEL}
+        if shares := self._token_shares():
+            others[_TOKEN_SHARES] = np.array([shares], np.int64)
         return with_keyed_loader(others) | self._weights.to_save()
+
+    def _token_shares(self) -> int | None:
+        """Each rank counts only its own tokens, and torchtitan logs the sum over this many ranks."""
+        trainer = self.states.get(TRAIN_STATE)
+        if not (hasattr(trainer, "ntokens_seen") and hasattr(trainer, "parallel_dims")):
+            return None
+        mesh = trainer.parallel_dims.get_optional_mesh("loss")
+        return 1 if mesh is None else int(mesh.size())
 
     def _seed(self) -> dict[str, Any]:
         weights: dict[str, Any] = self.states[MODEL].state_dict()

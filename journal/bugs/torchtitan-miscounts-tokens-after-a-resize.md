@@ -1,0 +1,13 @@
+# torchtitan's count of tokens was wrong after a resize
+
+torchtitan's page had this as a caveat.
+
+**How it showed.** On half the data-parallel size, the logged `n_tokens_seen` fell by half.
+
+**Cause.** Each rank saves the tokens that it has seen itself, and the log has the sum over the present ranks.
+
+**Fix.** A checkpoint notes how many ranks share the count, and a restore divides it anew. Older and imported steps lack that number, so their count stays as it is.
+
+**Test.** `test_a_resized_job_goes_on_with_the_run_s_count_of_tokens` in `tests/trainers/test_torchtitan.py`.
+
+**Cost.** A checkpoint has one more entry, which exports leave out. The division may lose less than one token for each rank.
