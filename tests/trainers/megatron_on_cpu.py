@@ -44,20 +44,13 @@ def _patch_megatron() -> None:
     logging.getLogger(random.__name__).setLevel(logging.ERROR)  # It warns that the CPU's generator is the device's.
 
     # Without Transformer Engine and Apex, Megatron uses torch's Adam, whose step counters it loads wrongly.
-    load, set_states = DistributedOptimizer.load_state_dict, DistributedOptimizer._set_main_param_and_optimizer_states
-
-    def load_with_own_steps(optimizer: Any, state: Any) -> None:
-        """Megatron gives all parameters one counter, which each of them would then advance."""
-        load(optimizer, state)
-        for each in optimizer.optimizer.state.values():
-            each["step"] = each["step"].clone()
+    set_states = DistributedOptimizer._set_main_param_and_optimizer_states
 
     def set_states_with_step(optimizer: Any, parameter: Any, tensors: Any) -> None:
         """Megatron's own fully reshardable load asks for a counter that it has not saved."""
         step = optimizer._get_main_param_and_optimizer_states(parameter)["step"]
         set_states(optimizer, parameter, tensors | {"step": step})
 
-    DistributedOptimizer.load_state_dict = load_with_own_steps
     DistributedOptimizer._set_main_param_and_optimizer_states = set_states_with_step
 
 

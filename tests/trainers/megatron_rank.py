@@ -63,7 +63,8 @@ class Rank:
         self.ckpt.commit(step, self._state(step), generation=1)
 
     def load(self, without: tuple[str, ...] = (), step: Any = None) -> int | None:
-        state = {key: value for key, value in self._state(0, is_loading=True).items() if key not in without}
+        whole = self._state(0, is_loading="optimizer" not in without)
+        state = {key: value for key, value in whole.items() if key not in without}
         if (loaded := self.ckpt.load(state, step)) is None:
             return None
         assert vars(loaded["args"]) == vars(self.gpt.arguments()) | {"rank": 0}

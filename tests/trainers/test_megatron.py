@@ -210,16 +210,20 @@ def test_losses_differ_without_the_optimizer_and_the_load_says_so(healthy: Clust
     assert resumed[0] == losses[0] and resumed[1:] != close_to(losses[1:], 1e-3)
 
 
-def test_a_load_of_only_the_weights_says_how_to_keep_them(healthy: Cluster, four: MegatronJob) -> None:
-    """In bf16 the optimizer has a copy of the weights that the job began with, and its first step puts those back."""
-    start(four, healthy, "reloaded", bf16=True).train(1, 2, 3)
+@pytest.mark.parametrize("is_distributed", [True, False])
+def test_a_load_of_only_the_weights_lasts(healthy: Cluster, four: MegatronJob, is_distributed: bool) -> None:
+    """In bf16 the optimizer has a copy of the weights that the job began with, which its first step must not use."""
+    run, model = f"reloaded-{is_distributed}", dict[str, Any](bf16=True, distributed_optimizer=is_distributed)
+    start(four, healthy, run, **model).train(1, 2, 3)
     four.call("commit", 3)
-    losses = four.train(4, 5)
-    start(four, healthy, "reloaded", bf16=True, seed=2).call("warnings")
-    four.call("load", without=("optimizer",))
-    assert "`optimizer.reload_model_params()`" in four.call("warnings")[0][0]
-    four.call("reload_main_parameters")
-    assert four.train(4, 5) == close_to(losses, 0.05)  # Without that call, the second loss is a fifth higher.
+    losses, resumed = four.train(*LATER_STEPS), []
+    assert resume(four, healthy, run, **model) == losses
+    for reloads in False, True:
+        start(four, healthy, run, seed=2, **model).call("load", without=("optimizer",))
+        if reloads:
+            four.call("reload_main_parameters")
+        resumed.append(four.train(4, 5))
+    assert resumed[0] == resumed[1] == close_to(losses[:2], 0.05)
 
 
 def test_what_is_not_sharded_and_differs_by_rank_is_never_lost_in_silence(healthy: Cluster, four: MegatronJob) -> None:

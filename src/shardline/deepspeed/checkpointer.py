@@ -10,6 +10,7 @@ import shardline.torch
 from shardline import InvalidInputError, Pinned, RestoreOptions, State
 from shardline.adapter import items_of
 from shardline.deepspeed.engine import EngineState
+from shardline.torch.masters import refresh_masters
 
 
 class Checkpointer(shardline.torch.Checkpointer):
@@ -25,9 +26,16 @@ class Checkpointer(shardline.torch.Checkpointer):
     place, and the job resumes on any world size and ZeRO stage.
     """
 
+    _buffers_of_engines = frozenset[str]()
+
     def adapt(self, state: State, overlap: bool) -> State:
-        parts = {key: engine.to_save(overlap) for key, engine in _engines_in(state).items()}
-        return super().adapt({**state, **parts}, overlap)
+        engines = _engines_in(state)
+        self._buffers_of_engines = frozenset(name for each in engines.values() for name in each.buffer_names())
+        return super().adapt({**state, **{key: each.to_save(overlap) for key, each in engines.items()}}, overlap)
+
+    def let_differ(self, names: frozenset[str]) -> None:
+        """DeepSpeed lets buffers such as a batch norm's drift apart, and takes the first rank's for the model's."""
+        super().let_differ(names | self._buffers_of_engines)
 
     def prepare_fresh(self, state: State) -> None:
         super().prepare_fresh({**state, **{key: each.to_save(False) for key, each in _engines_in(state).items()}})
@@ -35,7 +43,8 @@ class Checkpointer(shardline.torch.Checkpointer):
     def fill(self, pinned: Pinned, state: State, **options: Unpack[RestoreOptions]) -> None:
         engines, contents = _engines_in(state), pinned.contents(**options)
         filled = {**state, **{key: engine.to_fill(contents) for key, engine in engines.items()}}
-        super().fill(pinned, filled, **options)
+        restored, of_engines = self._fill(pinned, filled, options), tuple(f"{key}." for key in engines)
+        refresh_masters([each for name, each in restored.items() if not name.startswith(of_engines)])
         cast(dict[str, Any], state).update({key: value for key, value in filled.items() if key not in engines})
         for key, engine in engines.items():
             engine.load(filled[key])

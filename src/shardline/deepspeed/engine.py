@@ -1,6 +1,7 @@
 """An engine's state, under names and shapes that depend neither on the world size nor on the ZeRO stage.
 
 module.<name>                  the weights, buffers and extra state
+own_buffers                    under stage 3, each rank's own buffers
 master.<name>                  the optimizer's own copy of a weight
 moments.<name>.<key>           what the optimizer has for each item of a weight
 groups                         each group's names, options and step counts
@@ -13,7 +14,7 @@ from typing import Any
 
 import torch
 
-from shardline import InvalidInputError
+from shardline import InvalidInputError, PerRank
 from shardline.adapter import Contents
 from shardline.deepspeed.partitions import Partition, Piece, own_piece, partitions_of
 from shardline.torch.tensors import dtype_named
@@ -45,7 +46,12 @@ class EngineState:
         entries = self._entries([self._moments_of(each) for each in self._partitions])
         if overlap:  # The next forward pass may change them.
             entries["module"] |= {name: buffer.clone() for name, buffer in self._buffers()}
+        if self._engine.zero_optimization_partition_weights() and (buffers := dict(self._buffers())):
+            entries["own_buffers"] = PerRank(buffers)  # In this stage, DeepSpeed's files give each rank its own back.
         return entries
+
+    def buffer_names(self) -> list[str]:
+        return [f"{self._name}.module.{name}" for name, _ in self._buffers()]
 
     def to_fill(self, contents: Contents) -> dict[str, Any]:
         """A fresh optimizer has no moments. It gets those that are made here only in `load`."""
@@ -57,13 +63,20 @@ class EngineState:
             for piece in partition.pieces
             if self._name_of("module", piece) in contents and self._name_of("master", piece) not in contents
         ]
-        return self._entries(self._filled)
+        entries = self._entries(self._filled)
+        if f"{self._name}.own_buffers" in contents:
+            entries["own_buffers"] = PerRank(None, merge=lambda _: {})
+        return entries
 
     def load(self, entries: dict[str, Any]) -> None:
         """Take what a restore has put into the result of `to_fill`. Under stage 3 all ranks must call this."""
         engine, zero = self._engine, self._zero
         for name, module in self._with_extra_state():
             module.set_extra_state(entries["module"][name])
+        own = entries["own_buffers"].value if "own_buffers" in entries else {}
+        for name, buffer in self._buffers():
+            if name in own and own[name].shape == buffer.shape:  # One that is resized has the first rank's values.
+                buffer.copy_(own[name])
         for piece, master in self._without_masters:  # Each step overwrites a weight with its master.
             piece.copy_weight_to(master)
         if self._partitions:
@@ -76,6 +89,8 @@ class EngineState:
                 vars(scaler).update({key: counts[key] for key in _LOSS_SCALE if key in counts})
         if engine.zero_optimization_partition_weights():  # It keeps small parameters gathered, and those are stale now.
             engine.empty_partition_cache()
+            for parameter in self._names:  # So are the copies that `zero_hpz_partition_size` gathers from.
+                parameter.ds_secondary_tensor = None
             if self._partitions:
                 zero.checkpoint_event_epilogue()
 

@@ -21,6 +21,7 @@ from megatron.core.dist_checkpointing.utils import extract_sharded_base
 import shardline.torch
 from shardline import InvalidInputError, Keyed, NotFoundError, PerRank, Pinned
 from shardline.adapter import StoreAddress
+from shardline.megatron.masters import refresh_main_copies
 from shardline.megatron.sharded import is_saved_here, model_shards, optimizer_shards, split_off_optimizers
 from shardline.torch.extra_state import (
     has_engine,
@@ -34,10 +35,6 @@ log = logging.getLogger("shardline")
 _COMMON = "common_state/shard_0_1"
 """Megatron's name for everything in the state that is not sharded."""
 _MAIN_COPY = "optimizer.state.param."
-_RELOAD = (
-    " After a load of only the weights, call `optimizer.reload_model_params()`, or in bf16 or fp16 the optimizer's "
-    "first step puts back the weights that the job began with."
-)
 _NOT_COMPARED = {"args", "optimizer"}
 """In Megatron-LM, `args` has each rank's own number, and an optimizer's groups may be in another order on each rank."""
 
@@ -123,7 +120,7 @@ class Checkpointer(shardline.torch.Checkpointer):
         if optimizers and not any(name.startswith("optimizer.state.") for name in pinned.tensors):
             raise NotFoundError(
                 f"Step {pinned.step} has no optimizer state that fits any layout. Leave the optimizer out to load only "
-                "the weights, or import a checkpoint that was saved with --dist-ckpt-optim-fully-reshardable." + _RELOAD
+                "the weights, or import a checkpoint that was saved with --dist-ckpt-optim-fully-reshardable."
             )
         self._leave_out_generators_of_other_layouts(pinned, others)
         per_rank = _take_per_rank(others)
@@ -149,6 +146,7 @@ class Checkpointer(shardline.torch.Checkpointer):
         dict_list_map_inplace(lambda item: flat[item.unique_key][0] if _is_object(item) else item.data, sharded)
         loaded: dict[str, Any] = apply_factory_merges(merge(merge(flat[_COMMON][0], local), sharded), factories)
         require_safe_extra_state("", loaded, exempt)
+        refresh_main_copies(split_off_optimizers(state)[1], loaded, optimizers.values())
         return loaded | per_rank
 
     def _leave_out_generators_of_other_layouts(self, pinned: Pinned, state: dict[str, Any]) -> None:
@@ -167,9 +165,8 @@ class Checkpointer(shardline.torch.Checkpointer):
         dist.all_reduce(asked, dist.ReduceOp.MAX, self._process_group)
         unloaded = [name for name, is_asked in zip(names, asked.tolist(), strict=True) if not is_asked]
         if unloaded and self.rank == 0:
-            advice = _RELOAD if any(name.startswith("optimizer.state.") for name in unloaded) else ""
             first, more = unloaded[0], len(unloaded) - 1
-            log.warning("%r and %d more tensors were saved, but no rank has loaded them.%s", first, more, advice)
+            log.warning("%r and %d more tensors were saved, but no rank has loaded them.", first, more)
 
 
 def _is_main_copy_closer(pinned: Pinned, name: str, dtype: torch.dtype) -> bool:

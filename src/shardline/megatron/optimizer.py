@@ -5,6 +5,7 @@ any layout, Megatron first gathers whole parameters. Here each range is given as
 parameter's global tensor, under the names that Megatron's fully reshardable format uses.
 """
 
+import copy
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -21,12 +22,14 @@ def shards_of(optimizer: Any, described: Mapping[int, Any], is_loading: bool) ->
 
     `described` has the model's ShardedTensors and factories, by the `id` of their data.
     """
-    for each in optimizer.chained_optimizers if isinstance(optimizer, ChainedOptimizer) else [optimizer]:
+    for each in unchained(optimizer):
         _require_supported(each)
         if each.is_stub_optimizer:
             continue
         if is_loading and each.init_state_fn:
             each.init_state_fn(each.optimizer, each.config)  # Adam has no moments until its first step.
+        if is_loading and _separate_counters not in each.optimizer._optimizer_load_state_dict_post_hooks.values():
+            each.optimizer.register_load_state_dict_post_hook(_separate_counters)
         for parameter in each.model_param_gbuf_map:
             if id(parameter) not in described:
                 raise InvalidInputError(
@@ -34,6 +37,17 @@ def shards_of(optimizer: Any, described: Mapping[int, Any], is_loading: bool) ->
                     "the `sharded_state_dict()` of every model chunk beside the optimizer."
                 )
             yield from _shards_of_parameter(each, described[id(parameter)])
+
+
+def unchained(optimizer: Any) -> list[Any]:
+    return list(optimizer.chained_optimizers) if isinstance(optimizer, ChainedOptimizer) else [optimizer]
+
+
+def _separate_counters(adam: Any) -> None:
+    """With torch's own Adam, Megatron loads one step counter for all parameters, and each would then advance it."""
+    for state in adam.state.values():
+        if "step" in state:
+            state["step"] = copy.deepcopy(state["step"])
 
 
 def _require_supported(optimizer: Any) -> None:

@@ -11,17 +11,16 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal
 
+import torch.distributed as dist
 import transformers
-from accelerate.utils import broadcast_object_list
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
 from shardline import InvalidInputError, LaunchError, PerRank, Pinned, UnavailableError
-from shardline.adapter import StoreAddress, check_if_named, check_run_name, check_store
+from shardline.adapter import Rotation, StoreAddress, check_if_named, check_run_name, check_store
 from shardline.torch import Checkpointer
 from shardline.transformers.generators import generator_states, set_generator_states
-from shardline.transformers.rotation import Rotation
 
 log = logging.getLogger("shardline")
 
@@ -110,7 +109,8 @@ class Trainer(transformers.Trainer):
 
         best_steps = list[int]()
         self._resumed = self._saved = self._ckpt.restore_with(fill, self._asked, rewind=rewind)
-        self._rotation.resume(tuple(best_steps) if self._resumed is not None else ())
+        if self._resumed is not None:
+            self._rotation.resume(self._resumed, tuple(best_steps))
 
     def _open(self) -> Checkpointer:
         store, run = self._place
@@ -191,9 +191,8 @@ class Trainer(transformers.Trainer):
         self._ckpt.wait()
         self._rotation.rotate()
         if self._snapshot_every and self.state.global_step != self._saved:
+            self._ckpt.spare_saves(False)  # Transformers has not asked for this step, so it must oust no save.
             self._ckpt.commit(self.state.global_step, self._to_save())
-            if self._ckpt.rank == 0:  # Transformers has not asked for it, so it must not count towards the limit.
-                self._ckpt.release(self.state.global_step)
         self._has_best_weights = self.args.load_best_model_at_end and self._restore_inherited_best()
         self.accelerator.wait_for_everyone()
         try:
@@ -219,7 +218,10 @@ class Trainer(transformers.Trainer):
         if self.args.load_best_model_at_end and self._resumed in self._rotation.best_steps:
             is_latest = not isinstance(self._asked, int) or self._ckpt.steps()[-1] == self._resumed
             is_whole = Path(self._folder(), TRAINER_STATE_NAME).exists()  # The base class writes this file last.
-            if broadcast_object_list([is_latest and not is_whole])[0]:
+            is_due = [is_latest and not is_whole]
+            if dist.is_initialized():
+                dist.broadcast_object_list(is_due)
+            if is_due[0]:
                 self._load_rng_state(None)
                 super()._save_checkpoint(self.model_wrapped, None)
 

@@ -1,0 +1,171 @@
+"""deepspeed_differential.py STORE SEEDS: compares our checkpoints with DeepSpeed's own. SEEDS may be "scripted".
+
+A job dies by an exception, after which Shardline waits for nothing, as after a crash.
+"""
+
+import contextlib
+import random
+import sys
+
+import torch
+import torch.distributed as dist
+from deepspeed_on_cpu import deepspeed
+
+import shardline.torch
+from shardline.deepspeed import Checkpointer
+
+STORE, SEEDS = sys.argv[1:]
+END = 8
+PRECISIONS = {
+    "fp32": {},
+    "bf16": {"bf16": {"enabled": True}},
+    "bf16 with fp32 gradients": {"bf16": {"enabled": True}, "data_types": {"grad_accum_dtype": "fp32"}},
+    "fp16": {"fp16": {"enabled": True, "initial_scale_power": 17, "loss_scale_window": 2, "hysteresis": 1}},
+}
+
+
+class DeathError(Exception):
+    pass
+
+
+class Model(torch.nn.Module):
+    def __init__(self, norm):
+        super().__init__()
+        self.embed, self.norm, self.head = torch.nn.Embedding(31, 7), getattr(torch.nn, norm)(7), torch.nn.Linear(7, 31)
+
+    def forward(self, tokens):
+        return torch.nn.functional.cross_entropy(self.head(self.norm(self.embed(tokens))).float(), tokens // 2)
+
+
+def build(seed, zero, precision="fp32", norm="LayerNorm", optimizer="AdamW", is_tied=False, is_frozen=False, **more):
+    torch.manual_seed(seed)
+    model = Model(norm).to({"fp32": torch.float32, "fp16": torch.float16}.get(precision, torch.bfloat16))
+    if is_tied:
+        model.head.weight = model.embed.weight
+    model.norm.requires_grad_(not is_frozen)
+    config = {
+        "train_micro_batch_size_per_gpu": 4,
+        "zero_optimization": {"reduce_bucket_size": 1000, "allgather_bucket_size": 1000} | zero,
+        "zero_force_ds_cpu_optimizer": False,
+        "zero_allow_untested_optimizer": True,
+    }
+    inner = getattr(torch.optim, optimizer)([each for each in model.parameters() if each.requires_grad], lr=0.05)
+    return deepspeed.initialize(model=model, optimizer=inner, config=config | PRECISIONS[precision] | more)[0]
+
+
+def step(engine):
+    """Return the batches and their losses. The engine's own count of samples is its place in the data."""
+    generator, seen = torch.Generator().manual_seed(engine.global_samples + dist.get_rank()), []
+    for tokens in torch.randint(31, (engine.gradient_accumulation_steps(), 4), generator=generator):
+        engine.backward(loss := engine(tokens))
+        engine.step()
+        seen.append((tokens.tolist(), loss.item()))
+    return seen
+
+
+def masters(module):
+    trained = {name: each for name, each in module.named_parameters() if each.requires_grad}
+    return {name: deepspeed.utils.safe_get_full_fp32_param(each).tolist() for name, each in trained.items()}
+
+
+def result(engine):
+    counts = engine.global_steps, engine.global_samples, engine.skipped_steps
+    return {
+        "counts": (*counts, engine.get_lr(), getattr(engine.optimizer, "loss_scale", 1)),
+        "buffers": [each.tolist() for each in engine.module.buffers()],
+        "masters": masters(engine.module),
+    }
+
+
+def train(run, way, every, deaths, options):
+    """`way` is "files", or the method of ours that saves."""
+    seen = []
+    for start, death in enumerate([*deaths, None]):
+        engine = build(start, **options)
+        opened = contextlib.nullcontext() if way == "files" else Checkpointer(STORE, run, keep_last=END)
+        with contextlib.suppress(DeathError), opened as ckpt:
+            ckpt.restore({"engine": engine}) if ckpt else engine.load_checkpoint(run)
+            if ckpt:
+                ckpt.wait_before_step(engine)
+            while engine.global_steps < END:
+                seen.append(step(engine))
+                if engine.global_steps == death:
+                    raise DeathError
+                if engine.global_steps % every == 0 and ckpt:
+                    ckpt.wait()
+                    getattr(ckpt, way)(engine.global_steps, {"engine": engine}, overlap=bool(start % 2))
+                elif engine.global_steps % every == 0:
+                    engine.save_checkpoint(run)
+    return {"seen": seen} | result(engine)
+
+
+def compare(name, way, every, deaths, **options):
+    print(name, way, every, deaths, options, file=sys.stderr)
+    run = f"deepspeed-{name}"
+    ours, theirs = (train(run, each, every, deaths, options) for each in (way, "files"))
+    for key, expected in theirs.items():
+        assert ours[key] == expected, (key, ours[key], expected)
+    with Checkpointer(STORE, run, read_only=True) as ckpt:
+        saved = list(range(every, END + 1, every))
+        assert ckpt.steps() == saved if way == "save" else ckpt.steps()[-1] == saved[-1]
+
+
+def compare_by_seed(seed):
+    draw = random.Random(seed)
+    zero = {"stage": draw.choice([1, 2, 3])} | draw.choice([{}, {}, {"offload_optimizer": {"device": "cpu"}}])
+    zero |= draw.choice([{}, {"sub_group_size": 10, "stage3_param_persistence_threshold": 0}])
+    options = {
+        "precision": draw.choice(list(PRECISIONS)),
+        "norm": draw.choice(["LayerNorm", "BatchNorm1d"]),
+        "optimizer": draw.choice(["AdamW", "Adam", "RMSprop", "SGD"]),
+        "is_tied": draw.random() < 0.5,
+        "is_frozen": draw.random() < 0.3,
+        "gradient_accumulation_steps": draw.choice([1, 2, 3]),
+        "gradient_clipping": draw.choice([0.0, 0.5]),
+    }
+    if draw.random() < 0.5:
+        options["scheduler"] = {"type": "WarmupLR", "params": {"warmup_max_lr": 0.1, "warmup_num_steps": END}}
+    deaths = sorted(draw.sample(range(1, END + 1), draw.choice([1, 2])))
+    compare(seed, draw.choice(["save", "snapshot"]), draw.choice([1, 2, 3]), deaths, zero=zero, **options)
+
+
+def check_a_restore_of_only_the_weights():
+    step(first := build(0, {"stage": 2}, "bf16"))
+    with Checkpointer(STORE, "deepspeed-weights") as ckpt:
+        ckpt.commit(1, {"engine": first})
+    saved = {name: each.tolist() for name, each in first.module.named_parameters()}
+    for kind, stage, precision in (
+        (Checkpointer, 2, "fp32"),
+        (Checkpointer, 1, "bf16 with fp32 gradients"),
+        (shardline.torch.Checkpointer, 2, "bf16"),
+    ):
+        step(engine := build(1, {"stage": stage}, precision))
+        before = masters(engine.module)
+        with kind(STORE, "deepspeed-weights", read_only=True) as ckpt:
+            ckpt.restore({"engine": {"module": {"embed": engine.module.embed.state_dict()}}}, cast=True)
+            assert masters(engine.module) == before | {"embed.weight": saved["embed.weight"]}
+            ckpt.restore({"engine": {"module": engine.module}}, cast=True)
+            assert masters(engine.module) == saved
+
+
+def check_going_back_after_a_forward_pass():
+    engine = build(0, {"stage": 3, "zero_hpz_partition_size": 2, "stage3_param_persistence_threshold": 0})
+    with Checkpointer(STORE, "deepspeed-back") as ckpt:
+        step(engine)
+        ckpt.commit(1, {"engine": engine})
+        expected = [step(engine) for _ in range(3)]
+        engine(torch.arange(4))
+        ckpt.restore({"engine": engine})
+    assert [step(engine) for _ in range(3)] == expected
+
+
+if SEEDS == "scripted":
+    check_going_back_after_a_forward_pass()
+    check_a_restore_of_only_the_weights()
+    for each in (2, 3):
+        compare(f"batch-norm-{each}", "save", 2, [3, 5], zero={"stage": each}, norm="BatchNorm1d")
+else:
+    for each in SEEDS.split(","):
+        compare_by_seed(int(each))
+dist.barrier()
+dist.destroy_process_group()
