@@ -22,10 +22,23 @@ def refresh_masters(restored: Collection[torch.Tensor]) -> None:
         weights = [each for each in engine.module.parameters() if identity_of(each) in places]
         if engine.zero_optimization():
             for each in weights:
-                if each.requires_grad:
+                if hasattr(each, "ds_tensor"):
+                    _refresh_partition(deepspeed, each)
+                elif each.requires_grad:
                     deepspeed.utils.safe_set_full_fp32_param(each, each.detach())
         elif weights and optimizer:  # Without ZeRO, nothing leads from a weight to its master.
             optimizer.refresh_fp32_params()
+
+
+def _refresh_partition(deepspeed: Any, weight: Any) -> None:
+    """Under stage 3 the restore has filled only a gathered copy, which DeepSpeed drops without looking at it."""
+    partition = weight.ds_tensor.detach()
+    start = torch.distributed.get_rank(weight.ds_process_group) * len(partition)
+    own = weight.detach().flatten()[start : start + len(partition)]
+    partition[: len(own)] = own
+    weight.ds_secondary_tensor = None
+    if weight.requires_grad and hasattr(weight, "_z3_optimizer"):
+        deepspeed.utils.safe_set_local_fp32_param(weight, partition)
 
 
 def instances_of(kind: Any) -> list[Any]:
