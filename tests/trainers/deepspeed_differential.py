@@ -136,6 +136,7 @@ def check_a_restore_of_only_the_weights():
     saved = {name: each.tolist() for name, each in first.module.named_parameters()}
     for kind, stage, precision in (
         (Checkpointer, 2, "fp32"),
+        (Checkpointer, 3, "bf16"),  # It keeps weights as small as these gathered.
         (Checkpointer, 1, "bf16 with fp32 gradients"),
         (shardline.torch.Checkpointer, 2, "bf16"),
     ):
@@ -148,19 +149,21 @@ def check_a_restore_of_only_the_weights():
             assert masters(engine.module) == saved
 
 
-def check_going_back_after_a_forward_pass():
-    engine = build(0, {"stage": 3, "zero_hpz_partition_size": 2, "stage3_param_persistence_threshold": 0})
-    with Checkpointer(STORE, "deepspeed-back") as ckpt:
-        step(engine)
-        ckpt.commit(1, {"engine": engine})
-        expected = [step(engine) for _ in range(3)]
-        engine(torch.arange(4))
-        ckpt.restore({"engine": engine})
-    assert [step(engine) for _ in range(3)] == expected
+def check_a_restore_after_a_forward_pass():
+    zero = {"stage": 3, "zero_hpz_partition_size": 2, "stage3_param_persistence_threshold": 0}
+    first, second = (build(seed, zero, is_frozen=True) for seed in (0, 1))
+    with deepspeed.zero.GatheredParameters(first.module.norm.weight, modifier_rank=0):
+        first.module.norm.weight.mul_(2)
+    step(first)
+    second(torch.arange(4))
+    with Checkpointer(STORE, "deepspeed-secondary") as ckpt:
+        ckpt.commit(1, {"engine": first})
+        ckpt.restore({"engine": second})
+    assert step(second) == step(first)
 
 
 if SEEDS == "scripted":
-    check_going_back_after_a_forward_pass()
+    check_a_restore_after_a_forward_pass()
     check_a_restore_of_only_the_weights()
     for each in (2, 3):
         compare(f"batch-norm-{each}", "save", 2, [3, 5], zero={"stage": each}, norm="BatchNorm1d")
