@@ -419,6 +419,14 @@ class Checkpointer:
                 until_it_stands(pinned, read) if may_fall_back else read(pinned)
         return pinned.step if pinned else None
 
+    def peek_with(self, read: Callable[[Pinned], T], step: int | None = None) -> T | None:
+        """Return what `read` finds in a commit of this very run, or None if it has none. All ranks call this.
+
+        It is for an adapter's own records. Like `describe`, it does not count as resuming.
+        """
+        self._require_open()
+        return self._chooser.peek(step, read, partial(self._before_choosing, step, False))
+
     def follow_with(self, restore: Callable[[], T], every: int = 1) -> Iterator[T]:
         """Do as `follow` does with any call that makes one restore of the latest step, and yield what that returns."""
         self._require_open()

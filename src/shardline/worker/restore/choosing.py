@@ -58,6 +58,14 @@ class Chooser:
         self._described = _Described(pinned.step if pinned else None, pin, is_held=pin.held is not None)
         return description
 
+    def peek(self, step: Asked, read: Callable[[Pinned], T], check: Callable[[], None]) -> T | None:
+        self.forget_description()
+        try:
+            pinned = self._pinned(self._resolve(step, False, False, check), lambda _: None)
+            return read(pinned) if pinned else None
+        finally:
+            self._link.locked(self._link.protocol.end_description)
+
     def follow(self, restore: Callable[[], T], every: int) -> Iterator[T]:
         """Have each call of `restore` read the follower's next step, and yield what it returns."""
         if self._link.protocol.member.follows:
