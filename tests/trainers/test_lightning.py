@@ -10,6 +10,7 @@ from torch.distributed.checkpoint import FileSystemReader
 
 from shardline import InvalidInputError
 from shardline.lightning import ShardlineStrategy
+from shardline.lightning.files import pointer_at
 
 
 def losses(cluster: Cluster, run: str, ranks: int, steps: int, save_every: int) -> dict[int, float]:
@@ -31,7 +32,7 @@ def test_the_example_resumes_on_another_world_size(
     resumed = losses(cluster, "run", ranks=3, steps=8, save_every=3)
     assert resumed == pytest.approx({step: uninterrupted[step] for step in range(4, 9)}, rel=1e-5)
     assert cluster.steps("run") == [1, 2]
-    assert not any(folder.iterdir())
+    assert [pointer_at(str(each)).step for each in folder.rglob("*") if each.is_file()] == [2]
 
 
 WITH_WEIGHTS_ONLY = """
@@ -54,8 +55,7 @@ def test_a_checkpoint_of_only_the_weights_goes_to_its_path_and_replaces_no_step(
     with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
         output_of(launcher)
     assert healthy.steps(run) == [1]
-    folder, mark = sorted((tmp_path / "weights").iterdir())
-    assert mark.name == f"{folder.name}.newest"
+    (folder,) = (tmp_path / "weights").iterdir()
     assert "state_dict.net.0.weight" in FileSystemReader(folder).read_metadata().state_dict_metadata
     assert list(losses(healthy, run, ranks=1, steps=4, save_every=2)) == [3, 4]
 
@@ -164,7 +164,6 @@ class Trainer(lightning.Trainer):
     def fit(self, *arguments, **options):
         super().fit(*arguments, **options)
         reader, loaded = copy.copy(self.strategy), []  # It knows only what another job would.
-        reader.step_of_path, reader.saved_paths = {}, set()
         for step in (1, 2, 3, 4):
             self.fit_loop.epoch_loop.automatic_optimization.optim_progress.optimizer.step.total.completed = step
             self.save_checkpoint("model.ckpt", weights_only=step == 3)
@@ -211,7 +210,6 @@ class Trainer(lightning.Trainer):
     def fit(self, *arguments, **options):
         super().fit(*arguments, **options)
         other = copy.copy(self.strategy)
-        other.step_of_path, other.saved_paths = {}, set()
         load = lambda path: other.load_checkpoint(path, False)["global_step"]
         bias = self.lightning_module.net[1].bias
         weight = lambda: bias.detach().full_tensor().tolist()
@@ -232,13 +230,6 @@ CASES = {
         "self._accelerator_connector.strategy = other; self.save(3, 'c')",
         "print('right', load('a') == 2)",
     ),
-    "a failed save leaves the path to the weights": (
-        "self.save(1, 'a'); self.save(2, 'a', weights_only=True)",
-        "other.optimizers, self.strategy.ckpt = [], mock.Mock(wait=lambda: None)",
-        "self.strategy.ckpt.save().wait.return_value = shardline.Outcome('failed', 'A rank has died.')",
-        "self.save(3, 'a')",
-        "print('right', load('a') == 2)",
-    ),
     "the folder may be read-only": (
         "with mock.patch('pathlib.Path.unlink', side_effect=OSError('Read-only file system')):",
         "    self.save(1, 'a'); self.save(2, 'b'); self.strategy.remove_checkpoint('a')",
@@ -253,12 +244,12 @@ CASES = {
         "self.save(1, 'a'); first = weight(); self.save(1, 'same')",
         "with train_lightning.torch.no_grad(): bias.add_(1)",
         "second = weight(); self.save(1, 'b')",
-        "print('right', [load(each) and weight() for each in 'ab'] == [first, second] and not os.path.exists('same'))",
+        "print('right', [load(each) and weight() for each in 'ab'] == [first, second] and os.path.isdir('same'))",
     ),
     "the module may have a state_dict that takes no options": (
         "usual = self.lightning_module.state_dict; self.lightning_module.state_dict = lambda: usual()",
         "self.save(1, 'a'); self.save(1, 'b')",
-        "print('right', load('b') == 1 and not os.path.exists('b'))",
+        "print('right', load('b') == 1 and os.path.isdir('b'))",
     ),
     "a link that is made over a path does not give that path's step to its target": (
         "self.save(1, 'a'); self.save(2, 'b'); os.symlink('a', 'b')",
@@ -285,9 +276,9 @@ CASES = {
         "self.save(2, 'average')",
         "print('right', [load('average'), load('shardline'), weight()] == [2, 1, first])",
     ),
-    "fit refuses to resume a run that has only such averages": (
+    "fit begins a run that has only such averages": (
         "self.state.status = 'running'; self.save(1, 'average')",
-        "with pytest.raises(FileNotFoundError, match='on the side'): load('shardline')",
+        "assert not other.load_checkpoint('shardline')",
         "print('right', load('average') == 1)",
     ),
     "fit resumes from what Lightning saves on an exception": (
@@ -299,13 +290,6 @@ CASES = {
         "self.save(1, 'a'); bias.data.add_(1); second = weight(); self.save(1, 'shardline'); load('a')",
         "print('right', load('shardline') and weight() == second)",
     ),
-    "fit does not resume from a save that has failed": (
-        "self.state.status = 'running'; self.save(1, OWN)",
-        "gap = {'w': shardline.Shard(train_lightning.torch.ones(1), (2,), (0,))}",
-        "with mock.patch.object(self.strategy, 'state_with', return_value=gap): self.save(2, 'shardline')",
-        "self.state.status = 'finished'; self.save(2, 'c')",
-        "print('right', [load('shardline'), load('c')] == [1, 2])",
-    ),
     "a path may be relative or a link": (
         "self.save(1, os.path.realpath('a')); self.save(2, 'b'); os.symlink('a', 'link')",
         "print('right', load('a') == load('link') == 1)",
@@ -315,17 +299,12 @@ CASES = {
         "self.save(4, './b'); own = self.strategy.load_checkpoint('a', False)['global_step']",
         "print('right', (own, load('a'), load(os.path.realpath('b'))) == (2, 2, 4))",
     ),
-    "an older table may have two spellings": (
-        "self.save(1, 'x'); self.save(2, 'y'); real = os.path.realpath",
-        "self.strategy.step_of_path = {'a': 1, real('a'): 2, 'b': 2, real('b'): 1, 'c': 1}; self.save(3, 'z')",
-        "print('right', [load(each) for each in ('a', 'b', real('b'), 'c')] == [2, 2, 2, 1])",
-    ),
     "to remove a link leaves the step that it leads to": (
         "self.save(1, 'a'); os.symlink('a', 'link'); self.strategy.remove_checkpoint('link'); self.save(2, 'b')",
         "print('right', load('a') == 1)",
     ),
     "an older step does not bring back a path that has gone to the weights": (
-        "self.save(1, 'a'); self.save(1, 'b'); self.save(2, 'a', weights_only=True); os.remove('a.newest')",
+        "self.save(1, 'a'); self.save(1, 'b'); self.save(2, 'a', weights_only=True)",
         "self.strategy.load_checkpoint('b', False); self.save(3, 'c'); other.optimizers = []",
         "print('right', load('a') == 2)",
     ),
@@ -356,21 +335,6 @@ def test_another_job_finds_what_a_path_stands_for(healthy: Cluster, tmp_path: Pa
     with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
         said = [line for line in output_of(launcher).splitlines() if line.startswith(("case", "right", "raised"))]
     assert said == [line for case in CASES for line in (f"case {case}", "right True")]
-
-
-def test_all_ranks_save_rank_0_s_paths(healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.chdir(tmp_path)
-    case = (
-        "self.strategy.ckpt = mock.Mock(wait=lambda: None)",
-        "self.strategy.step_of_path = {f'rank {self.global_rank}': 0}",
-        "self.save(1, 'a')",
-        "assert 'rank 0' in self.strategy.ckpt.save.call_args.args[1]['rest'][0]['step_of_path']",
-        "print('right', flush=True)",
-    )
-    (program := tmp_path / "program.py").write_text(WITH_ANOTHER_JOB.replace("CASE", "\n            ".join(case)))
-    options = "--store", healthy.store, "--name", secrets.token_hex(8), "--steps", 1
-    with torchrun(healthy, 2, program, ROOT / "examples", *options) as launcher:
-        assert output_of(launcher).count("right") == 2
 
 
 SEVERAL_TRAINERS = """
@@ -440,8 +404,9 @@ def test_no_save_replaces_another_and_fit_resumes_from_the_last_trained_weights(
     (program := tmp_path / "program.py").write_text(SEVERAL_TRAINERS)
     with torchrun(healthy, 2, program, ROOT / "examples", healthy.store, run := secrets.token_hex(8)) as launcher:
         output_of(launcher)
-    assert healthy.steps(run) == list(range(1, 19))
-    assert list(tmp_path.iterdir()) == [program]
+    assert healthy.steps(run) == list(range(1, 9))
+    saved = {each.parent.name for each in tmp_path.glob("*/meta.pt")}
+    assert saved == {"raw-0", "raw-1", "raw-2", "average", "third", "fourth"}
 
 
 WITH_CALLBACKS = """

@@ -1,4 +1,4 @@
-"""Gives the optimizers the groups that `BaseFinetuning` had added, before a restore fills them."""
+"""Brings back the layers that `BaseFinetuning` had thawed. The callback leaves them frozen when it resumes."""
 
 from typing import Any
 
@@ -7,20 +7,27 @@ from lightning.pytorch.callbacks import BaseFinetuning
 
 
 def add_thawed_groups(module: Any, checkpoint: dict[str, Any]) -> None:
-    """The callback does that in `on_fit_start`, which has passed. It also leaves their parameters frozen."""
+    """Give the optimizers those groups, for a strategy that loads after `on_fit_start`, where the callback does it."""
     trainer = module.trainer
-    before = _optimized(trainer)
+    before = optimized(trainer)
     for callback in trainer.callbacks:
         if isinstance(callback, BaseFinetuning) and (state := checkpoint["callbacks"].get(callback.state_key)):
             callback.load_state_dict(state)
             callback.on_fit_start(trainer, module)
-    added = _optimized(trainer) - before
-    for parameter in added:
+    thaw(module, optimized(trainer) - before)
+
+
+def thaw(module: Any, parameters: set[torch.Tensor]) -> None:
+    for parameter in parameters:
         parameter.requires_grad = True
     for layer in module.modules():
-        if isinstance(layer, torch.nn.modules.batchnorm._BatchNorm) and layer.weight in added:
+        if isinstance(layer, torch.nn.modules.batchnorm._BatchNorm) and layer.weight in parameters:
             BaseFinetuning.make_trainable(layer)
 
 
-def _optimized(trainer: Any) -> set[torch.Tensor]:
+def may_thaw(trainer: Any) -> bool:
+    return any(isinstance(each, BaseFinetuning) for each in trainer.callbacks)
+
+
+def optimized(trainer: Any) -> set[torch.Tensor]:
     return {each for optimizer in trainer.optimizers for group in optimizer.param_groups for each in group["params"]}

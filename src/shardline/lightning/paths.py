@@ -1,36 +1,34 @@
-"""The paths under which Lightning saves, each of which stands for a step of the run."""
+"""The table of the step that each of Lightning's paths names. Each step has the table as it was at its save. Pure."""
 
-import os
-from typing import Any
-
-from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
+from dataclasses import dataclass, field
 
 LATEST = "shardline"
 """The path that stands for the save from which `fit` resumes."""
-MARK = ".newest"
-"""Ends the name of an empty file, which says that the file beside it is newer than any step saved under its path."""
 
 
-def real_path(path: object) -> str:
-    return str(path) if "://" in str(path) else os.path.realpath(str(path))
+@dataclass
+class Paths:
+    steps: dict[str, int] = field(default_factory=dict)
+    """The step that was last saved under each path, even if that save has failed."""
+    replaced: dict[int, int] = field(default_factory=dict)
+    """Each step that has lost its path, with the step that must commit before the store may delete it."""
+    leaving: list[str] = field(default_factory=list)
+    """The paths that Lightning removes just after the last save, and so too late for that save's table."""
+    outdated: dict[str, float] = field(default_factory=dict)
+    """When each of Lightning's own files was modified, if a step has since been saved under its path."""
+    last_save: int = 0
 
+    def save(self, path: str, step: int) -> None:
+        self.last_save = step
+        self.remove(path)
+        self.steps[path] = step
 
-def paths_in(checkpoint: dict[str, Any]) -> dict[str, int | None]:
-    """An older table may have several spellings of a path. The highest of their steps counts.
+    def remove(self, path: str) -> None:
+        """Lightning removes a path once it has saved what takes its place."""
+        self.outdated.pop(path, None)
+        if (old := self.steps.pop(path, None)) is not None:
+            waiting = [each for each, new in self.replaced.items() if new == old]
+            self.replaced |= dict.fromkeys([*waiting, old], self.last_save)
 
-    A link that has since been made at a path takes the place of what was saved there.
-    """
-    pairs = sorted(checkpoint.get("step_of_path", {}).items(), key=lambda pair: pair[1] or 0)
-    return {real_path(path): step for path, step in pairs if not os.path.islink(path)}
-
-
-def is_for_resuming(trainer: Any, path: str) -> bool:
-    """Whether Lightning itself saves there. What a program saves may have other weights, such as averages."""
-    own = list[str]()
-    is_fitting = trainer.state.fn == "fit" and not trainer.state.finished
-    for each in trainer.callbacks if is_fitting else ():
-        if isinstance(each, ModelCheckpoint):
-            own += each.best_model_path, each.last_model_path, *each.best_k_models
-        elif isinstance(each, OnExceptionCheckpoint):
-            own.append(each.ckpt_path)
-    return path in map(real_path, own) or os.path.basename(path).startswith("hpc_ckpt_")  # Slurm has preempted it.
+    def unneeded(self, committed: set[int]) -> list[int]:
+        return [old for old, new in self.replaced.items() if new in committed]

@@ -1,23 +1,79 @@
-"""The callback by which a strategy takes snapshots."""
+"""Takes snapshots when all the work of a batch or an epoch is done, and has Lightning go on from there.
 
+No hook of Lightning's runs that late: validation, the module's own hooks and some schedulers come after them.
+"""
+
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from lightning.pytorch.callbacks import Callback
+from lightning.pytorch.loops.progress import _BatchProgress
+from lightning.pytorch.utilities.exceptions import SIGTERMException
+
+from shardline.lightning.batches import at_their_ends
+
+BETWEEN_EPOCHS = "shardline_between_epochs"
+"""The key that marks the checkpoint of a snapshot after an epoch."""
 
 
 class Snapshots(Callback):
-    """It runs where a `ModelCheckpoint` saves, since Lightning knows how to resume from there."""
-
     def __init__(self, every: int) -> None:
         self._every, self._seen = every, 0
+        self._stops_midway = False
 
     def on_train_start(self, trainer: Any, pl_module: Any) -> None:
         self._seen = trainer.global_step
 
     def on_train_batch_end(self, trainer: Any, *_: Any) -> None:
-        before, self._seen = self._seen, trainer.global_step
-        if self._seen == before:  # Gradients are being accumulated.
+        _after_advance(trainer.fit_loop.epoch_loop, partial(self._after_batch, trainer))
+        _after_advance(trainer.fit_loop, partial(self._after_epoch, trainer))
+
+    def on_exception(self, trainer: Any, *_: Any) -> None:
+        for loop in trainer.fit_loop, trainer.fit_loop.epoch_loop:
+            vars(loop).pop("on_advance_end", None)
+
+    def _after_batch(self, trainer: Any) -> None:
+        loop, before, self._seen = trainer.fit_loop.epoch_loop, self._seen, trainer.global_step
+        if self._seen == before or loop._num_ready_batches_reached():  # Gradients or the epoch's end are still due.
             return
-        may_be_last = trainer.is_last_batch or 0 <= trainer.max_steps <= self._seen
-        if may_be_last or self._seen // self._every > before // self._every:
-            trainer.strategy.snapshot(may_be_last)
+        stops_early = trainer.should_stop and trainer.fit_loop._can_stop_early
+        self._stops_midway = stops_early or 0 <= trainer.max_steps <= self._seen
+        if self._stops_midway or self._seen // self._every > before // self._every:
+            checkpoint = trainer._checkpoint_connector.dump_checkpoint(False)
+            # With the counts of `on_train_batch_end`, Lightning goes on with the next batch and repeats nothing.
+            counts = checkpoint["loops"]["fit_loop"]
+            counts["epoch_loop.state_dict"]["_batches_that_stepped"] -= not loop._should_accumulate()
+            for span in "total", "current":
+                counts["epoch_loop.batch_progress"][span]["completed"] -= 1
+            trainer.strategy.snapshot(checkpoint, self._stops_midway)
+
+    def _after_epoch(self, trainer: Any) -> None:
+        if self._stops_midway:  # Lightning ends that epoch too, but a longer job must go on within it.
+            return
+        checkpoint = trainer._checkpoint_connector.dump_checkpoint(False) | {BETWEEN_EPOCHS: True}
+        batches = checkpoint["loops"]["fit_loop"]["epoch_loop.batch_progress"]
+        batches |= _BatchProgress().state_dict() | {"total": batches["total"]}
+        trainer.strategy.snapshot(checkpoint, True)
+
+
+def begin_next_epoch(trainer: Any, loaders: list[Any]) -> None:
+    """Have the loops begin an epoch as they do after any other. With `max_steps` they would take it for half done."""
+    loop = trainer.fit_loop
+    for each in loop, loop.epoch_loop, loop.epoch_loop.val_loop:
+        each.on_iteration_done()
+    if loaders:
+        loop._combined_loader._load_state_dicts(at_their_ends(loaders))
+
+
+def _after_advance(loop: Any, then: Callable[[], None]) -> None:
+    def on_advance_end(*arguments: Any) -> None:
+        del loop.on_advance_end
+        try:
+            loop.on_advance_end(*arguments)
+        except SIGTERMException:  # Lightning raises that when the work is done.
+            then()
+            raise
+        then()
+
+    loop.on_advance_end = on_advance_end

@@ -1,11 +1,15 @@
-"""Lightning's strategies, with their checkpoints in Shardline."""
+"""Lightning's strategies, with their checkpoints in Shardline. Each loads a step when and as its base loads a file."""
 
 from typing import Any
 
+import torch
 from lightning.pytorch.strategies import DDPStrategy, ModelParallelStrategy
+from torch.distributed.checkpoint.state_dict import get_model_state_dict
+from torch.distributed.tensor import DTensor
 
-from shardline.lightning.finetuning import add_thawed_groups
+from shardline.lightning.finetuning import add_thawed_groups, may_thaw, optimized, thaw
 from shardline.lightning.saving import SavesToShardline
+from shardline.lightning.states import Step, key_of_weights
 
 
 class ShardlineStrategy(SavesToShardline, ModelParallelStrategy):
@@ -17,24 +21,64 @@ class ShardlineStrategy(SavesToShardline, ModelParallelStrategy):
     `SavesToShardline` describes the arguments.
     """
 
+    def lightning_module_state_dict(self) -> dict[str, Any]:
+        """The base class would copy the weights to the host before each save. The Checkpointer reads them in place."""
+        return get_model_state_dict(self.model)
+
+    def load_step(self, step: Step) -> dict[str, Any]:
+        checkpoint = step.rest()
+        if self.is_fitting:
+            add_thawed_groups(self.lightning_module, checkpoint)
+        step.fill_in_place(checkpoint, self.lightning_module, self.optimizers if self.is_fitting else [])
+        return checkpoint
+
+    def save_file(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object) -> None:
+        weights = checkpoint[key_of_weights(checkpoint)]
+        for key, value in () if self._save_distributed_checkpoint else weights.items():
+            if isinstance(value, DTensor):
+                whole = value.full_tensor()
+                weights[key] = whole.cpu() if self.is_global_zero else None
+        super().save_file(checkpoint, filepath, storage_options)
+
+    def load_file(self, path: str, weights_only: bool | None) -> Any:
+        """After `fit`, the base class would look for the optimizers' state even in a checkpoint of only the weights."""
+        optimizers: list[Any] = self.optimizers
+        self.optimizers: list[Any] = optimizers if self.is_fitting else []
+        try:
+            return super().load_file(path, weights_only)
+        finally:
+            self.optimizers = optimizers
+
 
 class ShardlineDDPStrategy(SavesToShardline, DDPStrategy):
     """Takes the place of `DDPStrategy`, also on one device. It is used as `ShardlineStrategy` is."""
 
-    @property
-    def restore_checkpoint_after_setup(self) -> bool:
-        """A restore fills the optimizers, so they must exist."""
-        return True
+    _loading: Step | None = None
+    """The step from which `fit` has its weights, until the optimizers exist and have been filled too."""
 
-    def load_model_state_dict(self, checkpoint: dict[str, Any], strict: bool = True) -> None:
-        if _is_from_a_file(checkpoint):
-            super().load_model_state_dict(checkpoint, strict)
+    def setup(self, trainer: Any) -> None:
+        super().setup(trainer)
+        self._optimized_at_first: set[torch.Tensor] = optimized(trainer)
+
+    def teardown(self) -> None:
+        self._loading = None
+        super().teardown()
+
+    def load_step(self, step: Step) -> dict[str, Any]:
+        step.add_weights(checkpoint := step.rest(), self.lightning_module)
+        self._loading = step if self.is_fitting else None
+        return checkpoint
 
     def load_optimizer_state_dict(self, checkpoint: dict[str, Any]) -> None:
-        if _is_from_a_file(checkpoint):
-            add_thawed_groups(self.lightning_module, checkpoint)
+        """An empty state stands for the one in the store. A file has whole ones, and a hook may have put one in."""
+        module, step, self._loading = self.lightning_module, self._loading, None
+        if may_thaw(module.trainer):
+            thaw(module, optimized(module.trainer) - self._optimized_at_first)
+        pairs = list(zip(self.optimizers, checkpoint["optimizer_states"], strict=False))
+        if step and not all(state for _, state in pairs):
+            step.fill_optimizers(module, {number: each for number, (each, state) in enumerate(pairs) if not state})
+            for optimizer, state in pairs:
+                if state:
+                    optimizer.load_state_dict(state)
+        else:
             super().load_optimizer_state_dict(checkpoint)
-
-
-def _is_from_a_file(checkpoint: dict[str, Any]) -> bool:
-    return "step_of_path" not in checkpoint

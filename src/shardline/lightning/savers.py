@@ -1,0 +1,39 @@
+"""Tells which paths Lightning itself saves to, and which of them it is going to remove."""
+
+import os
+from typing import Any
+
+from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
+
+from shardline.lightning.files import own_path
+
+
+def is_fitting(trainer: Any) -> bool:
+    return bool(trainer.state.fn == "fit" and not trainer.state.finished)
+
+
+def named_paths(trainer: Any) -> set[str]:
+    """A `ModelCheckpoint` notes a path before it saves there, and by then has forgotten the one that this replaces."""
+    lists = ((each.best_model_path, each.last_model_path, *each.best_k_models) for each in _savers(trainer))
+    return {own_path(path) for paths in lists for path in paths if path}
+
+
+def is_emergency(trainer: Any, path: str) -> bool:
+    """Whether Lightning saves there because the job is about to end, by an exception or by Slurm's preemption."""
+    paths = list[str]()
+    if trainer.interrupted and is_fitting(trainer):
+        savers = (each for each in _savers(trainer) if each.save_on_exception)
+        paths += (each.format_checkpoint_name(each._monitor_candidates(trainer)) for each in savers)
+        paths += (each.ckpt_path for each in trainer.callbacks if isinstance(each, OnExceptionCheckpoint))
+        paths += named_paths(trainer)
+    return path in map(own_path, paths) or os.path.basename(path).startswith("hpc_ckpt_")
+
+
+def is_rotated(trainer: Any, path: str) -> bool:
+    """Whether Lightning removes this path once no callback names it."""
+    owners = [each for each in _savers(trainer) if each.dirpath and path.startswith(os.path.join(each.dirpath, ""))]
+    return bool(owners) and all(each.save_top_k != -1 for each in owners) and path != own_path(trainer.ckpt_path)
+
+
+def _savers(trainer: Any) -> list[Any]:
+    return [each for each in trainer.callbacks if isinstance(each, ModelCheckpoint)]

@@ -1,0 +1,142 @@
+"""Turns Lightning's checkpoint into a state and back.
+
+A step has the weights as "model", the optimizers as "optimizers", each rank's loaders as "loaders", and all else as
+"rest". That is a tuple, and so one value, so a restore need not know the keys of Lightning's loops and callbacks.
+"""
+
+import copy
+import glob
+import re
+from collections import OrderedDict
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch.nn.parameter import is_lazy
+
+from shardline import InvalidInputError, PerRank, Pinned, State, UnavailableError
+from shardline.lightning.batches import on_another_world_size
+from shardline.torch import Checkpointer
+from shardline.torch.modules import parameter_names, unwrapped_state
+from shardline.torch.tensors import dtype_named
+
+
+class _Weights(torch.nn.Module):
+    """Has a module's parameters and wrappers, which decide the saved names, but saves and loads only `entries`."""
+
+    def __init__(self, module: torch.nn.Module, entries: Any) -> None:
+        super().__init__()
+        self._modules, self._parameters, self.entries = module._modules, module._parameters, entries
+
+    def state_dict(self, *_: Any, **__: Any) -> Any:
+        return self.entries
+
+    def load_state_dict(self, state_dict: Any, *_: Any, **__: Any) -> Any:
+        self.entries = state_dict
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        """Torch would refuse a name that one of the module's layers has."""
+        vars(self)[name] = value
+
+
+def key_of_weights(checkpoint: dict[str, Any]) -> str:
+    """`WeightAveraging` moves the model's own weights aside."""
+    return "current_model_state" if "current_model_state" in checkpoint else "state_dict"
+
+
+def state_of(checkpoint: dict[str, Any], module: torch.nn.Module, optimizers: list[Any]) -> State:
+    rest: dict[str, Any] = checkpoint | {(key := key_of_weights(checkpoint)): {}}
+    state: dict[str, Any] = {"model": _Weights(module, checkpoint.get(key, {})), "rest": (rest,)}
+    if optimizers:
+        state["optimizers"] = list(optimizers)
+    if loaders := checkpoint["loops"]["fit_loop"]["state_dict"].pop("combined_loader", None):
+        rest["has_loaders"], state["loaders"] = True, PerRank(loaders)
+    return state
+
+
+def unsynchronized(module: torch.nn.Module, may_thaw: bool) -> list[str]:
+    """Return patterns for what no strategy keeps equal on all ranks, and Lightning saves from the first.
+
+    Those are buffers, metrics' states, and under DDP any parameter that is thawed after the start.
+    """
+    parameters = {id(each): each for each in module.parameters()}
+    names = parameter_names({"model": module}).items()
+    equal = {name for name, each in names if parameters[each].requires_grad or not may_thaw}
+    saved = (f"model.{key}" for key in unwrapped_state("model", module, module.state_dict()))
+    moments = [f"optimizers.*.state.{glob.escape(name)}.*" for name, _ in names if name not in equal]
+    return [glob.escape(name) for name in saved if name not in equal] + moments
+
+
+@dataclass
+class Step:
+    """A step that is being loaded. All ranks call its methods, each of which is one restore."""
+
+    ckpt: Checkpointer
+    number: int
+    is_held: bool = False
+
+    def rest(self) -> dict[str, Any]:
+        """Return Lightning's checkpoint without the weights and the optimizers."""
+        state: dict[str, Any] = {"rest": ({},)}
+        loaders = PerRank(None, merge=on_another_world_size)
+
+        def fill(pinned: Pinned) -> None:
+            state.update({"loaders": loaders} if "loaders" in pinned.values else {})
+            self.ckpt.fill(pinned, state)
+
+        self._restore_with(fill)
+        (checkpoint,) = state["rest"]
+        if loaders.value:
+            checkpoint["loops"]["fit_loop"]["state_dict"]["combined_loader"] = loaders.value
+        return dict(checkpoint)
+
+    def add_weights(self, checkpoint: dict[str, Any], module: torch.nn.Module) -> None:
+        """Put the weights in the checkpoint, in the host's memory as from a file. The module stays as it is."""
+        weights, own = _Weights(module, None), module.state_dict()
+
+        def fill(pinned: Pinned) -> None:
+            weights.entries = copy.copy(own)
+            for (key, value), name in zip(own.items(), unwrapped_state("model", module, own), strict=True):
+                saved = pinned.tensors.get(f"model.{name}")
+                if saved and torch.is_tensor(value) and not is_lazy(value) and value.shape == saved.shape:
+                    weights.entries[key] = torch.empty_like(
+                        value, dtype=dtype_named(str(saved.dtype), name), device="cpu"
+                    )
+                else:
+                    del weights.entries[key]  # The restore makes whatever else was saved.
+            self.ckpt.fill(pinned, {"model": weights})
+
+        self._restore_with(fill)
+        weights.entries.update(checkpoint[key := key_of_weights(checkpoint)])  # Earlier releases left hooks' entries.
+        checkpoint[key] = weights.entries
+
+    def fill_optimizers(self, module: torch.nn.Module, optimizers: dict[int, Any]) -> None:
+        """Their states go by the names of the module's parameters, which must not be filled a second time."""
+        state = {f"optimizers.{number}": each for number, each in optimizers.items()}
+        self._restore(
+            state | {"names": _Weights(module, OrderedDict())},
+            rename=lambda name: re.sub(r"^(optimizers\.\d+\.state)\.model\.", r"\1.names.", name),
+        )
+
+    def fill_in_place(self, checkpoint: dict[str, Any], module: Any, optimizers: list[Any]) -> None:
+        """Fill a sharded model and its optimizers. No rank is a stage of a pipeline, so each needs all saved layers."""
+        state = {"model": module} | ({"optimizers": list(optimizers)} if optimizers else {})
+        self._restore(state, missing="raise" if module.strict_loading else "skip", unexpected="report", cast=True)
+        assert self.ckpt.last_restore
+        spare = [name for name in self.ckpt.last_restore.unexpected if name.partition(".")[0] in state]
+        if spare and module.strict_loading:
+            raise InvalidInputError(
+                f"Step {self.number} has {spare[0]!r} and {len(spare) - 1} more, for which this job has no place. "
+                "Set the module's `strict_loading` to False to do without them."
+            )
+        if "current_model_state" in checkpoint:
+            checkpoint["current_model_state"] = copy.deepcopy(module.state_dict())
+            module.load_state_dict(checkpoint["state_dict"])
+
+    def _restore(self, state: State, **options: Any) -> None:
+        self._restore_with(lambda pinned: self.ckpt.fill(pinned, state, **options))
+
+    def _restore_with(self, fill: Any) -> None:
+        """To name a snapshot's step would wait for its commit."""
+        if self.ckpt.restore_with(fill, "held" if self.is_held else self.number) != self.number:
+            raise UnavailableError(f"Step {self.number} was lost or replaced while the job resumed. Start it again.")

@@ -1,0 +1,184 @@
+"""Weights are loaded, and hooks see them, as with Lightning's own files. A snapshot resumes as if nothing broke."""
+
+from pathlib import Path
+
+import pytest
+import torch
+from lightning.pytorch.callbacks import (
+    BaseFinetuning,
+    GradientAccumulationScheduler,
+    LambdaCallback,
+    ModelCheckpoint,
+    ModelPruning,
+)
+from torch.distributed.optim import ZeroRedundancyOptimizer
+from torch.utils.data import DataLoader
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+from shardline import InvalidInputError
+from shardline.lightning import LATEST
+from trainers import lightning_parts
+from trainers.lightning_parts import KILLED, Death, Net, data, loaded, make_trainer, weights_of
+
+job, parent_of_jobs = lightning_parts.job, lightning_parts.parent_of_jobs
+
+
+class Thawing(BaseFinetuning):
+    def freeze_before_training(self, model):
+        self.freeze(model.body)
+
+    def finetune_function(self, model, epoch, optimizer):
+        if epoch == 2:
+            self.unfreeze_and_add_param_group(model.body, optimizer)
+
+
+def fit(model, epochs, *callbacks, loader=DataLoader, **options):
+    trainer = make_trainer(*callbacks, max_epochs=epochs, **options)
+    trainer.fit(model, data(loader), data(), ckpt_path=None if options.get("is_stock") else LATEST)
+    return model
+
+
+def fit_starts_with_the_saved_weights():
+    saved, seen = weights_of(fit(Net(), 1)), []
+    fit(Net(seed=1), 2, LambdaCallback(on_fit_start=lambda _, model: seen.append(weights_of(model))))
+    assert seen == [saved]
+
+
+def a_file_may_need_unpickling():
+    (model := Net()).on_save_checkpoint = lambda checkpoint: checkpoint.update(where=Path())
+    assert loaded(fit(model, 1, is_stock=True).trainer.checkpoint_callback.best_model_path).trained == 4
+
+
+class WithHooks(Net):
+    def __init__(self, seed):
+        super().__init__(seed=seed)
+        self.register_buffer("seen", torch.zeros(0))
+        self.strict_loading = False
+
+    def on_train_batch_end(self, *_):
+        self.seen = torch.cat([self.seen, self.trained[None]])
+
+    def on_save_checkpoint(self, checkpoint):
+        del checkpoint["state_dict"]["head.bias"]
+
+    def on_load_checkpoint(self, checkpoint):
+        self.seen = torch.empty_like(checkpoint["state_dict"]["seen"])
+        checkpoint["state_dict"]["body.weight"] *= 2
+        del checkpoint["state_dict"]["head.weight"]
+
+
+def hooks_change_what_is_saved_and_loaded():
+    path = fit(WithHooks(0), 1, is_stock=True).trainer.checkpoint_callback.best_model_path
+    make_trainer(is_stock=True, max_epochs=2).fit(stock := WithHooks(1), data(), data(), ckpt_path=path)
+    fit(WithHooks(0), 1)
+    assert weights_of(fit(WithHooks(1), 2)) == weights_of(stock)
+
+
+def a_pruned_run_loads_into_a_plain_model():
+    pruned = fit(Net(), 1, ModelPruning("l1_unstructured", amount=0.5), ModelCheckpoint(save_on_train_epoch_end=True))
+    assert weights_of(loaded(LATEST)) == weights_of(pruned)
+
+
+def strict_loading_decides(is_sharded):
+    (model := Net()).register_buffer("spare", torch.ones(1))
+    fit(model, 1, is_sharded=is_sharded)
+    with pytest.raises((RuntimeError, InvalidInputError), match="spare"):
+        loaded(LATEST, is_sharded=is_sharded)
+    (model := Net()).register_buffer("new", torch.ones(1))
+    model.strict_loading = False
+    assert loaded(LATEST, model=model, is_sharded=is_sharded, precision="bf16-true").trained == 4
+
+
+def a_test_needs_no_optimizer(is_sharded):
+    model = fit(Net([2, 1, 3]), 3, Thawing(), ModelCheckpoint(monitor="score"), is_sharded=is_sharded)
+    model.trainer.test(model, data(), ckpt_path="best", verbose=False)
+    assert model.trained == 8
+
+
+def rank_0_s_statistics_are_saved_after_fit():
+    trainer = fit(model := Net(has_norm=True), 3, Thawing()).trainer
+    for path in "final.ckpt", LATEST:
+        trainer.save_checkpoint(path)
+        assert weights_of(loaded(path, model=Net(has_norm=True))) == trainer.strategy.broadcast(weights_of(model))
+
+
+def a_sharded_model_can_be_saved_as_one_file():
+    model = fit(Net(), 1, is_sharded=True, ours={"save_distributed_checkpoint": False})
+    model.trainer.save_checkpoint("whole.ckpt")
+    assert weights_of(Net.load_from_checkpoint("whole.ckpt")) == weights_of(model)
+
+
+def parameters_may_change_their_order_and_wrappers():
+    fit(Net(), 1)
+    model = Net(seed=1)
+    model.head = torch.compile(model.head, backend="eager")
+    model.configure_optimizers = lambda: torch.optim.Adam([*model.parameters()][::-1], 0.05)
+    assert [*weights_of(fit(model, 2)).values()] == [*weights_of(fit(Net(), 2, is_stock=True)).values()]
+
+
+class WithZero(Net):
+    def configure_optimizers(self):
+        return ZeroRedundancyOptimizer(self.parameters(), torch.optim.Adam, lr=0.05)
+
+
+def a_split_optimizer_resumes():
+    fit(WithZero(), 1)
+    assert weights_of(fit(WithZero(seed=1), 2)) == weights_of(fit(WithZero(), 2, is_stock=True))
+
+
+@pytest.mark.parametrize(
+    ("case", "ranks"),
+    [
+        (fit_starts_with_the_saved_weights, 1),
+        (a_file_may_need_unpickling, 1),
+        (hooks_change_what_is_saved_and_loaded, 1),
+        (a_pruned_run_loads_into_a_plain_model, 1),
+        (parameters_may_change_their_order_and_wrappers, 1),
+        (rank_0_s_statistics_are_saved_after_fit, 2),
+        (a_sharded_model_can_be_saved_as_one_file, 2),
+        (a_split_optimizer_resumes, 2),
+    ],
+)
+def test_loading(job, case, ranks):
+    assert job(case, ranks=ranks) is None
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+@pytest.mark.parametrize("case", [strict_loading_decides, a_test_needs_no_optimizer])
+def test_loading_under_both_strategies(job, case, is_sharded):
+    assert job(case, is_sharded) is None
+
+
+class Decaying(Net):
+    def on_train_batch_end(self, *_):
+        """Lightning calls this after all callbacks."""
+        self.head.bias.data *= 0.9
+
+
+def train_with_snapshots(is_stock, loader, *death):
+    best, accumulation = ModelCheckpoint(f"top-{is_stock}", monitor="score"), GradientAccumulationScheduler({1: 2})
+    options = {"is_stock": is_stock, "loader": loader, "ours": {"snapshot_every": 1}}
+    model = fit(Decaying([3, 1, 2, 4]), 4, best, accumulation, Thawing(), *death, **options)
+    return weights_of(model), best.best_model_score.item()
+
+
+@pytest.mark.parametrize("loader", [DataLoader, StatefulDataLoader])
+@pytest.mark.parametrize("death", [("on_validation_start", 2), ("on_train_epoch_start", 4)])
+def test_a_resume_from_a_snapshot_leaves_out_no_work(job, loader, death):
+    assert job(train_with_snapshots, False, loader, Death(*death)) == KILLED
+    assert job(train_with_snapshots, False, loader) == job(train_with_snapshots, True, loader)
+
+
+def a_hook_reads_the_optimizer_s_state():
+    (model := Net()).on_save_checkpoint = lambda checkpoint: checkpoint["optimizer_states"][0]["param_groups"]
+    fit(model, 1)
+
+
+def the_module_loads_a_step_by_itself():
+    assert Net.load_from_checkpoint(fit(Net(), 1).trainer.checkpoint_callback.best_model_path).trained == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
+@pytest.mark.parametrize("case", [a_hook_reads_the_optimizer_s_state, the_module_loads_a_step_by_itself])
+def test_what_works_only_with_files(job, case):
+    job(case)
