@@ -24,3 +24,5 @@ the save that would do that goes to its path instead.
 
 **A wrong turn.** A second Trainer first read the latest table before it saved. But that read is a restore, so a job that forgot to resume would pass the check of its first save. Now a load looks
 through the older steps for a path that the latest table lacks.
+
+**Since changed.** A program's own saves [now go to their paths](keeping-lightning-s-contract.md), so `fit` resumes from the latest step, and every Trainer carries the table on.

@@ -1,0 +1,16 @@
+# Tests of Lightning's paths
+
+[The new design](../keeping-lightning-s-contract.md) changed what some tests in `tests/trainers/test_lightning.py` asserted. The new cases are in `test_lightning_paths.py` beside it.
+
+| Test or case | It asserted | Now |
+|---|---|---|
+| `test_the_example_resumes_on_another_world_size` | The folder is empty, which was a bug's cause. | It has just one file, a pointer to step 2. |
+| `test_a_checkpoint_of_only_the_weights_…` | A mark lies beside the file. | The file is alone. |
+| `test_no_save_replaces_another_…` | The run has 18 steps, and the folder nothing. | The ten saves under the program's paths are six files, and the run has 8 steps. The checks of the weights are unchanged. |
+| Two cases with `not os.path.exists` | A program's save leaves no file. | It leaves one. |
+| "fit refuses to resume a run that has only such averages" | `FileNotFoundError`, as after the Tuner. | The run is empty, so `fit` begins it. |
+| "an older step does not bring back a path…" | It removed the mark first. | There is none to remove. |
+| "a failed save leaves the path to the weights" | That, with a mock for the Checkpointer. | `a_failed_save_leaves_the_file_at_its_path`, with a real failure. |
+| "fit does not resume from a save that has failed" | That, by patching a method that is gone. | `fit_does_not_resume_from_a_failed_save`. |
+| "an older table may have two spellings" | That, by setting an attribute that is gone. | `the_tables_of_earlier_releases_are_read`, which commits such tables. |
+| `test_all_ranks_save_rank_0_s_paths` | The argument of a mock. | `test_only_rank_0_s_paths_count`, whose ranks work in different folders. |
