@@ -100,9 +100,12 @@ class Archiver:
             await self._prepare(archive)
             async with archive.connect() as leader:
                 theirs = await leader.call(request, History)
-        if theirs.id and not self.settings.overwrite and theirs.id != (await self._leader.call(request, History)).id:
+        if self.settings.overwrite or not theirs.latest:
+            return
+        ours, step = await self._leader.call(request, History), theirs.latest.step
+        if not (ours.continues(theirs) or ours.is_ahead_of_older(theirs)):
             raise InvalidInputError(
-                f"It has run {run!r} at step {theirs.latest}, which this store's run does not continue. To resume from "
+                f"It has run {run!r} at step {step}, which this store's run does not continue. To resume from "
                 "there, bring that step here with `shardline copy`. Or choose another archive, or pass "
                 "`overwrite=True`, with which this job's checkpoints replace the archive's."
             )

@@ -49,7 +49,8 @@ def import_(
     count = len({each.box.name for each in entries})
     result = {"run": run, "step": number, "tensors": count, "bytes": importer.size, "left_out": opened.left_out}
     summary = f"Committed {count} tensors and values, {decimal(importer.size)}, as step {number} of {run}."
-    say(json, result, summary + naming_left_out(opened.left_out))
+    summary += naming_left_out(opened.unrestored, "Left out of what a job restores, and kept only for an export")
+    say(json, result | {"side_files": opened.unrestored}, summary + naming_left_out(opened.left_out))
 
 
 def _read(source: Source, trust_pickle: bool, ranks: int | None = None) -> list[Incoming]:

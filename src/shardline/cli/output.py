@@ -24,10 +24,10 @@ def say(as_json: bool, result: object, *for_people: RenderableType) -> None:
         console.print(each)
 
 
-def naming_left_out(names: list[str]) -> str:
+def naming_left_out(names: list[str], heading: str = "Left out") -> str:
     """Return a sentence to add to the result of an import or an export."""
     more = f", and {len(names) - _NAMES_MAX} more that --json lists" if len(names) > _NAMES_MAX else ""
-    return f" Left out: {', '.join(names[:_NAMES_MAX])}{more}." if names else ""
+    return f" {heading}: {', '.join(names[:_NAMES_MAX])}{more}." if names else ""
 
 
 class Bar:

@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
+from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
 
 from shardline.copying.segments import SegmentCopier, pieces_of
-from shardline.errors import NotSavedError, ShardlineError
+from shardline.errors import DataLossError, NotSavedError, ShardlineError
 from shardline.format.manifest import Manifest, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
@@ -27,14 +28,17 @@ from shardline.protocol.copy_api import (
     Piece,
     Purpose,
 )
-from shardline.protocol.restore_api import Placements
+from shardline.protocol.restore_api import Locate, Placements
+from shardline.rpc.agentless import while_pinned
 from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
-from shardline.runtime.tasks import cancel_all
+from shardline.runtime.tasks import cancel_all, run_all
+from shardline.tiers.checking import read_through
 from shardline.tiers.interface import Tier
 from shardline.tiers.manifests import read_manifest, write_manifest
 
 _LAST_NOTE_SECONDS = 3.0
+_CHECKS_AT_ONCE = 8
 
 
 class End(NamedTuple):
@@ -63,15 +67,22 @@ class CheckpointCopy:
         return SegmentCopier(source.leader, source.tier.reader, *saves, lambda: self.state.nodes, advance)
 
     async def run(self, purpose: Purpose, fill: Callable[[], Awaitable[None]], note_seconds: float) -> None:
-        """Return once the target has it. `fill` must see to it that all of `lacking` is in `copied`."""
+        """Return once the target has it. `fill` must see to it that all of `lacking` is in `copied`.
+
+        People delete the source after the verb, so that also reads what it finds in the target. A job finds its latest
+        step in the archive after most restarts, and one host would then have to read it all.
+        """
         run = self.source_save.run
-        offer = Offer(self._checkpoint, await self._source.leader.call(GetHistory(run), History), purpose)
+        history = await self._source.leader.call(GetHistory(run), History)
+        offer = Offer(self._checkpoint, history.up_to(self._checkpoint), purpose)
         await self._ask(OpenCopy(run, offer))
         self.target_save, self.was_there = SaveId(run, self.state.serial), self.state.is_committed
         if self.was_there:
-            return None
+            return await self._require_sound() if purpose == "copy" else None
         self.copied, self._noted = dict(self.state.copied), set(self.state.copied)
-        manifest = await self._read_manifest()
+        if purpose == "copy":
+            await run_all(map(self._drop_if_damaged, list(self.copied)), _CHECKS_AT_ONCE)
+        manifest = await _read_manifest(self._source, self.source_save)
         pieces = pieces_of(manifest)
         self.lacking = {number: piece for number, piece in enumerate(pieces) if number not in self.copied}
         self.resumed_bytes = sum(part.size for parts in self.copied.values() for part in parts)
@@ -100,10 +111,32 @@ class CheckpointCopy:
         finally:
             await cancel_all([finishing])
 
-    async def _read_manifest(self) -> Manifest:
-        placements = (await self._source.leader.call(LocateManifest(self.source_save), Placements)).placements
-        size = sum(each.segment.size for each in placements)
-        return unpack_manifest(await read_manifest(self._source.tier.reader, self.source_save, placements, size))
+    async def _require_sound(self) -> None:
+        target, save, step = self._target, self.target_save, self._checkpoint.step
+
+        async def read(sections: Piece) -> None:
+            for placement in (await target.leader.call(Locate(save, [sections]), Placements)).placements:
+                await read_through(target.tier.reader, save, placement)
+
+        async def read_all(pinned: Checkpoint) -> None:
+            if pinned.serial != save.serial:
+                raise NotSavedError(f"The target's step {step} has just been replaced. Try again.")
+            edges = (await _read_manifest(target, save)).first_sections.tolist()
+            await run_all(map(read, pairwise(edges)), _CHECKS_AT_ONCE)
+
+        try:
+            await while_pinned(target.leader, save.run, step, read_all)
+        except DataLossError as error:
+            raise DataLossError(
+                f"The target lists step {step} of run {save.run!r}, but cannot restore it. {error} Keep the source. "
+                f"Run `shardline rm {save.run} {step} --lost --yes` on the target, and then copy the step again."
+            ) from None
+
+    async def _drop_if_damaged(self, number: int) -> None:
+        try:
+            await self.copier().check(self.copied[number])
+        except DataLossError:
+            del self.copied[number]
 
     async def _note(self) -> None:
         news = {number: parts for number, parts in self.copied.items() if number not in self._noted}
@@ -114,6 +147,12 @@ class CheckpointCopy:
         held_seconds = 0 if isinstance(request, NoteCopy) else TRANSFER_SECONDS
         self.state = await self._target.leader.call(request, CopyState, held_seconds)
         self.answered_at = clock.now()
+
+
+async def _read_manifest(end: End, save: SaveId) -> Manifest:
+    placements = (await end.leader.call(LocateManifest(save), Placements)).placements
+    size = sum(each.segment.size for each in placements)
+    return unpack_manifest(await read_manifest(end.tier.reader, save, placements, size))
 
 
 def _section_sizes(segments: list[Segment]) -> list[int]:

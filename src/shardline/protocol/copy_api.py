@@ -1,10 +1,11 @@
 """What the two stores of a copy are asked. A job's token will do, and each request is safe to repeat."""
 
-from typing import Literal
+from typing import Literal, Self
 
 import msgspec
 
-from shardline.format.records import Checkpoint, Natural, Retention, SaveId, Step
+from shardline.format import ancestry
+from shardline.format.records import Checkpoint, Natural, Retention, Run, SaveId
 from shardline.format.segments import Segment
 from shardline.protocol.coordinator_api import NodeSet
 from shardline.protocol.messages import Message
@@ -30,16 +31,39 @@ class GetHistory(Message):
 
 
 class History(Message):
-    id: Natural
-    """As `Run.history`. It is 0 if the run has no checkpoint."""
+    latest: Checkpoint | None
+    lines: ancestry.Lines
     retention: Retention
-    latest: Step | None
+    id: Natural
+    is_archive: bool
+    """These two are `Run.history` and `Run.is_archive`."""
+
+    @classmethod
+    def of(cls, run: Run) -> Self:
+        latest = run.checkpoints[-1] if run.checkpoints else None
+        return cls(latest, ancestry.lines_of(run), run.retention, run.history, run.is_archive)
+
+    def up_to(self, checkpoint: Checkpoint) -> Self:
+        """The latest also stands for the steps that a rewind to it went past."""
+        if self.latest and self.latest.identity == checkpoint.identity:
+            return self
+        return msgspec.structs.replace(self, latest=checkpoint, lines=ancestry.up_to(self.lines, checkpoint))
+
+    def continues(self, archive: Self) -> bool:
+        """Whether this run has had the archive's latest. It has then gone on from that, or a user has turned it."""
+        return archive.latest is None or ancestry.includes(self.lines, archive.latest)
+
+    def is_ahead_of_older(self, archive: Self) -> bool:
+        """An archive from before record format 7 shows only where its run began, so this is no proof of descent."""
+        is_ahead = bool(self.latest and archive.latest and self.latest.step > archive.latest.step)
+        return is_ahead and archive.is_archive and archive.id == self.id
 
 
 class Offer(msgspec.Struct, frozen=True):
     checkpoint: Checkpoint
     """As its source has it."""
     history: History
+    """The source's, up to that checkpoint."""
     purpose: Purpose
 
 

@@ -2,7 +2,7 @@
 
 import os
 
-from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
+from shardline.errors import InvalidInputError, NotSavedError, ShardlineError, UnavailableError
 from shardline.objects.address import has_servers
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
@@ -33,14 +33,13 @@ def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: flo
         raise type(error)(f"The archive at {settings.store} cannot be used. {error}") from None
 
 
-def await_archive(link: AgentClient, settings: api.ArchiveSettings, seconds: float) -> None:
-    """The commit is safe in the first store, so this only warns."""
+def await_archive(link: AgentClient, settings: api.ArchiveSettings, seconds: float) -> NotSavedError | None:
+    """Return the error for `close`. The first store may be scratch space, which goes once the job has succeeded."""
     try:
         link.ask_for(api.AwaitArchive, Done, seconds)
     except ShardlineError as error:
-        log.warning(
-            "The job ends before its last commit is in the archive. %s `shardline copy %s --to %s` finishes that.",
-            error,
-            link.run,
-            settings.store,
+        return NotSavedError(
+            f"The job ends before its last commit is in the archive, so only its store has that. {error} "
+            f"`shardline copy {link.run} --to {settings.store}` finishes the copy."
         )
+    return None

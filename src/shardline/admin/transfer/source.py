@@ -1,4 +1,4 @@
-"""What an import reads from. Every file in its folder is read as weights, kept as a side file, or named as left out."""
+"""What an import reads from. Every file in its folder is read as state, or named as a side file or as left out."""
 
 import os
 import re
@@ -42,6 +42,9 @@ class Source:
         self.hidden: list[Incoming] = []
         """What the checkpoint keeps only for an export."""
         self.left_out: list[str] = []
+        self.unrestored: list[str] = []
+        """The side files whose contents no restore sees. A trainer's counters and its optimizer may be among them."""
+        self._read_too: set[str] = set()
         self._exclude = exclude
         self._files = sorted(self._walk()) if path.is_dir() or path.suffix == ".json" else []
         self._used: dict[str, Path] = {}
@@ -53,6 +56,7 @@ class Source:
                 advice = "If that is meant, put the file itself there."
                 raise InvalidInputError(f"{name!r} leads out of {self.folder}. {advice}")
             if is_side_file_too:
+                self._read_too.add(name)
                 return self.folder / name
             self._used[name] = self.folder / name
         return self._used[name]
@@ -121,6 +125,7 @@ class Source:
             elif (size := path.stat().st_size) > SIDE_FILE_BYTES_MAX:
                 self.left_out.append(f"{name} (it has over {SIDE_FILE_BYTES_MAX // MIB} MiB)")
             else:
+                self.unrestored += [] if name in self._read_too else [name]
                 yield incoming_bytes(SIDE_FILES + name, size, partial(read_range, path, 0, size))
 
     def _walk(self, prefix: str = "") -> Iterator[str]:

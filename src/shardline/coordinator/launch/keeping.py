@@ -12,7 +12,7 @@ from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.rescue import Launches
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError
-from shardline.format.records import Run
+from shardline.format.records import Checkpoint, ResumePoint, Run
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.operator_api import Keep
 from shardline.runtime import clock
@@ -39,7 +39,12 @@ class Keeping:
 
     def _apply(self, run: Run) -> None:
         what = f"Step {self._step} of run {run.name!r} is not kept"
-        if self._checkpoint and rules.require_step(run, self._step).serial != self._checkpoint.serial:
+        found, seen = rules.require_step(run, self._step), self._request.seen
+        if seen and not _is_meant(found, seen):
+            raise RefusedError(
+                f"{what}: the run has another save of it than this rank has seen. To keep that one, restore it first."
+            )
+        if self._checkpoint and found.serial != self._checkpoint.serial:
             raise RefusedError(f"{what}: a job has just replaced it. To keep the new one, ask again.")
         if hindrance := self._hindrance():
             raise RefusedError(
@@ -58,3 +63,9 @@ class Keeping:
             if saves.ledger.record.takes_snapshots and saves.missing.may_hide_work(clock.now()):
                 return f"launch {token!r} may have made that step again, and its hosts have not said what they hold."
         return ""
+
+
+def _is_meant(checkpoint: Checkpoint, seen: ResumePoint) -> bool:
+    if seen.epoch:
+        return checkpoint.epoch == seen.epoch and checkpoint.serial >= seen.serial
+    return checkpoint.serial == seen.serial

@@ -10,8 +10,9 @@ import msgspec
 
 from shardline.coordinator.records import rules
 from shardline.errors import NotSavedError, RefusedError
+from shardline.format import ancestry
 from shardline.format.records import Arrival, Checkpoint, RetentionChange, Run
-from shardline.protocol.copy_api import Copied, Offer
+from shardline.protocol.copy_api import Copied, History, Offer
 
 _ARRIVALS_MAX = 4
 _NOTED_SEGMENTS_MAX = 8192
@@ -54,7 +55,11 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
         place = sum(each.step < checkpoint.step for each in run.checkpoints[:-1])
         run.checkpoints.insert(place, msgspec.structs.replace(checkpoint, is_redone=True, number=0))
         run.abandoned.append(checkpoint.serial)  # or retention would take it for the newest, by its serial
+        ancestry.inherit(run, offer.history.lines)
         return
+    if offer.purpose == "archive" and not offer.history.continues(History.of(run)):
+        for each in run.checkpoints:  # its record is too old to tell, and these may be the only copies
+            rules.set_kept(run, each.step, True)
     rules.take_over_for_operator(run)
     if offer.purpose == "copy":
         intent = rules.Intent(is_import=True)
@@ -62,7 +67,8 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
         run.abandoned += [each.serial for each in run.checkpoints if each.step > checkpoint.step]
         intent = rules.Intent(retention=RetentionChange(**msgspec.structs.asdict(offer.history.retention)))
     rules.add_checkpoint(run, checkpoint, intent)
-    run.history, run.is_archive = offer.history.id, offer.purpose != "copy"
+    ancestry.inherit(run, offer.history.lines)
+    run.history = offer.history.id
 
 
 def abort(run: Run, serial: int) -> None:
@@ -82,16 +88,17 @@ def becomes_latest(run: Run, offer: Offer) -> bool:
 
 
 def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
-    step = offer.checkpoint.step
+    step, theirs, ours = offer.checkpoint.step, offer.history, History.of(run)
     if offer.purpose == "copy" and rules.find_step(run, step):
         raise RefusedError(
             f"The target has a different checkpoint as step {step} of run {run.name!r}. Nothing was changed. "
             "Remove that one with `shardline rm`, or choose another store."
         )
-    if offer.purpose == "archive" and rules.history_of(run) not in (0, offer.history.id):
+    if offer.purpose == "archive" and not (theirs.continues(ours) or theirs.is_ahead_of_older(ours)):
         raise RefusedError(
-            f"The archive has checkpoints of another run named {run.name!r}, which this one would replace. "
-            "Choose another archive, or pass `overwrite=True`."
+            f"Step {step} does not descend from the archive's step {run.checkpoints[-1].step}, which is of another run "
+            f"named {run.name!r}, or of work that this store has missed. Bring that step here with `shardline copy`, "
+            "choose another archive, or pass `overwrite=True`."
         )
     rules.require_replaceable(run, step, rules.Intent(overwrite=offer.purpose == "overwrite"))
     if becomes_latest(run, offer) and (writers := rules.writers(run, vanished)):

@@ -1,6 +1,6 @@
 """The steps that an operator or `keep_every` has kept."""
 
-from shardline.coordinator.records.rules.steps import find_step, require_step
+from shardline.coordinator.records.rules.steps import require_step
 from shardline.errors import RefusedError
 from shardline.format.records import (
     Run,
@@ -11,20 +11,28 @@ _KEPT_STEPS_MAX = 1000
 
 
 def set_kept(run: Run, step: int, is_kept: bool) -> None:
-    serial = require_step(run, step).serial
+    require_step(run, step)
     if is_kept:
         _keep(run, step)
     elif step in run.kept_steps:
         run.kept_steps.remove(step)
-    run.kept_abandoned = [each for each in run.abandoned if (is_kept if each == serial else each in run.kept_abandoned)]
     if step in run.periodic_steps:
         run.periodic_steps.remove(step)
 
 
+def require_may_keep(run: Run, token: str, step: int) -> None:
+    """A follower does not know of a rewind while it evaluates, and would bar the job from saving that step again."""
+    is_follower = any(each.token == token and each.follower for each in run.launches)
+    if is_follower and require_step(run, step).serial in run.abandoned and not is_protected(run, step):
+        raise RefusedError(
+            f"Step {step} of run {run.name!r} is not kept: a rewind has gone past it, so a job may be making it again. "
+            "To keep it all the same, use `shardline keep`."
+        )
+
+
 def is_protected(run: Run, step: int) -> bool:
     """Whether an operator has kept this step, so that only a job with `overwrite` may replace it."""
-    old = find_step(run, step) if step in run.kept_steps and step not in run.periodic_steps else None
-    return old is not None and (old.serial not in run.abandoned or old.serial in run.kept_abandoned)
+    return step in run.kept_steps and step not in run.periodic_steps
 
 
 def keep_if_periodic(run: Run, step: int) -> tuple[str, ...]:

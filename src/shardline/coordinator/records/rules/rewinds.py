@@ -81,17 +81,17 @@ def make_latest(run: Run, checkpoint: Checkpoint, job: int, overwrite: bool) -> 
     note_turn(run, Turn(checkpoint.serial, job))
     run.checkpoints = [*(each for each in run.checkpoints if each != checkpoint), checkpoint]
     # A rewind to an abandoned checkpoint undoes an earlier one, so the steps that led up to it count again.
-    before = set() if checkpoint.serial in run.abandoned else set(run.abandoned)
+    # Those that had been abandoned before it was saved have not led up to it.
+    before = set(run.abandoned)
+    if checkpoint.serial in before:
+        before = {each for each in before if run.abandoned_at.get(each, run.next_serial) <= checkpoint.serial}
     past = (
         each for each in run.checkpoints if each.serial > checkpoint.serial or each.step > step or each.serial in before
     )
-    set_abandoned(run, [each.serial for each in past])
+    run.abandoned = [each.serial for each in past]
+    run.abandoned_at = {each: run.abandoned_at.get(each, run.next_serial) for each in run.abandoned}
     others = [each for each in run.rewinds.items() if each[0] != step]
     run.rewinds = dict([*others, (step, run.next_serial)][-_REWINDS_KEPT:])
-
-
-def set_abandoned(run: Run, serials: list[int]) -> None:
-    run.abandoned, run.kept_abandoned = serials, [each for each in serials if each in run.kept_abandoned]
 
 
 def note_turn(run: Run, turn: Turn) -> None:

@@ -21,13 +21,6 @@ def require_step(run: Run, step: int | None) -> Checkpoint:
     raise NotFoundError(f"Run {run.name!r} has no step {step}; its latest is {run.checkpoints[-1].step}.")
 
 
-def history_of(run: Run) -> int:
-    """The `identity` of the run's first checkpoint, or 0 while it has none. In an older record, its oldest will do."""
-    stored = (each for each in run.checkpoints if each.manifest)
-    oldest = min(stored, key=lambda each: each.serial, default=None)
-    return (run.history or oldest.identity) if oldest else 0
-
-
 def readable(run: Run) -> dict[int, Checkpoint]:
     """The checkpoints that may be read, by serial. One that is pinned, or has a branch, may be listed no longer."""
     pinned = [pin.checkpoint for launch in run.launches for pin in launch.pins if pin.checkpoint]
