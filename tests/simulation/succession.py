@@ -91,7 +91,7 @@ def why_retention_is_wrong(gone: Checkpoint, before: Run, run: Run, launch: Laun
     abandoned, keep_last = set(before.abandoned), (launch and launch.keep_last) or before.retention.keep_last
     if gone.step == run.checkpoints[-1].step:
         is_protected = gone.step in before.kept_steps and gone.step not in before.periodic_steps
-        may_replace = gone.serial in abandoned - set(before.kept_abandoned) or launch is None or launch.overwrite
+        may_replace = launch is None or launch.overwrite
         return "though an operator had kept it" if is_protected and not may_replace else ""
     if launch is None:
         return "though an import retires nothing"

@@ -38,7 +38,8 @@ _CATALOG_LOST = Problem(
     "catalog_lost",
     "The catalog is lost or rolled back: the storage nodes know of other changes than it does. Nothing is served, and "
     "nothing is deleted.",
-    "Start all nodes, and run `shardline recover`.",
+    "Start all nodes, and run `shardline recover`. If their disks come from a backup, first start the coordinators on "
+    "an empty catalog.",
 )
 
 

@@ -428,7 +428,7 @@ class Conversation:
                     await calls.list_steps(self._context, launch.id.run, ask.only_spared, call)
                 case api.AskToKeep():
                     await calls.change(
-                        self._context, KeepStep(launch.id, ask.step, clock.new_id(), ask.is_spared), call
+                        self._context, KeepStep(launch.id, ask.step, clock.new_id(), ask.is_spared, ask.seen), call
                     )
                 case api.AskToStartFrom():
                     await calls.change(self._context, StartFrom(launch.id, ask.parent), call)

@@ -269,16 +269,18 @@ class Handlers(abc.ABC):
             rule = partial(rules.set_spared, token=request.launch.token, step=request.step, is_spared=is_spared)
             await self._records.update(run.name, rule, caller_repeats=True)
         else:
+            rules.require_may_keep(run, request.launch.token, request.step)
             await self._keep(
-                operator_api.Keep(run.name, request.step, True, wait_seconds=CONTROL_SECONDS, id=request.id)
+                operator_api.Keep(
+                    run.name, request.step, True, request.seen, wait_seconds=CONTROL_SECONDS, id=request.id
+                )
             )
         return Done()
 
     async def _serve_copy(self, request: _OfCopy) -> Message:
         match request:
             case copy_api.GetHistory(name):
-                latest = rules.find_step(run := self._records.run(name), None)
-                return copy_api.History(rules.history_of(run), run.retention, latest.step if latest else None)
+                return copy_api.History.of(self._records.run(name))
             case copy_api.LocateManifest(save):
                 return restore_api.Placements(await self._manifest_store.locate_manifest(save))
         return await self._arrivals.serve(request)

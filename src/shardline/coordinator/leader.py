@@ -127,7 +127,8 @@ class Leader:
         if self._opening.is_lost():  # during that wait, the node that made the catalog seem behind may have gone
             raise CatalogLostError(
                 "The catalog is lost or rolled back: the storage nodes know of other changes than it does. Nothing is "
-                "served or deleted until `shardline recover` has rebuilt it."
+                "served or deleted until `shardline recover` has rebuilt it. If the nodes' disks come from a backup, "
+                "first start the coordinators on an empty catalog."
             )
         if not self._is_serving or not (is_for_a_job or self._reaches_a_node()):
             why = "".join(f". {each.cause.rstrip('.')}" for each in self.problems())

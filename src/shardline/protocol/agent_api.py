@@ -175,6 +175,7 @@ class AskToKeep(Ask):
     step: int
     is_spared: bool | None = None
     """As in `KeepStep`."""
+    seen: ResumePoint | None = None
 
 
 class AskToStartFrom(Ask):

@@ -455,6 +455,7 @@ class KeepStep(Message):
     """A random number, the same in all tries."""
     is_spared: bool | None = None
     """If it is set, the step is not kept, but spared for the trainer or released."""
+    seen: ResumePoint | None = None
 
 
 class StartFrom(Message):

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from shardline.format.records import Maintenance, SaveId
+from shardline.format.records import Maintenance, ResumePoint, SaveId
 from shardline.protocol.coordinator_api import SlowHost
 from shardline.protocol.messages import Message
 from shardline.protocol.node_api import DiskFault
@@ -224,6 +224,8 @@ class Keep(Change):
     run: str
     step: int
     is_kept: bool
+    seen: ResumePoint | None = None
+    """The checkpoint that a rank means. With an epoch, that launch has committed it, under this serial or later."""
 
 
 class Rewind(Change):

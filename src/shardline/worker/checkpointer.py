@@ -332,11 +332,12 @@ class Checkpointer:
         """Exempt a committed step from retention, until `shardline keep --undo`. One rank's call is enough.
 
         It first waits for this rank's save in flight. A read-only launch may call it too, as for the best step so far.
+        Raise `RefusedError` if the run has another save of the step than this rank last restored or tried to make.
         """
         self._require_open()
         ask = partial(api.AskToKeep, step=check_integer("step", step, INT64))
         self._saver.wait_within_deadline(snapshots=False)
-        self._link.ask_for(ask, Done, self._timeout)
+        self._link.ask_for(partial(ask, seen=self._protocol.continuity.seen.get(int(step))), Done, self._timeout)
 
     def wait(self, timeout: float | None = None) -> Outcome | None:
         """Return when no save is in flight, with the outcome of the last one that was not skipped.
@@ -363,7 +364,7 @@ class Checkpointer:
         snapshot, this only logs a warning, since the snapshot before it is committed instead. Python ignores an error
         under `atexit`, so there the process is made to exit with 1.
 
-        With an `archive`, it then waits up to `save_deadline` for that to have the last commit, and otherwise warns.
+        With an `archive`, it then waits up to `save_deadline` for that to have the last commit, and otherwise raises.
 
         If the program is leaving with an exception other than `sys.exit(0)`, this waits only for a local copy, so that
         the job can restart, and the agent finishes the upload. But a save made after the exception is waited for.

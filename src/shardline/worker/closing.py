@@ -48,6 +48,7 @@ class Closer:
         self._save_deadline, self._hosts_its_store = save_deadline, hosts_its_store
         self._ending: _Ending | None = None
         """Set once `close` has stopped waiting. Until then a signal handler may still save."""
+        self._unarchived: NotSavedError | None = None
         self._has_closed = False
         self._pid = os.getpid()
 
@@ -91,14 +92,14 @@ class Closer:
                 step,
                 f"Its last commit is step {last.step}" if last else "It has committed nothing",
             )
-        return error
+        return error or self._unarchived
 
     def _finish_saves(self) -> None:
         self._saver.wait_within_deadline(snapshots=True)
         if closing := self._link.locked(lambda: None if self._ending else self._protocol.begin_closing()):
             closing._until_over(self._save_deadline + OUTCOME_SECONDS)
         if self._archive and self._protocol.last_commit and not self._ending:
-            await_archive(self._link, self._archive, self._save_deadline)
+            self._unarchived = await_archive(self._link, self._archive, self._save_deadline)
 
     def _end_unless_saved_since(self, called_at: float) -> None:
         """A save that a signal handler has made while `close` waited must be waited for too."""

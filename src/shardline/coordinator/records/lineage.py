@@ -36,6 +36,13 @@ def following(old: RecordCopy | None, term: Term) -> tuple[int, ...]:
     return old.follows if old.term == term else (*old.follows, old.version)[-_FOLLOWS_MAX:]
 
 
+def durable_before(record_copy: RecordCopy) -> int:
+    """The record's version that a majority held when this one was written, or 0."""
+    if not record_copy.is_term_known:
+        return 0
+    return record_copy.version - 1 if record_copy.version % (1 << TERM_SHIFT) else max(record_copy.follows, default=0)
+
+
 def unknown(ours: Copies, stamps: Mapping[str, Stamp]) -> dict[str, Stamp]:
     """Return the stamps of the copies that are neither ours nor have led to ours."""
     return {key: stamp for key, stamp in stamps.items() if not knows(ours, key, stamp)}

@@ -1,7 +1,7 @@
 """Judges a new leader's catalog by the records that the nodes have listed. Pure."""
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 from shardline.coordinator.records import lineage
 from shardline.coordinator.voters import majority
@@ -18,19 +18,20 @@ class Verdict:
         self._store, self._store_copy = store, catalog[STORE_KEY]
         self._served = max((each.term.number for each in catalog.values() if each.is_term_known), default=0)
         """The last term that a majority has held, if the catalog is this store's."""
+        self._durable = {key: lineage.durable_before(each) for key, each in catalog.items() if key != STORE_KEY}
 
     def is_lost(self, replicas: Sequence[Replica]) -> bool:
-        """Whether the nodes know more than the catalog, or it is a clone's.
+        """Whether the nodes know more than the catalog, or it is a clone's, or their disks come from a backup.
 
         An unknown copy from before the catalog's last term was never durable, since that term began without it.
         """
         replicas = [each for each in replicas if each.origin.store_id not in self._store.former_ids]
-        voters, last = self._store.voters, self._store_copy.term.number
+        voters, last, heard = self._store.voters, self._store_copy.term.number, self._caught_up(replicas)
         return (
             any(each.origin.store_id not in (None, self._store_copy.store_id) for each in replicas)
             or any(stamp.term.number >= last for each in replicas for stamp in each.unknown.values())
             or not majority.has_majority(voters, set(voters) - {each.node.name for each in replicas if each.unknown})
-            or majority.has_recovery_quorum(voters, self._caught_up(replicas) - self._caught_up(replicas, self._served))
+            or any(majority.has_recovery_quorum(voters, heard - each) for each in self._holders(replicas))
         )
 
     def agreeing(self, replicas: Sequence[Replica]) -> list[Replica]:
@@ -39,7 +40,7 @@ class Verdict:
     def awaited(self, replicas: Sequence[Replica]) -> list[str]:
         """Name the nodes that a leader must wait for although these may be a majority.
 
-        If none of these holds the last term that served, one has an old disk, or the catalog is a clone's.
+        If none of these holds something that a majority has held, one has an old disk, or the catalog is a clone's.
         """
         heard = self._caught_up(replicas)
         if self.lack_the_last_term(replicas):
@@ -47,7 +48,18 @@ class Verdict:
         return migration.awaited_witnesses(self._store_copy, heard)
 
     def lack_the_last_term(self, replicas: Sequence[Replica]) -> bool:
-        return bool(self._served) and self._caught_up(replicas, self._served).isdisjoint(self._store.voters)
+        return bool(self._served) and any(each.isdisjoint(self._store.voters) for each in self._holders(replicas))
+
+    def _holders(self, replicas: Sequence[Replica]) -> Iterator[set[str]]:
+        """For each thing that a majority has held, name those that hold it now.
+
+        The first is the last term that served. A backup may be of that very term, so the runs' records count too.
+        """
+        yield self._caught_up(replicas, self._served)
+        voters = [each for each in replicas if each.origin.caught_up_in and each.node.name in self._store.voters]
+        for key, version in self._durable.items():
+            if version:
+                yield {each.node.name for each in voters if key in each.stamps and each.stamps[key].version >= version}
 
     def _caught_up(self, replicas: Sequence[Replica], since: int = 0) -> set[str]:
         terms = ((each.node.name, each.origin.caught_up_in) for each in replicas)

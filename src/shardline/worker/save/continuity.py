@@ -16,6 +16,9 @@ class InvalidSaveError(NotSavedError, InvalidInputError):
     """A refused save. It is both errors, since `commit` and `close` promise the first and a refusal the second."""
 
 
+_SEEN_STEPS_MAX = 10_000
+
+
 class ProcessMemory:
     """What one process has last done in one run. It lets a program load with one object and save with another."""
 
@@ -51,6 +54,9 @@ class Continuity:
         self._memory = memory
         self._own: dict[tuple[int, ...], ResumePoint] | None = None
         """What this rank resumed from, by `_name_of`. While it is None, the process's last point is used."""
+        self.seen: dict[int, ResumePoint] = {}
+        """By step, what this rank has last restored or tried to save, oldest first. `keep` means that checkpoint."""
+        self._highest_serial = 0
         self._run_has_checkpoints = False
         self._may_be_accepted = False
         self._refusal: tuple[tuple[ResumePoint, ...], str] | None = None
@@ -85,9 +91,14 @@ class Continuity:
         if point:
             self._own[_name_of(point)], self._refusal = point, None
             self._run_has_checkpoints |= bool(point.serial)
-            self._memory.remember(point)
+            self._remember(point)
         if len(self._own) > RESUME_POINTS_MAX:
             del self._own[_name_of(min(self._own.values(), key=lambda each: (not each.is_stale, _name_of(each))))]
+
+    def note_try(self, step: int, epoch: int) -> None:
+        """Unless the rank is still at this step, only a later commit of its own launch has the state that it means."""
+        if next(reversed(self.seen), None) != step:
+            self._see(ResumePoint(step, self._highest_serial + 1, epoch=epoch))
 
     def note_save(self) -> None:
         self._may_be_accepted = True
@@ -98,7 +109,19 @@ class Continuity:
             self._may_be_accepted, self._refusal = False, (points, outcome.reason)
         elif outcome.point:
             self._own = {_name_of(outcome.point): outcome.point}
-            self._memory.remember(outcome.point)
+            self._remember(outcome.point)
+
+    def _remember(self, point: ResumePoint) -> None:
+        self._memory.remember(point)
+        self._highest_serial = max(self._highest_serial, point.serial)
+        if point.serial or point.epoch:
+            self._see(point)
+
+    def _see(self, point: ResumePoint) -> None:
+        self.seen.pop(point.step, None)
+        self.seen[point.step] = point
+        if len(self.seen) > _SEEN_STEPS_MAX:
+            del self.seen[next(iter(self.seen))]
 
 
 def _name_of(point: ResumePoint) -> tuple[int, ...]:

@@ -19,7 +19,7 @@ from shardline.coordinator.records.rules.branching import (
     set_parent,
 )
 from shardline.coordinator.records.rules.following import awaited_by, stop_following
-from shardline.coordinator.records.rules.keeping import is_protected, set_kept
+from shardline.coordinator.records.rules.keeping import is_protected, require_may_keep, set_kept
 from shardline.coordinator.records.rules.launches import (
     begin_launch,
     complete_launch,
@@ -64,7 +64,6 @@ from shardline.coordinator.records.rules.saves import (
 from shardline.coordinator.records.rules.sparing import set_spared, spared_steps
 from shardline.coordinator.records.rules.steps import (
     find_step,
-    history_of,
     live_serials,
     open_serials,
     readable,
@@ -92,7 +91,6 @@ __all__ = [
     "find_step",
     "has_left_unsaved",
     "has_parent",
-    "history_of",
     "is_needed",
     "is_protected",
     "is_removed",
@@ -113,6 +111,7 @@ __all__ = [
     "remove_checkpoints",
     "remove_run",
     "require_continuation",
+    "require_may_keep",
     "require_replaceable",
     "require_step",
     "rewind",

@@ -5,9 +5,10 @@ from collections.abc import Collection
 import msgspec
 
 from shardline.coordinator.records.rules.launches import is_void, take_over_for_operator, writers
-from shardline.coordinator.records.rules.rewinds import make_latest, set_abandoned
+from shardline.coordinator.records.rules.rewinds import make_latest
 from shardline.coordinator.records.rules.steps import readable
 from shardline.errors import RefusedError
+from shardline.format import ancestry
 from shardline.format.records import (
     Branch,
     Checkpoint,
@@ -60,7 +61,7 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
         run.retention, run.earlier_retentions, run.rewinds = Retention(), [], {}
         run.arrivals, run.branch_id, run.parent = [], 0, None
-        set_abandoned(run, [])
+        run.abandoned = []
     elif not serials and may_have_left_work(run, vanished):
         _give_up_latest(run, [], vanished)
         run.retention, run.arrivals, run.branch_id = Retention(), [], 0
@@ -107,4 +108,5 @@ def _give_up_latest(run: Run, remaining: list[Checkpoint], vanished: Collection[
         history = [each for each in remaining if each.serial not in run.abandoned]
         newest = max(history, key=lambda each: each.serial, default=remaining[-1])  # rewinds reorder the list
         make_latest(run, newest, run.next_epoch, overwrite=True)
+        run.lines = ancestry.up_to(run.lines, newest)  # an archive may have the only copy of a step that is lost here
     take_over_for_operator(run)

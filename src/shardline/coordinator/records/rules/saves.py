@@ -20,10 +20,11 @@ from shardline.coordinator.records.rules.launches import (
     why_fenced,
 )
 from shardline.coordinator.records.rules.pins import serial_of, with_commit
-from shardline.coordinator.records.rules.rewinds import is_stale, note_turn, require_not_undone, set_abandoned
+from shardline.coordinator.records.rules.rewinds import is_stale, note_turn, require_not_undone
 from shardline.coordinator.records.rules.sparing import spared_steps
-from shardline.coordinator.records.rules.steps import find_step, history_of, require_step
+from shardline.coordinator.records.rules.steps import find_step
 from shardline.errors import InvalidInputError, LaunchError, RefusedError
+from shardline.format import ancestry
 from shardline.format.records import (
     Attempt,
     Checkpoint,
@@ -158,7 +159,9 @@ def commit_save(
 
 def add_checkpoint(run: Run, checkpoint: Checkpoint, intent: Intent) -> tuple[str, ...]:
     """Make it the latest, apply retention, and return the warnings."""
-    step, warnings, history = checkpoint.step, tuple[str, ...](), history_of(run)
+    step, warnings = checkpoint.step, tuple[str, ...]()
+    ancestry.note(run, checkpoint := ancestry.placed(run, checkpoint))
+    run.history, run.is_archive = run.history if run.checkpoints else 0, False
     if run.checkpoints and run.checkpoints[-1].step < step:  # the step was trained again, so forget the rewind to it
         run.rewinds.pop(step, None)
     if (replaced := find_step(run, step)) and not replaced.is_rescue:  # a rescue must not cost an ordinary checkpoint
@@ -171,13 +174,11 @@ def add_checkpoint(run: Run, checkpoint: Checkpoint, intent: Intent) -> tuple[st
     checkpoint = msgspec.structs.replace(checkpoint, number=run.commits)
     note_turn(run, Turn(checkpoint.serial))
     run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
-    # A job that goes on in an archive parts from the run that was archived there, which must not replace its steps.
-    run.history, run.is_archive = checkpoint.identity if run.is_archive else history, False
     if not intent.is_import:
         warnings += retention.adopt(run, intent.retention)
         warnings += keep_if_periodic(run, step)
         run.checkpoints = retention.survivors(run)
-    set_abandoned(run, sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned)))
+    run.abandoned = sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned))
     return warnings
 
 
@@ -193,10 +194,9 @@ def abort_save(run: Run, token: str, outcome: SaveOutcome) -> None:
 
 def require_replaceable(run: Run, step: int, intent: Intent) -> None:
     if is_protected(run, step) and not intent.overwrite:
-        would_a_rewind_help = require_step(run, step).serial not in run.abandoned
         raise RefusedError(
             f"An operator has kept step {step} of run {run.name!r}, and this save would replace it. To allow that, "
-            f"release it with `shardline keep --undo`{', or rewind to an earlier step' * would_a_rewind_help}."
+            "release it with `shardline keep --undo`."
         )
 
 
