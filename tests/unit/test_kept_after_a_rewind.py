@@ -1,4 +1,4 @@
-"""A rewind lets a job replace the kept steps that it goes past, but not one that is kept afterwards."""
+"""No rewind lets a job replace a kept step."""
 
 import pytest
 
@@ -35,9 +35,10 @@ def test_a_step_that_is_kept_after_the_rewind_stays_until_it_is_released(is_rewi
     assert 3 not in rules.live_serials(run)
 
 
-def test_a_step_that_has_been_the_latest_again_is_released_by_the_next_rewind_past_it() -> None:
+def test_a_step_that_has_been_the_latest_again_is_not_released_by_the_next_rewind_past_it() -> None:
     rules.set_kept(run := rewound(), 3, True)
     rules.rewind(run, 3, overwrite=False)
     rules.rewind(run, 1, overwrite=False)
-    save_step_3(run)
-    assert run.kept_steps == [3] and 3 not in rules.live_serials(run)
+    with pytest.raises(RefusedError, match="keep --undo"):
+        save_step_3(run)
+    assert run.kept_steps == [3] and 3 in rules.live_serials(run)

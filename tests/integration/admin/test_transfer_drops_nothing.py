@@ -89,6 +89,16 @@ def test_each_file_keeps_its_name_and_its_metadata(verbs, tmp_path):
     assert verbs.said["left_out"] == [f"the safetensors metadata {key!r}" for key in ("alpha", "total_parameters")]
 
 
+def test_a_trainer_s_files_that_no_restore_sees_are_named(verbs, tmp_path, capsys):
+    save_file({"w": torch.ones(3)}, tmp_path / "model.safetensors")
+    torch.save({"last_epoch": 7}, tmp_path / "scheduler.pt")
+    (tmp_path / "trainer_state.json").write_text('{"global_step": 7}')
+    import_.import_(tmp_path, secrets.token_hex(8), verbs.store)
+    assert "only for an export: scheduler.pt, trainer_state.json." in capsys.readouterr().out
+    verbs.take_in(tmp_path)
+    assert verbs.said["side_files"] == ["scheduler.pt", "trainer_state.json"]
+
+
 def test_side_files_come_back_or_are_named(verbs, tmp_path):
     carried = {"config.json": b"{}", "empty": b"", ".gitattributes": b"*", "2_Dense/model.safetensors": os.urandom(999)}
     for name, data in (carried | {".git/HEAD": b"", "large.bin": bytes(1001), "secret.txt": b"a"}).items():

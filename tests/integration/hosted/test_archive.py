@@ -5,10 +5,11 @@ from pathlib import Path
 
 import pytest
 from harness import eventually, tensor_of
+from hosted import Hosted
 
 from integration.save.test_snapshots import snapshot
 from shardline import Admin
-from shardline.errors import AuthenticationError, InvalidInputError
+from shardline.errors import AuthenticationError, InvalidInputError, NotSavedError
 
 
 def steps_in(store, run="run"):
@@ -36,6 +37,27 @@ def test_a_job_goes_on_from_its_archive_once_its_store_is_lost(folder, healthy, 
     assert steps_in(healthy.store, run) == [1, 3, 4]
 
 
+def test_a_store_that_is_put_back_is_refused_until_it_has_the_archive_s_latest(folder, tmp_path):
+    def commit(store, *steps):
+        with store.launch("run", 1, hosts=1, archive=archive) as job:
+            job.restore_tensor(tensor_of(0))
+            for step in steps:
+                job.commit(step)
+
+    archive = tmp_path / "archive"
+    commit(folder, 10)
+    folder.stop_agents()
+    shutil.copytree(folder.store, tmp_path / "backup")
+    commit(folder, 100)
+    with Hosted(tmp_path / "backup", tmp_path / "logs") as backup:
+        with pytest.raises(InvalidInputError, match="at step 100, which this store's run does not continue"):
+            commit(backup, 11)
+        assert steps_in(archive) == [10, 100]
+        Admin(archive).copy("run", to=backup.store)
+        commit(backup, 101)
+    assert steps_in(archive) == [10, 100, 101]
+
+
 def test_an_older_agent_uses_the_worker_s_key(healthy, bucket, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setenv("AWS_SECRET_ACCESS_KEY", "wrong-secret")
@@ -49,6 +71,10 @@ def test_an_older_agent_uses_the_worker_s_key(healthy, bucket, monkeypatch):
 
 
 def test_an_archive_that_has_gone_is_said_and_holds_nothing_up(folder, tmp_path, caplog):
+    def close(ckpt):
+        with pytest.raises(NotSavedError, match="before its last commit is in the archive"):
+            ckpt.close()
+
     with pytest.raises(InvalidInputError, match="both the store and the archive"):
         folder.launch("run", 1, archive=Path(folder.store))
     with folder.launch("run", 2, archive=(archive := tmp_path / "archive")) as job:
@@ -56,7 +82,8 @@ def test_an_archive_that_has_gone_is_said_and_holds_nothing_up(folder, tmp_path,
         job.commit(1)
         eventually(lambda: f"The archive at {archive} fails" in caplog.text)
         job.commit(2)
-    assert "before its last commit is in the archive" in caplog.text and not archive.exists()
+        job.each(close)
+    assert folder.steps("run") == [1, 2] and not archive.exists()
     assert [each.code for each in Admin(folder.store).status().warnings] == ["archive_failing"]
 
 

@@ -3,7 +3,9 @@
 import json
 import shutil
 import subprocess
+from functools import partial
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -92,6 +94,41 @@ def test_damage_in_the_source_is_never_copied(folder, other):
     with pytest.raises(DataLossError, match="damaged"):
         Admin(folder.store).copy("run", to=other.store)
     assert other.steps("run") == []
+
+
+def rot(store):
+    path = max(Path(store).glob("run/saves/*/*"), key=lambda each: each.stat().st_size)
+    path.write_bytes(b"x" * 20 + path.read_bytes()[20:])
+
+
+def test_a_step_that_is_damaged_in_the_target_does_not_pass_for_copied(folder, other):
+    save(folder, 1)
+    Admin(folder.store).copy("run", to=other.store)
+    rot(other.store)
+    with pytest.raises(DataLossError, match="rm run 1 --lost --yes"):
+        Admin(folder.store).copy("run", to=other.store)
+    shardline(other, "rm", "run", 1, "--lost", "--yes")
+    assert not Admin(folder.store).copy("run", to=other.store).was_there
+    other.assert_restores("run", 1)
+
+
+def test_a_job_s_token_is_enough_to_check_a_step_that_nodes_have(folder, cluster):
+    save(folder, 1)
+    copy = partial(Admin(folder.store).copy, "run", to=cluster.store, token=job_token(cluster.token))
+    assert [copy().was_there, copy().was_there] == [False, True]
+    for path in cluster.fragments("run"):
+        path.write_bytes(bytes(path.stat().st_size))
+    with pytest.raises(DataLossError, match="cannot restore it"):
+        copy()
+
+
+def test_a_piece_that_has_rotted_since_an_interruption_is_copied_again(folder, other):
+    save(folder, 1)
+    with mock.patch("shardline.copying.checkpoint.write_manifest", side_effect=EOFError), pytest.raises(EOFError):
+        Admin(folder.store).copy("run", to=other.store)
+    rot(other.store)
+    Admin(folder.store).copy("run", to=other.store)
+    other.assert_restores("run", 1)
 
 
 def test_an_interrupted_copy_resumes_and_rm_frees_one_that_does_not(folder, tmp_path):

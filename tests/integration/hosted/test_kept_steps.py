@@ -1,0 +1,67 @@
+"""A kept step is the very checkpoint that was meant, for as long as it is kept."""
+
+import pytest
+from harness import tensor_of
+
+from shardline import Admin
+from shardline.errors import InvalidInputError, RefusedError
+
+
+def test_a_job_that_has_been_rewound_does_not_replace_a_kept_step(folder):
+    with folder.launch("run", 1, hosts=1) as job:
+        job.commit(1)
+        job.commit(2)
+    Admin(folder.store).keep("run", 2)
+    Admin(folder.store).rewind("run", 1)
+    with folder.launch("run", 1, hosts=1) as job:
+        assert job.restore_tensor(tensor_of(1))[0] == 1
+        outcome = job.save_tensor(2, tensor_of(99))
+        assert outcome.status == "failed" and "keep --undo" in outcome.reason
+        job.commit(3)
+    folder.assert_restores("run", 2, named=True)
+
+
+def test_a_save_that_has_not_committed_does_not_keep_the_try_before_a_rewind(folder):
+    with folder.launch("run", 1, hosts=1) as job:
+        (ckpt,), state = job.ranks, {"w": tensor_of(1)}
+        ckpt.commit(1, state)
+        ckpt.commit(2, state)
+        ckpt.restore(state, 1, rewind=True)
+        with pytest.raises(InvalidInputError):
+            ckpt.save(2, {"w": object()})
+        with pytest.raises(RefusedError, match="another save of it"):
+            ckpt.keep(2)
+        ckpt.save(2, state)
+        ckpt.keep(2)
+    assert folder.entry("run").run.kept_steps == [2]
+
+
+def test_a_slow_follower_does_not_bar_a_job_that_has_gone_back(folder):
+    state = {"w": tensor_of(1)}
+    with folder.launch("run", 1, hosts=1) as job, folder.join("run", 0, 1, "eval", "eval", read_only=True) as follower:
+        (ckpt,), steps = job.ranks, follower.follow(state)
+        ckpt.commit(1, state)
+        ckpt.commit(2, state)
+        assert next(steps) == 2
+        ckpt.restore(state, 1, rewind=True)
+        with pytest.raises(RefusedError, match="a rewind has gone past it"):
+            follower.keep(2)
+        ckpt.commit(2, state)
+        steps.close()
+
+
+def test_a_follower_keeps_no_other_save_than_it_has_read(folder):
+    state = {"w": tensor_of(0)}
+    with folder.launch("run", 1, hosts=1) as job, folder.join("run", 0, 1, "eval", "eval", read_only=True) as follower:
+        job.ranks[0].commit(1, {"w": tensor_of(1)})
+        steps = follower.follow(state)
+        assert next(steps) == 1
+        job.ranks[0].commit(1, {"w": tensor_of(99)})
+        with pytest.raises(RefusedError, match="another save of it"):
+            follower.keep(1)
+        assert folder.entry("run").run.kept_steps == []
+        assert next(steps) == 1 and (state["w"] == tensor_of(99)).all()
+        follower.keep(1)
+        job.ranks[0].keep(1)
+        steps.close()
+    assert folder.entry("run").run.kept_steps == [1]

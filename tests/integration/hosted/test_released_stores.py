@@ -1,0 +1,68 @@
+"""Stores and archives of record format 6 open whole, and their runs go on (tests/fixtures/make_stores.py)."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import Cluster, tensor_of
+from hosted import Hosted
+
+from shardline import Admin
+from shardline.objects.opening import open_objects
+from shardline.runtime.tasks import run_on_new_loop
+
+SHAPE = 6, 9
+
+
+@pytest.fixture
+def old(tmp_path):
+    fixture = Path(__file__).parents[2] / "fixtures" / "stores-6.tar.xz"
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", fixture, "--directory", tmp_path], check=True)
+    return tmp_path
+
+
+async def upload(folder, bucket):
+    objects = open_objects(bucket)
+    for path in filter(Path.is_file, folder.rglob("*")):
+        assert await objects.create(str(path.relative_to(folder)), path.read_bytes())
+
+
+def go_on(store, run, steps, **options):
+    """Restore every step, and commit step 6."""
+    assert store.steps(run) == steps
+    with store.launch(run, 1, hosts=1, **options) as job:
+        for asked, step in *zip(steps, steps, strict=True), (None, steps[-1]):
+            found, restored = job.restore_tensor(saved := tensor_of(step, SHAPE), asked)
+            assert found == step and (restored == saved).all()
+        job.commit(6, tensor_of(6, SHAPE))
+    return store.steps(run)
+
+
+def assert_goes_on(store):
+    with store:
+        assert go_on(store, "run", [1, 4, 5]) == [1, 5, 6]
+        assert go_on(store, "other", [2, 1]) == [2, 1, 6]
+
+
+def test_on_servers(old):
+    assert_goes_on(Cluster(old / "servers", nodes=3))
+
+
+def test_in_a_folder(old):
+    assert_goes_on(Hosted(old / "folder", old / "logs"))
+
+
+def test_in_a_bucket(old, bucket):
+    run_on_new_loop(upload(old / "bucket", bucket))
+    assert_goes_on(Hosted(bucket, old / "logs"))
+
+
+def test_an_archive_serves_as_the_store(old):
+    with Hosted(old / "archive", old / "logs") as archive:
+        assert go_on(archive, "run", [1, 2]) == [2, 6]
+
+
+def test_an_archive_whose_latest_the_store_has_retired_goes_on_and_loses_nothing(old):
+    with Hosted(old / "folder", old / "logs") as folder:
+        go_on(folder, "run", [1, 4, 5], archive=old / "archive")
+        assert [each.step for each in Admin(old / "archive").checkpoints("run")] == [1, 2, 6]

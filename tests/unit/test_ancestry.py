@@ -1,0 +1,115 @@
+"""Which steps an archive takes, by the records' rules alone."""
+
+from itertools import count
+
+import msgspec
+import pytest
+
+from shardline.coordinator.records import arrivals, rules
+from shardline.coordinator.records.interface import copy_of
+from shardline.errors import RefusedError
+from shardline.format.ancestry import LINES_MAX
+from shardline.format.records import Checkpoint, Retention, Run
+from shardline.format.segments import Segment
+from shardline.protocol.copy_api import History, Offer
+
+IDS = count(1)
+
+
+def job(run, *steps, archive=None):
+    epoch = next(IDS)
+    for step in steps:
+        checkpoint = Checkpoint(run.next_serial, step, epoch, 1, 1, (Segment(next(IDS), 1, 1, 0),))
+        run.next_serial += 1
+        rules.add_checkpoint(run, checkpoint, rules.Intent())
+        if archive:
+            send(run, archive)
+    return run
+
+
+def send(source, target, purpose="archive", step=None):
+    original = rules.require_step(source, step)
+    offer = Offer(original, History.of(source).up_to(original), purpose)
+    serial = arrivals.open_copy(target, offer, ())
+    copied = msgspec.structs.replace(original, serial=serial, epoch=0, original=original.identity)
+    arrivals.commit(target, offer, copied, ())
+    return target
+
+
+def steps_of(run):
+    return [each.step for each in run.checkpoints]
+
+
+def assert_is_refused(source, archive, step=None):
+    before = copy_of(archive)
+    with pytest.raises(RefusedError, match="does not descend"):
+        send(source, archive, step=step)
+    assert archive == before
+
+
+@pytest.fixture
+def archive():
+    return Run("run")
+
+
+@pytest.fixture
+def store(archive):
+    return job(Run("run"), 10, archive=archive)
+
+
+def test_a_store_need_not_list_the_archive_s_latest_any_more(store, archive):
+    job(job(store, *range(11, 1000)), 1000)
+    assert steps_of(send(store, archive)) == [10, 1000] and len(store.lines) == 3
+
+
+def test_a_backup_is_refused_even_once_it_has_overtaken_the_archive(store, archive):
+    backup = copy_of(store)
+    job(store, 20, archive=archive)
+    assert_is_refused(job(backup, 11), archive)
+    assert_is_refused(job(backup, 20, 30, 40), archive)
+    assert steps_of(send(backup, archive, "overwrite"))[-1] == 40
+
+
+def test_work_in_the_archive_after_a_plain_copy_bars_the_store_until_it_is_copied_back(store, archive):
+    send(job(store, 20), archive, "copy")
+    job(archive, 25)
+    assert_is_refused(job(store, 30), archive)
+    send(archive, store, "copy")
+    assert steps_of(send(job(store, 40, 50, 60), archive)) == [20, 25, 60]
+
+
+def test_a_copy_brings_along_what_has_led_to_it_and_nothing_later(store, archive):
+    job(store, 20, 30, archive=archive)
+    assert_is_refused(job(send(store, Run("run"), "copy", 20), 21, 22, 99), archive)
+    moved = send(job(store, 40, 50, 60), Run("run"), "copy", 50)
+    assert steps_of(send(job(moved, 51), archive))[-1] == 51
+    assert_is_refused(store, archive)
+
+
+def test_only_a_rewind_takes_the_archive_back(store, archive):
+    job(store, 20, 30, archive=archive)
+    assert_is_refused(store, archive, step=20)
+    rules.rewind(store, 20, overwrite=False)
+    assert steps_of(send(job(copy_of(store), 21), copy_of(archive)))[-1] == 21
+    assert steps_of(send(store, archive))[-1] == 20
+
+
+@pytest.mark.parametrize("lost", [[3], [1, 2, 3]])
+def test_steps_that_the_store_has_given_up_stay_in_the_archive(store, archive, lost):
+    job(store, 20, 30, archive=archive)
+    rules.remove_checkpoints(store, lost, gives_up=True)
+    assert_is_refused(job(store, 21, 40), archive)
+
+
+def test_undoing_a_rewind_revives_only_the_steps_that_led_to_the_latest(store):
+    store.retention = Retention(keep_last=10)
+    rules.rewind(job(store, 20, 30), 10, overwrite=False)
+    rules.rewind(job(store, 15, 25, 35), 15, overwrite=False)
+    rules.rewind(store, 35, overwrite=False)
+    assert [each.step for each in store.checkpoints if each.serial in store.abandoned] == [20, 30]
+
+
+def test_the_record_remembers_a_bounded_number_of_launches(store):
+    for step in range(11, 20 + LINES_MAX):
+        job(store, step)
+    assert len(store.lines) == LINES_MAX
