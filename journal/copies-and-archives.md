@@ -23,8 +23,8 @@ So nothing is planned again, old formats need no code, and each block keeps the 
 
 ## What keeps an archive safe
 
-- **It takes only its own run.** A run's `history` is the random id of its first checkpoint, and comes along with a copy. Without that check, a job whose scratch space was purged would begin at step 0, and retention would wear the archive away.
-  A job that saves in the archive itself starts a new history there.
+- **It takes only its own run.** The source must [have had the archive's latest checkpoint](descent.md). Without that check, a job whose scratch space was purged would begin at step 0, and retention would wear the archive away.
+  The first version compared only the run's first checkpoint, which a backup shares.
 - **An old job cannot commit after a new one.** The archivist opens its arrival, and then has the leader confirm that it is not fenced. A newer job fences first, and its own opening then ends that arrival.
 - **A drain waits for no arrival,** since one may lie for weeks. The commit checks the fragments, and that no node has left since.
 
