@@ -12,6 +12,7 @@ from unittest import mock
 import numpy as np
 import pytest
 from msgspec.msgpack import encode
+from support.keepers import KeeperWithoutRecords
 
 from shardline.coordinator.nodes import keeper
 from shardline.coordinator.nodes.registry import NodeRegistry
@@ -29,7 +30,6 @@ from shardline.rpc.server import listen
 from shardline.runtime.tasks import TaskScope
 from shardline.tiers.interface import Keeper, Tier
 from shardline.tiers.nodes.tier import NodeTier
-from shardline.tiers.objects.keeper import ObjectKeeper
 from shardline.tiers.objects.tier import ObjectTier
 from shardline.tiers.stats import NodeStats
 
@@ -107,7 +107,7 @@ async def objects_at(address):
     try:
         yield Place(
             ObjectTier(objects),
-            ObjectKeeper(objects, background),
+            KeeperWithoutRecords(objects, background),
             lambda save: bool(apart(names(save))),
             lambda save: apart(objects.delete_folder(layout.save(save.run, save.serial))),
             lambda save: apart(rot(save)),

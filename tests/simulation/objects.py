@@ -109,8 +109,13 @@ class FakeObjects:
         for name in sorted(names):
             await self._ask("delete", lambda name=name: self._bucket.remove([name]), self.write_error)
 
+    async def delete_listed(self, folder, names):
+        await self._delete_in_batches([f"{folder}/{name}" for name in sorted(names)])
+
     async def delete_folder(self, folder):
-        names = await self._ask("list", lambda: self._bucket.under(folder))
+        await self._delete_in_batches(await self._ask("list", lambda: self._bucket.under(folder)))
+
+    async def _delete_in_batches(self, names):
         while names:  # in no particular order, and not at one instant
             self._bucket.random.shuffle(names)
             some, names = names[len(names) // 2 :], names[: len(names) // 2]

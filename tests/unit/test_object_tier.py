@@ -6,6 +6,7 @@ import random
 import pytest
 from simulation.loop import Loop, Process
 from simulation.objects import STORM, FakeBucket, Weather
+from support.keepers import KeeperWithoutRecords
 
 from shardline.errors import DataLossError, StorageError
 from shardline.format.records import SaveId
@@ -16,7 +17,6 @@ from shardline.objects.opening import make_store
 from shardline.objects.patient import Patient
 from shardline.plan.save import segment_starts
 from shardline.runtime.tasks import TaskScope
-from shardline.tiers.objects.keeper import ObjectKeeper
 from shardline.tiers.objects.tier import ObjectTier
 from shardline.tiers.stats import NodeStats
 
@@ -28,7 +28,7 @@ def simulate(script, seed=0):
 
     async def main():
         bucket = FakeBucket(random.Random(seed))
-        keeper = ObjectKeeper(Patient(bucket.client()), TaskScope())
+        keeper = KeeperWithoutRecords(Patient(bucket.client()), TaskScope())
         await Process(loop, "leader").spawn(script(bucket, keeper))
 
     loop.run(main())

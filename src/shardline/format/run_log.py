@@ -1,4 +1,4 @@
-"""A run's numbered records, as a folder or a bucket holds them. Each is whole, so only the newest is ever read."""
+"""A run's numbered records, as a folder or a bucket holds them. Each is whole, and names those before it."""
 
 import msgspec
 
@@ -39,8 +39,17 @@ class _Head(msgspec.Struct):
     format: int
 
 
+class _Ids(msgspec.Struct):
+    ids: tuple[int, ...]
+
+
 def pack_entry(entry: Entry) -> bytes:
     return with_crc(msgspec.msgpack.encode(entry))
+
+
+def id_in(data: bytes) -> int | None:
+    """Return a record's own id, or None if the record is damaged."""
+    return None if (body := without_crc(data)) is None else msgspec.msgpack.decode(body, type=_Ids).ids[-1]
 
 
 def unpack_entry(data: bytes, place: str) -> Entry:

@@ -32,7 +32,7 @@ from shardline.hosting.network import ADDRESS_VARIABLE
 from shardline.hosting.offices import Offices
 from shardline.hosting.seats import Post, ReadersPost, Seat, unpack_seat
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
-from shardline.objects.opening import find_store, make_store
+from shardline.objects.opening import find_store, make_store, require_store
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.door_api import Hailed
 from shardline.protocol.messages import Message
@@ -243,16 +243,27 @@ class Follower(LeaderClient):
         return await self._host_privately()
 
     async def _open_store(self) -> None:
+        """A launch belongs to the store that it has joined. To find none there, or another, is an outage."""
+        if self._party().is_joining:
+            self._run_log.store_id = await self._store_to_join()
+            return
         try:
-            await find_store(self._objects)
-        except (NotFoundError, StorageError) as absence:
-            if not self._party().is_joining:
-                raise UnavailableError(str(absence)) from absence
-            await self._let_others_go_first()
-            try:
-                await make_store(self._objects)
-            except _MAY_NOT_WRITE as error:
-                raise (absence if self._party().read_only else error) from None
+            self._run_log.store_id = await require_store(self._objects, self._run_log.store_id)
+        except StorageError as absence:
+            raise UnavailableError(str(absence)) from absence
+
+    async def _store_to_join(self) -> str:
+        """A reader cannot tell a store that is yet to be made from one that is not mounted, so it waits for either."""
+        try:
+            return await find_store(self._objects)
+        except NotFoundError as absence:
+            if self._party().read_only:
+                raise UnavailableError(f"{absence} Check its path, and that it is mounted.") from absence
+        except StorageError:
+            if self._party().read_only:
+                raise
+        await self._let_others_go_first()
+        return await make_store(self._objects)
 
     async def _find_leader(self) -> Seat | None:
         """Return None if the launch can only read from now on."""

@@ -161,6 +161,9 @@ class Bucket:
     async def delete(self, names: Collection[str]) -> None:
         await self._delete([self._prefix + name for name in names])
 
+    async def delete_listed(self, folder: str, names: Collection[str]) -> None:
+        await self.delete([f"{folder}/{name}" for name in names])
+
     async def delete_folder(self, folder: str) -> None:
         with self._asking("list"):
             found = await _call(lambda: obstore.list(self._store, self._prefix + folder).collect())

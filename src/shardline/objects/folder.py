@@ -13,6 +13,7 @@ from typing import TypeVar
 
 from shardline.errors import AuthenticationError, ShardlineError, StorageError, UnavailableError
 from shardline.native import direct_io
+from shardline.objects import layout
 from shardline.objects.interface import PIECE_BYTES_MAX, Fill, Listing
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers
@@ -45,17 +46,18 @@ class Folder:
         self.address = address
         self._root = Path(address)
         self._buffers = Buffers(_PIECES_AT_ONCE, PIECE_BYTES_MAX)
+        self._was_a_store = False
 
     async def make(self) -> None:
         await self._do("make", self._make)
 
     async def create(self, name: str, data: bytes) -> bool:
-        return await self._do("write to", self._create, self._root / name, data)
+        return await self._do("write to", self._create, name, data)
 
     async def put(self, name: str, sizes: Sequence[int], fill: Fill) -> None:
         file = _Unfinished(self._root, self._root / name)
         try:
-            await self._do("write to", file.open)
+            await self._do("write to", self._open, file, name)
             for number, size in enumerate(sizes):
                 async with self._buffers.borrow(size) as buffer:
                     await fill(number, buffer[:size])
@@ -65,7 +67,9 @@ class Folder:
             await in_thread(file.discard)
 
     async def get(self, name: str) -> bytes | None:
-        return await self._do("read", self._look, name, Path.read_bytes)
+        data = await self._do("read", self._look, name, Path.read_bytes)
+        self._was_a_store |= name == layout.MARKER and data is not None
+        return data
 
     async def read(self, name: str, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview] | None:
         parts = await self._do("read", self._look, name, lambda path: direct_io.read_ranges(path, ranges, buffer))
@@ -76,6 +80,9 @@ class Folder:
 
     async def delete(self, names: Collection[str]) -> None:
         await self._do("delete from", self._delete, names)
+
+    async def delete_listed(self, folder: str, names: Collection[str]) -> None:
+        await self._do("delete from", self._look, folder, lambda path: _remove_listed(path, names))
 
     async def delete_folder(self, folder: str) -> None:
         await self._do("delete from", self._look, folder, _remove)
@@ -115,10 +122,19 @@ class Folder:
         if not self._root.is_dir():
             make_durable_directory(self._root)
 
-    def _create(self, path: Path, data: bytes) -> bool:
-        file = _Unfinished(self._root, path)
+    def _require_mounted(self, name: str) -> None:
+        """A lost mount leaves an empty folder, which must neither take a run's files nor deny that they exist."""
+        if self._was_a_store and "/" in name and self._look(layout.MARKER, os.stat) is None:
+            raise StorageError(f"The folder {self.address} no longer holds a store. Check that it is mounted.")
+
+    def _open(self, file: "_Unfinished", name: str) -> None:
+        self._require_mounted(name)
+        file.open()
+
+    def _create(self, name: str, data: bytes) -> bool:
+        file = _Unfinished(self._root, path := self._root / name)
         try:
-            file.open()
+            self._open(file, name)
             file.append(memoryview(data))
             return file.finish() or path.read_bytes() == data
         finally:
@@ -130,6 +146,7 @@ class Folder:
         with contextlib.suppress(FileNotFoundError):
             return action(path)
         _look_afresh(self._root)
+        self._require_mounted(name)
         with contextlib.suppress(FileNotFoundError):
             for folder in _folders_down_to(self._root, path):
                 _look_afresh(folder)
@@ -207,6 +224,16 @@ def _remove(folder: Path) -> None:
         with contextlib.suppress(FileNotFoundError):  # another host is removing it too
             (_remove if entry.is_dir(follow_symlinks=False) else os.unlink)(Path(entry))
     folder.rmdir()
+
+
+def _remove_listed(folder: Path, names: Collection[str]) -> None:
+    entries, doomed = os.listdir(folder), set(names)
+    is_emptied = all(entry in doomed or _is_temporary(entry) for entry in entries)
+    for entry in entries:
+        if is_emptied or _finished_name(entry) in doomed:
+            (folder / entry).unlink(missing_ok=True)
+    if is_emptied:
+        folder.rmdir()
 
 
 def _list(folder: Path) -> Listing:

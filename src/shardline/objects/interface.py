@@ -59,6 +59,12 @@ class Objects(Protocol):
     async def delete(self, names: Collection[str]) -> None:
         """Remove those that exist, and what cut-off writes of them have left."""
 
+    async def delete_listed(self, folder: str, names: Collection[str]) -> None:
+        """Remove these names of a listing of `folder`. If it has no other object, remove it as `delete_folder` does.
+
+        Nobody may repeat this without listing and judging anew: storage can return from an outage in an older state.
+        """
+
     async def delete_folder(self, folder: str) -> None:
         """Remove all that is in it, at any depth, with what cut-off writes have left."""
 

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from shardline.errors import InvalidInputError, NotFoundError, StorageError, VersionError
+from shardline.errors import InvalidInputError, NotFoundError, StorageError, UnavailableError, VersionError
 from shardline.objects import layout
 from shardline.objects.address import is_folder
 from shardline.objects.folder import Folder
@@ -37,6 +37,14 @@ async def find_store(objects: Objects) -> str:
     """Return the store's id, and write nothing."""
     if (found := await _read_marker(objects)) is None:
         raise NotFoundError(f"{objects.address} is not a Shardline store. No job has written to it.")
+    return found
+
+
+async def require_store(objects: Objects, store_id: str = "") -> str:
+    """Like `find_store`, for a store that has been there. Its absence, or another in its place, is an outage."""
+    if (found := await _read_marker(objects)) is None or store_id not in ("", found):
+        what = "Another store has taken the place of the one" if found else "There is no store"
+        raise UnavailableError(f"{what} at {objects.address}. Check that it is mounted, and was not moved or deleted.")
     return found
 
 

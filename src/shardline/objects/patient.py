@@ -29,33 +29,36 @@ class Patient:
         self._quiet_until = -math.inf
 
     async def make(self) -> None:
-        await self._repeat(self._objects.make)
+        await self.repeat(self._objects.make)
 
     async def create(self, name: str, data: bytes) -> bool:
-        return await self._repeat(lambda: self._objects.create(name, data))
+        return await self.repeat(lambda: self._objects.create(name, data))
 
     async def put(self, name: str, sizes: Sequence[int], fill: Fill) -> None:
-        await self._repeat(lambda: self._objects.put(name, sizes, fill))
+        await self.repeat(lambda: self._objects.put(name, sizes, fill))
 
     async def get(self, name: str) -> bytes | None:
-        return await self._repeat(lambda: self._objects.get(name))
+        return await self.repeat(lambda: self._objects.get(name))
 
     async def read(self, name: str, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview] | None:
-        return await self._repeat(lambda: self._objects.read(name, ranges, buffer))
+        return await self.repeat(lambda: self._objects.read(name, ranges, buffer))
 
     async def list(self, folder: str = "") -> Listing:
-        return await self._repeat(lambda: self._objects.list(folder))
+        return await self.repeat(lambda: self._objects.list(folder))
 
     async def delete(self, names: Collection[str]) -> None:
-        await self._repeat(lambda: self._objects.delete(names))
+        await self.repeat(lambda: self._objects.delete(names))
+
+    async def delete_listed(self, folder: str, names: Collection[str]) -> None:
+        await self._objects.delete_listed(folder, names)
 
     async def delete_folder(self, folder: str) -> None:
-        await self._repeat(lambda: self._objects.delete_folder(folder))
+        await self.repeat(lambda: self._objects.delete_folder(folder))
 
     async def abort_uploads(self, folder: str, is_dead: Callable[[str], bool]) -> None:
-        await self._repeat(lambda: self._objects.abort_uploads(folder, is_dead))
+        await self.repeat(lambda: self._objects.abort_uploads(folder, is_dead))
 
-    async def _repeat(self, call: Callable[[], Awaitable[T]]) -> T:
+    async def repeat(self, call: Callable[[], Awaitable[T]]) -> T:
         pause, give_up = _PAUSE_SECONDS_MIN, None
         while True:
             try:

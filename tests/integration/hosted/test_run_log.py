@@ -9,11 +9,12 @@ import pytest
 
 from shardline.catalog.run_log import RunLog
 from shardline.errors import DataLossError, UnavailableError
-from shardline.objects.opening import open_objects
+from shardline.objects.opening import make_store, open_objects
 from shardline.runtime.tasks import run_on_new_loop
 
 
 async def keep(log, steps):
+    await make_store(log.objects)
     entry = await log.newest()
     for step in steps:
         is_made = False
@@ -27,7 +28,6 @@ async def keep(log, steps):
 def test_racing_writers_make_each_change_once(place):
     async def race():
         logs = [RunLog(open_objects(place), "run") for _ in range(4)]
-        await logs[0].objects.make()
         await asyncio.gather(*(keep(log, range(first, 60, 4)) for first, log in enumerate(logs)))
         return await logs[0].newest(), await logs[0].objects.list("run/records")
 

@@ -13,6 +13,7 @@ from unittest import mock
 
 import pytest
 from s3_proxy import LOSE_ANSWER, SLOW_DOWN, S3Proxy
+from support.keepers import KeeperWithoutRecords
 
 from shardline.errors import AuthenticationError, DataLossError, StorageError, UnavailableError, VersionError
 from shardline.format.records import SaveId
@@ -22,7 +23,6 @@ from shardline.limits import MIB, SECTION_BYTES
 from shardline.objects import layout, multipart
 from shardline.objects.opening import find_store, make_store, open_objects
 from shardline.runtime.tasks import TaskScope
-from shardline.tiers.objects.keeper import ObjectKeeper
 
 SAVE = SaveId("run", 1)
 SMALL = random.Random(0).randbytes(MIB + 1)
@@ -36,7 +36,7 @@ def run(address, script, patience_seconds=5):
         objects, background = open_objects(address, patience_seconds), TaskScope()
         try:
             async with asyncio.timeout(60):
-                return await script(objects, ObjectKeeper(objects, background))
+                return await script(objects, KeeperWithoutRecords(objects, background))
         finally:
             await background.close()
 
@@ -88,7 +88,7 @@ def test_throttling_errors_and_lost_answers_cost_only_time(bucket, proxy):
         for number in range(4):
             assert await objects.create(f"run/records/{number}", b"mine")
             assert not await objects.create(f"run/records/{number}", b"theirs")
-        keeper = ObjectKeeper(objects, TaskScope())
+        keeper = KeeperWithoutRecords(objects, TaskScope())
         for data in SMALL, LARGE:
             assert await load(keeper, await save(keeper, data)) == data
         await objects.delete_folder("run")

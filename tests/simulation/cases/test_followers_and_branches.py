@@ -9,6 +9,7 @@ import pytest
 from shardline.errors import RefusedError
 from shardline.format.following import Cursor
 from shardline.format.records import Parent
+from shardline.objects.opening import make_store
 from shardline.protocol.agent_api import AskToStartFrom
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Done
@@ -35,7 +36,14 @@ def tell(request, monkeypatch):
 
         stories.tell(begin, Shape(3, coordinators=2, hosts=2, pin_seconds=PIN_SECONDS), seed)
 
-    return on_servers if request.param == "servers" else on_a_bucket.tell
+    def in_a_bucket(script, seed=0):
+        async def begin(story):
+            await make_store(story.cluster.bucket.client())
+            await script(story)
+
+        on_a_bucket.tell(begin, seed=seed)
+
+    return on_servers if request.param == "servers" else in_a_bucket
 
 
 class Ranks:

@@ -12,6 +12,7 @@ from shardline.coordinator.records import rules
 from shardline.coordinator.run.coordinator import RunCoordinator
 from shardline.errors import AuthenticationError, RefusedError, UnavailableError
 from shardline.format.run_log import pack_entry
+from shardline.objects.opening import make_store
 from shardline.objects.patient import Patient
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Flush, Flushed, Keep, Remove
@@ -31,7 +32,8 @@ def on_a_bucket(script, seed=0):
     loop = Loop(seed)
 
     async def main():
-        await script(FakeBucket(loop.random))
+        await make_store((bucket := FakeBucket(loop.random)).client())
+        await script(bucket)
 
     loop.run(main())
 

@@ -27,7 +27,7 @@ from shardline.hosting import cards
 from shardline.hosting.offices import GiveWay
 from shardline.hosting.seats import unpack_seat
 from shardline.objects.interface import Objects
-from shardline.objects.opening import make_store, require_conditional_creation
+from shardline.objects.opening import require_conditional_creation, require_store
 from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, LaunchId, Watch
 from shardline.protocol.group_api import first_in
@@ -38,6 +38,7 @@ from shardline.rpc.connection import Connection
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope, wait_for_event
 from shardline.tiers.objects.keeper import ObjectKeeper
+from shardline.tiers.objects.sweeper import Verdict
 
 log = logging.getLogger(__name__)
 
@@ -88,7 +89,9 @@ class RunCoordinator:
         self._log, self._give_way = run_log, give_way
         self._background, self._tidying = TaskScope(), TaskScope()
         self._records = LogRecords(run_log, entry, coordinator, self._background)
-        self._keeper = ObjectKeeper(run_log.objects, self._background)
+        self._keepers_log = RunLog(run_log.objects, run_log.run, run_log.store_id)
+        """A deletion must not wait for its turn behind a change, which may be waiting for room."""
+        self._keeper = ObjectKeeper(run_log.objects, self._background, self._read_verdict)
         self._handlers: RunHandlers | None = None
         self._guest_watches: dict[int, asyncio.Task[None]] = {}
         self._called_at = clock.now()
@@ -96,10 +99,9 @@ class RunCoordinator:
     @classmethod
     async def take_over(cls, objects: Objects, run: str, seen_term: int, seat: str) -> Self | None:
         """Begin the term after that one. Return None if somebody else has. `seat` says how to reach the new leader."""
-        run_log, coordinator = RunLog(objects, run), clock.new_id() or 1
+        run_log, coordinator = RunLog(objects, run, await require_store(objects)), clock.new_id() or 1
         entry = await run_log.newest()
         if entry.term == seen_term:
-            await make_store(objects)
             await require_conditional_creation(objects)
         while entry.term == seen_term:
             called = {each: number for each, number in entry.called.items() if each != entry.leader}
@@ -193,6 +195,10 @@ class RunCoordinator:
         if isinstance(request, KeepStep) and isinstance(self._log, PrivateLog):
             raise AuthenticationError(f"Step {request.step} is not kept: {self._log.objects.address} is read-only.")
         return await self._handlers.serve(request)
+
+    async def _read_verdict(self, _: str) -> Verdict:
+        entry = await self._keepers_log.newest()
+        return Verdict(_serials_in(entry).serials, rules.readable(entry.run))
 
     def _is_overdue(self) -> bool:
         return self.is_stuck or self._records.seconds_waited > PATIENCE_SECONDS

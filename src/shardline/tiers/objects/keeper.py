@@ -12,22 +12,23 @@ from shardline.format.timeline import Timeline
 from shardline.limits import CONTROL_SECONDS
 from shardline.objects import layout
 from shardline.objects.interface import Objects
+from shardline.objects.patient import Patient
 from shardline.protocol.coordinator_api import NodeSet
 from shardline.protocol.restore_api import Placement
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 from shardline.tiers.interface import Writer
-from shardline.tiers.objects.sweeper import Sweeper
+from shardline.tiers.objects.sweeper import Look, Sweeper
 from shardline.tiers.objects.tier import ObjectTier
 
 
 class ObjectKeeper:
-    def __init__(self, objects: Objects, background: TaskScope) -> None:
+    def __init__(self, objects: Objects, background: TaskScope, look: Look) -> None:
         self._tier = ObjectTier(objects)
         self.reader = self._tier.reader
-        self._objects = objects
+        self._objects, self._look = objects, look
         self._background = background
-        self._sweeper = Sweeper(objects, background)
+        self._sweeper = Sweeper(objects, background, look)
         self._serials: dict[str, Serials] = {}
         self._asked_at, self._is_asking, self._has_answered = -math.inf, False, True
 
@@ -57,10 +58,16 @@ class ObjectKeeper:
     async def drop_orphans(self, save: SaveId, segments: Sequence[Segment]) -> None:
         folder = layout.save(save.run, save.serial)
         needed = {layout.segment(save.run, save.serial, each.id) for each in segments}
+
+        async def drop() -> None:
+            orphans = [name for name in (await self._objects.list(folder)).sizes if f"{folder}/{name}" not in needed]
+            checkpoint = (await self._look(save.run)).readable.get(save.serial)
+            if checkpoint and {each.id for each in checkpoint.manifest} <= {each.id for each in segments}:
+                await self._objects.delete_listed(folder, orphans)
+                await self._objects.abort_uploads(folder, lambda _: True)
+
         with contextlib.suppress(ShardlineError):  # they also go with the save
-            names = {f"{folder}/{name}" for name in (await self._objects.list(folder)).sizes}
-            await self._objects.delete(sorted(names - needed))
-            await self._objects.abort_uploads(folder, lambda _: True)
+            await Patient(self._objects).repeat(drop)
 
     def note(self, runs: Collection[RecordCopy]) -> None:
         """Take in these records for `is_dead`, and delete nothing."""
@@ -88,7 +95,7 @@ class ObjectKeeper:
             self._has_answered = False
         elif is_due:
             self._asked_at, self._is_asking = clock.now(), True
-            self._background.spawn(self._ask())
+            self._background.spawn(self._ask(save.run))
         return self._has_answered
 
     def why_saves_are_refused(self) -> str:
@@ -100,9 +107,9 @@ class ObjectKeeper:
     def learn_from(self, timeline: Timeline, began: float) -> None:
         """There are no nodes to choose among."""
 
-    async def _ask(self) -> None:
+    async def _ask(self, run: str) -> None:
         try:
-            await self._objects.get(layout.MARKER)
+            await self._look(run)
             self._has_answered = True
         except ShardlineError:
             self._has_answered = False

@@ -1,14 +1,23 @@
-"""Deletes the saves that records declare dead. Nothing is deleted for its age, or because no record knows it."""
+"""Deletes the saves that records declare dead. Nothing is deleted for its age, or because no record knows it.
+
+A backup can bring a dead save back to life, and have its serial issued again. So what is remembered only says where to
+look. Each try lists the files, then reads the newest record, and deletes those very files if that agrees.
+"""
 
 import asyncio
 import logging
 from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from functools import partial
 from itertools import chain
+from typing import NamedTuple
 
 from shardline.errors import AuthenticationError, ShardlineError, StorageError
+from shardline.format.records import Checkpoint
 from shardline.format.store import Serials
 from shardline.objects import layout
 from shardline.objects.interface import Objects
+from shardline.objects.patient import Patient
 from shardline.runtime.tasks import Notifier, TaskScope, run_all
 
 log = logging.getLogger(__name__)
@@ -20,11 +29,23 @@ _LOOK_SECONDS_MIN, _LOOK_SECONDS_MAX = 30.0, 600.0
 """How long after a deletion a listing looks for what a late writer has added. The pause doubles while none is made."""
 
 
+class Verdict(NamedTuple):
+    """What a run's newest record says of its saves."""
+
+    serials: Serials
+    readable: dict[int, Checkpoint]
+
+
+Look = Callable[[str], Awaitable[Verdict]]
+"""Reads the newest record of this run from the storage."""
+
+
 class Sweeper:
     """Two records in a row name the saves that died between them, so a commit costs no listing of those that live."""
 
-    def __init__(self, objects: Objects, background: TaskScope) -> None:
-        self._objects = objects
+    def __init__(self, objects: Objects, background: TaskScope, look: Look) -> None:
+        self._objects, self._look = objects, look
+        self._repeat = Patient(objects).repeat
         self._background = background
         self._serials: dict[str, Serials] = {}
         self._doomed = defaultdict[str, set[int]](set)
@@ -87,11 +108,16 @@ class Sweeper:
             doomed, self._doomed = self._doomed, defaultdict(set)
             for run in sorted(unlisted):
                 doomed[run] |= await self._list_dead(run)
-            if folders := [layout.save(run, serial) for run in sorted(doomed) for serial in sorted(doomed[run])]:
+            if tries := [partial(self._delete, run, each) for run in sorted(doomed) for each in sorted(doomed[run])]:
                 self._look_seconds = _LOOK_SECONDS_MIN
-                await run_all(map(self._objects.delete_folder, folders), _SAVES_AT_ONCE)
+                await run_all(map(self._repeat, tries), _SAVES_AT_ONCE)
             for run in sorted(unlisted):
                 await self._abort_uploads(run)
+
+    async def _delete(self, run: str, serial: int) -> None:
+        listing = await self._objects.list(folder := layout.save(run, serial))
+        if (await self._look(run)).serials.declares_dead(serial):
+            await self._objects.delete_listed(folder, listing.sizes)
 
     async def _list_dead(self, run: str) -> set[int]:
         names = (await self._objects.list(layout.saves(run))).folders
@@ -100,9 +126,10 @@ class Sweeper:
 
     async def _abort_uploads(self, run: str) -> None:
         """A key that may not do this is still good for a store."""
+        durable, newest = self._serials[run], (await self._look(run)).serials
 
         def is_dead(name: str) -> bool:
-            return any(map(self._serials[run].declares_dead, _as_serials(name.split("/")[-2:-1])))
+            return any(map(newest.declares_dead, filter(durable.declares_dead, _as_serials(name.split("/")[-2:-1]))))
 
         try:
             await self._objects.abort_uploads(layout.saves(run), is_dead)
