@@ -10,6 +10,7 @@ from shardline.errors import AuthenticationError
 from shardline.hosting.follower import Follower, Party
 from shardline.hosting.offices import Offices
 from shardline.protocol.coordinator_api import LaunchId
+from shardline.protocol.peer_api import Asker
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import split_named
 from shardline.runtime import clock
@@ -30,6 +31,9 @@ class Leaders(Protocol):
 
     def context_for_peer(self, token: str, run: str, launch: LaunchId | None) -> AgentContext:
         """Raise unless that token opens that run."""
+
+    def leads_a_copy(self, name: LaunchId, asker: Asker) -> bool:
+        """Whether that leader is known to be of a copy of the launch's store. This never waits for the storage."""
 
     def forget_idle(self, warm_seconds: float) -> None: ...
 
@@ -59,6 +63,9 @@ class StoresLeader:
 
     def context_for_peer(self, token: str, run: str, launch: LaunchId | None) -> AgentContext:
         return self._context
+
+    def leads_a_copy(self, name: LaunchId, asker: Asker) -> bool:
+        return False
 
     def forget_idle(self, warm_seconds: float) -> None:
         pass
@@ -111,6 +118,12 @@ class HostedLeaders:
         if not of_run or token not in self._tokens_of(run):
             raise AuthenticationError("The caller has not joined that run.")
         return self._following[launch if launch in of_run else of_run[-1]].context
+
+    def leads_a_copy(self, name: LaunchId, asker: Asker) -> bool:
+        if asker in (follower := self._following[name].follower).leaders_of_copies:
+            return True
+        self._background.spawn(follower.note_if_of_a_copy(asker))
+        return False
 
     def forget_idle(self, warm_seconds: float) -> None:
         """A run's last context stays for as long as the warm cache may."""

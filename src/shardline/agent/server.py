@@ -250,6 +250,8 @@ class Agent:
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
         if isinstance(request, HasWork):
             if (asked := self._launches.get(request.launch)) and connection.token in _roster_tokens(asked):
+                if request.asker and self._leaders.leads_a_copy(request.launch, request.asker):
+                    return Work()
                 return Work(bool(asked.saves.parts() or asked.saves.keeper.found), asked.agent_id)
             return Work()
         if is_guest_token(connection.token):

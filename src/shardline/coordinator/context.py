@@ -9,6 +9,7 @@ from shardline.coordinator.manifests import ManifestStore
 from shardline.coordinator.records.interface import RunRecords
 from shardline.coordinator.status.traces import RecentTraces
 from shardline.protocol.coordinator_api import LaunchId
+from shardline.protocol.peer_api import Asker
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
@@ -56,7 +57,11 @@ class LeaderContext:
         """Where agents have said that they listen, without a leader. On servers they find one as quickly."""
         return frozenset()
 
-    async def why_apart(self) -> str:
+    def asker(self) -> Asker | None:
+        """What lets an agent tell this leader from that of a copy of the store."""
+        return None
+
+    async def why_apart(self, wants_held: bool, step: int | None) -> str:
         """Call this as a restore begins. Say so if some launch may hold a snapshot that this coordinator cannot see."""
         return ""
 

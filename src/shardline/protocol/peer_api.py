@@ -125,6 +125,14 @@ class Warm(Message):
     is_warm: bool
 
 
+class Asker(msgspec.Struct, frozen=True):
+    """A run's leader in a folder or a bucket."""
+
+    store: str
+    term: int
+    leader: int
+
+
 class HasWork(Message):
     """Does this host have a part of a save or a snapshot of that launch? Answered by `Work`.
 
@@ -132,6 +140,7 @@ class HasWork(Message):
     """
 
     launch: LaunchId
+    asker: Asker | None = None
 
 
 class Work(Message):

@@ -142,9 +142,9 @@ class Restores:
 
     async def _look(self, number: int, want: Want, step: int | None) -> Offer | Otherwise:
         if number not in self._choices:
-            why_apart = await self._context.why_apart()
+            why_apart = await self._context.why_apart(want == "held", step)
             self._choices[number] = Choice(self._launches, self._saves, want, step, clock.now())
-            if why_apart and want == "held":
+            if why_apart:
                 self._choices[number].warn(why_apart)
         return self._choices[number].look(clock.now())
 
