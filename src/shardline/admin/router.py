@@ -6,6 +6,7 @@ coordinator beside it.
 
 import asyncio
 import contextlib
+import logging
 from typing import cast
 
 import msgspec
@@ -26,6 +27,8 @@ from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
 from shardline.tiers.choice import open_tier
 from shardline.tiers.interface import Tier
+
+log = logging.getLogger(__name__)
 
 _RUNS_AT_ONCE = 16
 _LEAVING_SECONDS = 5.0
@@ -61,8 +64,23 @@ class Router(LeaderClient):
                 stack.push_async_callback(route.close, is_patient)
 
     async def _ask_all_runs(self, request: Message, reply_type: type[R]) -> list[R]:
+        """Leave out, with a warning, the runs that this user may not read. Raise if there are no others."""
+        denials: dict[str, AuthenticationError] = {}
+
+        async def ask(run: str) -> R | None:
+            try:
+                return await self._ask(run, request, reply_type, 0)
+            except AuthenticationError as error:
+                denials[run] = error
+                return None
+
         runs = filter(_may_be_a_run, (await self.objects.list()).folders)
-        return await run_all((self._ask(run, request, reply_type, 0) for run in runs), _RUNS_AT_ONCE)
+        replies = [each for each in await run_all(map(ask, runs), _RUNS_AT_ONCE) if each is not None]
+        for run in sorted(denials):
+            if not replies:
+                raise denials[run]
+            log.warning("Run %r is left out. %s", run, denials[run])
+        return replies
 
     async def _ask(self, run: str, request: Message, reply_type: type[R], held_seconds: float) -> R:
         deadline = clock.now() + self.patience

@@ -129,9 +129,10 @@ class RunLog:
     async def _newest(self, at_hand: Entry) -> Entry:
         """`at_hand` is the likeliest answer."""
         checked = [at_hand.number] if at_hand is self._known else [at_hand.number - 1, at_hand.number]
-        (origin, numbers), are_stored = await _both(
+        listed, are_stored = await _both(
             self._list, lambda: run_all((self._has_ancestor(at_hand, each) for each in checked), len(checked))
         )
+        origin, numbers = listed
         if all(are_stored) and (origin, numbers[-1:]) == (at_hand.origin, [at_hand.number]):
             self._known, self._listed = at_hand, numbers
             return at_hand

@@ -7,8 +7,8 @@ from shardline.format import READABLE_RECORD_FORMATS, RECORD_FORMAT
 from shardline.format.checksums import with_crc, without_crc
 from shardline.format.records import Run
 
-SILENT = 0
-"""In `Entry.called`, for a coordinator that has not answered in time."""
+SILENT, GONE = 0, -1
+"""In `Entry.called`, for a coordinator that has not answered for as long as a job may be silent, or a pin unused."""
 
 
 class Entry(msgspec.Struct):

@@ -33,9 +33,11 @@ from shardline.hosting.offices import Offices
 from shardline.hosting.seats import Post, ReadersPost, Seat, unpack_seat
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.objects.opening import find_store, make_store, require_store
+from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.door_api import Hailed
 from shardline.protocol.messages import Message
+from shardline.protocol.peer_api import Asker
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client, LeaderClient
 from shardline.runtime import clock
@@ -96,6 +98,7 @@ class Follower(LeaderClient):
         self._trouble: ShardlineError | None = None
         self._denial: ShardlineError | None = None
         """Why the storage has refused this agent's own coordinator, which may have been let in at first."""
+        self.leaders_of_copies: set[Asker] = set()
         self._changed = Notifier()
         self._doubt = asyncio.Event()
 
@@ -127,6 +130,18 @@ class Follower(LeaderClient):
 
     def doubt(self) -> None:
         self._doubt.set()
+
+    async def note_if_of_a_copy(self, asker: Asker) -> None:
+        """A copy of the store names this launch and its hosts too, but its leaders are not in our records.
+
+        Those name only the last leader, so an earlier term's is told by its address.
+        """
+        with contextlib.suppress(ShardlineError, TimeoutError):
+            async with asyncio.timeout(PATIENCE_SECONDS):
+                entry = await self._run_log.newest()
+            is_deposed = asker.term < entry.term and asker.store == self._objects.address
+            if entry.term and entry.leader != asker.leader and not is_deposed:
+                self.leaders_of_copies.add(asker)
 
     def hang_up(self) -> None:
         if self._seat:

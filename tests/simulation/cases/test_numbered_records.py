@@ -91,6 +91,22 @@ def test_a_writer_that_is_far_behind_says_that_it_cannot_tell():
     on_a_bucket(script)
 
 
+def test_a_writer_that_pauses_does_not_believe_its_stray():
+    async def script(bucket):
+        old = await grow(log := RunLog(objects := bucket.client(), RUN), 3)
+
+        async def create_after_a_pause(name, data):
+            await grow(RunLog(bucket.client(), RUN), 20)
+            assert await bucket.client().create(name, data)
+            return True
+
+        objects.create = create_after_a_pause
+        is_made, newest = await add(log, old, 1)
+        assert not is_made and newest.number == old.number + 20, "a stray is reported as made"
+
+    on_a_bucket(script)
+
+
 def test_a_reader_passes_over_a_stray_in_the_place_of_its_record():
     async def script(bucket):
         listed, reader = await grow(writer := RunLog(bucket.client(), RUN), 3), bucket.client()

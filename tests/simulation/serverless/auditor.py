@@ -9,7 +9,7 @@ import msgspec
 
 from shardline.format.manifest import unpack_manifest
 from shardline.format.records import RUN_KEY_PREFIX, Run, SaveId
-from shardline.format.run_log import SILENT, Entry, unpack_entry
+from shardline.format.run_log import GONE, Entry, unpack_entry
 from shardline.format.segments import decode
 from shardline.format.store import RecordCopy
 from shardline.hosting.seats import unpack_seat
@@ -59,6 +59,8 @@ class BucketAuditor(Auditor):
         self.strays = 0
         self._origins = {}
         self._deleted_by_hand = set()
+        self._undone = set()
+        """The ids of the records that a backup has undone."""
         self._silenced = defaultdict(lambda: -math.inf)
         """When a roll call last gave up the coordinator of each launch."""
         cluster.bucket.on_change, cluster.excuse = self._check_change, self._excuse
@@ -77,6 +79,17 @@ class BucketAuditor(Auditor):
         del self.newest[run], self.runs[run]
         self.durability.runs.pop(run)
         self._succession.start_over(Run(run))
+
+    def back_up(self, run):
+        return dict(self._cluster.bucket.objects), self.newest[run], set(self.durability.dead)
+
+    def put_back(self, backup):
+        objects, entry, dead = backup
+        name = entry.run.name
+        self._undone |= set(self.newest[name].ids) - set(entry.ids)
+        self._cluster.bucket.objects, self.newest[name], self.durability.dead = dict(objects), entry, set(dead)
+        self.runs[name] = self.durability.runs[name] = entry.run
+        self._succession.start_over(entry.run)
 
     def garbage(self, nodes=()):
         saves = filter(None, map(_SEGMENT.fullmatch, sorted(self._cluster.bucket.objects)))
@@ -106,7 +119,8 @@ class BucketAuditor(Auditor):
         elif record := _RECORD.fullmatch(name):
             run, origin, number = record[1], int(record[2]), int(record[3])
             top = self.newest[run].number if run in self.newest else 0
-            if data and (origin != self._origins.get(run) or number <= top):
+            is_orphan = data and self._undone.intersection(unpack_entry(data, name).ids[-2:-1])
+            if data and (origin != self._origins.get(run) or number <= top or is_orphan):
                 self.strays += 1
                 self._cluster.note(f"{name} is a stray", "bucket")
             elif data:
@@ -120,6 +134,7 @@ class BucketAuditor(Auditor):
 
     def _check_entry(self, before, entry):
         cluster, run = self._cluster, entry.run
+        self._undone.discard(entry.ids[-1])  # a repeated write may bring the backup's own successor back
         before, self.newest[run.name] = before or Entry(Run(run.name)), entry
         if entry.number != before.number + 1 or entry.ids[-2:-1] != before.ids[-1:]:
             cluster.violate("safety", "fork", f"record {entry.number} of {run.name} does not follow the newest")
@@ -130,7 +145,7 @@ class BucketAuditor(Auditor):
                 cluster.violate("safety", "deposed by a reader", f"{seat.host} has taken the lead")
         self.snapshots.guests = dict.fromkeys(entry.guests, cluster.loop.now) | self.snapshots.guests
         for launch in run.launches:
-            if SILENT in (each.called.get(each.coordinator_of(launch.token)) for each in (before, entry)):
+            if GONE in (each.called.get(each.coordinator_of(launch.token)) for each in (before, entry)):
                 self._silenced[launch.token] = cluster.loop.now
         self.follow(run)
         self.durability.note_stored(RecordCopy("", RUN_KEY_PREFIX + run.name, 0, msgspec.msgpack.encode(run)))

@@ -10,7 +10,7 @@ BUGS = {
     "writer-believes-its-stray": Bug(
         "a stray is reported",
         _LOG,
-        {"return newest.ids[-1 - age] == ids[-1], newest": "return is_created, newest"},
+        {"return found == ids[-1], newest": "return await self._has_ancestor(entry, entry.number), newest"},
     ),
     "reader-believes-a-stray": Bug("a stray is believed", _LOG, {" and entry.number in _spared(numbers)": ""}),
     "newest-record-compacted": Bug(
@@ -37,6 +37,12 @@ BUGS = {
         "final outcome|replacing the leader", _RECORDS, {"self._error = error\n": "raise\n", "self.end(error)": "raise"}
     ),
     "deposed-leader-goes-on": Bug("deposed", _RECORDS, {"self.is_leader and newest.leader != self.id": "False"}),
+    # Storage that is put back.
+    "fork-unnoticed": Bug("DID NOT RAISE", _LOG, {" or has_forked)": ")"}),
+    "orphan-believed": Bug("DID NOT RAISE", _LOG, {"number == 1 or": "True or"}),
+    "sweep-from-memory": Bug(
+        "wrong deletion", "tiers/objects/sweeper.py", {"if (await self._look(run)).serials.": "if self._serials[run]."}
+    ),
     # Readers beside the leader.
     "guest-pins-nothing": Bug(
         "reported too soon", _COORDINATOR, {"RunLog(objects, run) if may_write": "RunLog(objects, run) if False"}
@@ -47,11 +53,14 @@ BUGS = {
     "roll-call-unanswered": Bug(
         "reader out of reach", _RECORDS, {"draft.guests.values()} - {self.id}": "draft.guests.values()}"}
     ),
-    "dead-guest-keeps-its-pin": Bug("dead reader", _ROLL_CALL, {"if guest in silent_in(entry):": "if False:"}),
+    "dead-guest-keeps-its-pin": Bug("dead reader", _ROLL_CALL, {"if guest in silent_in(entry, GONE):": "if False:"}),
     "garbage-stays": Bug("resumes", _COORDINATOR, {"        await self._keeper.delete_dead(dead)\n": ""}),
 }
 CASES = {
-    "writer-believes-its-stray": "test_numbered_records.py::test_racing_writers_agree_on_one_history",
+    "writer-believes-its-stray": "test_numbered_records.py::test_a_writer_that_pauses_does_not_believe_its_stray",
+    "fork-unnoticed": "test_backups.py::test_a_writer_notices_another_history_of_the_same_length",
+    "orphan-believed": "test_backups.py::test_no_reader_believes_an_orphan",
+    "sweep-from-memory": "test_backups.py::test_an_agent_that_wakes_spares_a_newer_job_s_saves",
     "reader-believes-a-stray": "test_numbered_records.py::test_a_reader_passes_over_a_stray_in_the_place_of_its_record",
     "answer-from-an-old-record": "test_numbered_records.py::test_a_coordinator_answers_from_the_newest_record",
     "refusal-from-an-old-record": "test_numbered_records.py::test_a_refusal_is_of_the_newest_record",

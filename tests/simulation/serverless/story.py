@@ -71,6 +71,12 @@ class BucketStory:
         else:
             await self.operator.remove_run(RUN, desk)
 
+    def put_back(self, backup):
+        """To the history, this too is a rewind that may never have happened."""
+        self.auditor.put_back(backup)
+        self.history.rewinds.append(Rewind(RUN, self.steps()[-1], None, self.cluster.loop.now))
+        self.cluster.note(f"puts the bucket back to record {self.entry.number}", "operator")
+
     def check(self):
         history = self.history
         history.restores[:] = [each for each in history.restores if each.version or each.ended < self._removed_at]

@@ -56,7 +56,10 @@ class Search:
         return streak.is_long(now) and now - self._in_vain_at < LOST_HOST_SECONDS
 
     def hindrance(self, now: float) -> str:
-        late = f"The agent at {self._late} has a part of it, but has not found the leader. Check its way to the store."
+        late = (
+            f"The agent at {self._late} has a part of it, but has not found the leader. Check its way to the store. "
+            "A folder that was moved needs a link at its old path."
+        )
         return late if self._is_awaited(now) else ""
 
     def why_given_up(self, now: float) -> str:
@@ -80,7 +83,7 @@ class Search:
     async def _is_late(self, address: str) -> bool:
         client = Client(roster_token(self._ledger.record.roster or 0))
         with contextlib.closing(client), contextlib.suppress(ShardlineError):
-            work = await client.call(address, HasWork(self._ledger.launch), Work)
+            work = await client.call(address, HasWork(self._ledger.launch, self._context.asker()), Work)
             if work.has_work and self._membership.silence(work.agent, clock.now()) >= CONTROL_SECONDS:
                 self._late, self.answered_at = address, clock.now()
                 return True

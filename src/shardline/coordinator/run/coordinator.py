@@ -18,9 +18,9 @@ from shardline.coordinator.records import rules
 from shardline.coordinator.run.handlers import Request, RunHandlers
 from shardline.coordinator.run.private_log import PrivateLog
 from shardline.coordinator.run.records import LogRecords
-from shardline.coordinator.run.roll_call import watch_guest
+from shardline.coordinator.run.roll_call import call_roll, silent_in, watch_guest
 from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
-from shardline.format.records import RUN_KEY_PREFIX
+from shardline.format.records import RUN_KEY_PREFIX, Launch
 from shardline.format.run_log import Entry
 from shardline.format.store import RecordCopy
 from shardline.hosting import cards
@@ -32,6 +32,7 @@ from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, LaunchId, Watch
 from shardline.protocol.group_api import first_in
 from shardline.protocol.messages import Done, Message
+from shardline.protocol.peer_api import Asker
 from shardline.rpc import server
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
@@ -67,21 +68,40 @@ class _Context(LeaderContext):
     async def addresses_left(self, launch: LaunchId) -> set[str]:
         return await cards.addresses_left(self._objects, launch)
 
-    async def why_apart(self) -> str:
-        """A guest answers its readers only if the leader is out of their reach, or has no work that they must see."""
+    async def why_apart(self, wants_held: bool, step: int | None) -> str:
+        """A guest answers its readers only if the leader is out of their reach, or has no work that they must see.
+
+        A leader that does not answer may only be paused, with a rescue to make. Roll calls wait for both.
+        """
         if (records := self.records).is_leader:
             return ""
         await records.confirm()
-        unseen, leader = records.unseen(), unpack_seat(records.entry.seat)
-        if unseen and leader and self._give_way and await self._give_way(leader):
+        await self._give_way_if_reached()
+        is_due = self._give_way and step is None and any(each.takes_snapshots or each.open for each in self._led())
+        while is_due and records.entry.leader not in silent_in(records.entry):
+            await call_roll(records, [records.entry.leader])
+            await self._give_way_if_reached()
+            is_due = any(each.open and each.open.is_rescue for each in self._led())
+        is_known_to_live = self._give_way and records.entry.leader not in silent_in(records.entry)
+        if wants_held or (step is None and not is_known_to_live):
+            for launch in (each for each in reversed(records.unseen()) if each.takes_snapshots):
+                return (
+                    f"A restore did not wait for any snapshot that launch {launch.token!r} holds. It sees only "
+                    "commits, since it cannot reach that job's coordinator, or could not write to the run."
+                )
+        return ""
+
+    def _led(self) -> list[Launch]:
+        return [each for each in self.records.unseen() if each.token not in self.records.entry.guests]
+
+    async def _give_way_if_reached(self) -> None:
+        records, leader = self.records, unpack_seat(self.records.entry.seat)
+        if records.unseen() and leader and self._give_way and await self._give_way(leader):
             records.end(UnavailableError("the run's leader serves this launch from now on"))
             raise records.failure
-        for launch in (each for each in reversed(unseen) if each.takes_snapshots):
-            return (
-                f"A restore did not wait for any snapshot that launch {launch.token!r} holds. It sees only commits, "
-                "since it cannot reach that job's coordinator, or could not write to the run."
-            )
-        return ""
+
+    def asker(self) -> Asker:
+        return Asker(self._objects.address, self.records.entry.term, self.records.entry.leader)
 
 
 class RunCoordinator:

@@ -3,11 +3,13 @@
 Each launch has one coordinator at a time. That is the leader, unless the record names a guest for it.
 """
 
+import logging
 from collections.abc import Callable, Collection
 from functools import partial
 
 from shardline.coordinator import branches, handlers
 from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.state import IDLE_SECONDS
 from shardline.coordinator.records import retention, rules
 from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.run import roll_call
@@ -16,7 +18,7 @@ from shardline.coordinator.status import copies, hosts
 from shardline.coordinator.status.activity import Activity, describe_checkpoint
 from shardline.errors import DataLossError, NotFoundError, RefusedError, UnavailableError
 from shardline.format.records import Checkpoint, Run, SaveId
-from shardline.format.run_log import Entry
+from shardline.format.run_log import GONE, Entry
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api, query_api, restore_api
 from shardline.protocol.group_api import Batch, FindCombiner
@@ -25,8 +27,7 @@ from shardline.tiers.checking import read_through
 
 Request = handlers.Request | operator_api.GetStatus
 
-ROLL_CALL_SECONDS = 15.0
-"""How long a removal waits for a coordinator that stands in its way. By then a job would have replaced a dead one."""
+log = logging.getLogger(__name__)
 
 
 class RunHandlers(handlers.Handlers):
@@ -114,7 +115,7 @@ class RunHandlers(handlers.Handlers):
         run = self._records.run(request.run)
         is_ahead = bool(rules.find_step(run, request.step)) and request.step > run.checkpoints[-1].step
         if is_ahead and not self._records.is_leader and any(each.takes_snapshots for each in self._records.unseen()):
-            await roll_call.call_roll(self._records, [self._records.entry.leader], ROLL_CALL_SECONDS)
+            await roll_call.call_roll(self._records, [self._records.entry.leader])
             if self._records.entry.leader not in roll_call.silent_in(self._records.entry):
                 raise RefusedError(
                     f"Step {request.step} of run {run.name!r} is not kept: a job that has gone back may be making it "
@@ -123,31 +124,43 @@ class RunHandlers(handlers.Handlers):
         await super()._keep(request)
 
     async def _remove(self, request: operator_api.Remove) -> None:
-        entry = self._records.entry
-        silent = roll_call.silent_in(entry)
-        others = {entry.leader, *entry.guests.values()} - silent - {self._records.id}
-        if others and not self._could_remove(request, silent) and self._could_remove(request, silent | others):
-            await roll_call.call_roll(self._records, others, ROLL_CALL_SECONDS)
+        records, entry = self._records, self._records.entry
+        silent, gone = roll_call.silent_in(entry), roll_call.silent_in(entry, GONE)
+        others = {entry.leader, *entry.guests.values(), *silent} - {records.id}
+        if not self._could_remove(request, silent, gone) and self._could_remove(request, others, others):
+            readers = {each for each in others - gone if not self._could_remove(request, others, others - {each})}
+            writers = {each for each in others - silent if not self._could_remove(request, others - {each}, others)}
+            log.warning(
+                "Run %r has a launch that has not ended. Waiting up to %g s for a sign of life from it.",
+                request.run,
+                self._pin_seconds if readers else IDLE_SECONDS,
+            )
+            await roll_call.call_roll(records, readers | writers)
+            if readers and readers | writers <= roll_call.silent_in(records.entry):
+                await roll_call.call_roll(records, readers, self._pin_seconds - IDLE_SECONDS, GONE)
         await super()._remove(request)
 
     async def _call_roll(self) -> None:
         entry = self._records.entry
         others = {entry.coordinator_of(each) for each in rules.writers(entry.run, ())} - {self._records.id}
         if others := others - roll_call.silent_in(entry):
-            await roll_call.call_roll(self._records, others, ROLL_CALL_SECONDS)
+            await roll_call.call_roll(self._records, others)
 
-    def _could_remove(self, request: operator_api.Remove, gone: Collection[int]) -> bool:
+    def _could_remove(self, request: operator_api.Remove, silent: Collection[int], gone: Collection[int]) -> bool:
         run = copy_of(self._records.entry.run)
         try:
-            handlers.apply_removal(request, run, self._write_off(run, gone))
+            handlers.apply_removal(request, run, self._write_off_those(run, silent, gone))
         except (RefusedError, NotFoundError):
             return False
         return True
 
-    def _write_off(self, run: Run, gone: Collection[int] = ()) -> set[str]:
-        tokens = roll_call.launches_of(self._records.entry, gone or roll_call.silent_in(self._records.entry))
-        roll_call.release_all_pins(run, tokens)
-        return tokens | super()._write_off(run)
+    def _write_off(self, run: Run) -> set[str]:
+        entry = self._records.entry
+        return self._write_off_those(run, roll_call.silent_in(entry), roll_call.silent_in(entry, GONE))
+
+    def _write_off_those(self, run: Run, silent: Collection[int], gone: Collection[int]) -> set[str]:
+        roll_call.release_all_pins(run, roll_call.launches_of(self._records.entry, gone))
+        return roll_call.launches_of(self._records.entry, silent) | super()._write_off(run)
 
     async def _describe_all(self) -> list[query_api.CheckpointInfo]:
         run = await branches.without_ended(self._records, self._records.entry.run)

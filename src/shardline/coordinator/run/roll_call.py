@@ -2,41 +2,48 @@
 
 A record calls it. Every coordinator looks at the records every few seconds, and answers with one of its own. The caller
 times the wait on its own clock. A wrong verdict can cost a reader its pin or a job its run, but never a right answer.
+So the waits are those of a store with servers: a minute for a job, and as long as a pin lasts for a reader.
 """
 
 import asyncio
 from collections.abc import Collection
 from functools import partial
 
+from shardline.coordinator.launch.state import IDLE_SECONDS
 from shardline.coordinator.records import rules
 from shardline.coordinator.run.records import LogRecords
 from shardline.format.records import Run
-from shardline.format.run_log import SILENT, Entry
+from shardline.format.run_log import GONE, SILENT, Entry
 from shardline.runtime import clock
 
 _LOOK_SECONDS = 0.5
 
 
-async def call_roll(records: LogRecords, coordinators: Collection[int], seconds: float) -> None:
-    """Return when each has answered, or the records say that it is `SILENT`."""
+async def call_roll(
+    records: LogRecords, coordinators: Collection[int], seconds: float = IDLE_SECONDS, verdict: int = SILENT
+) -> None:
+    """Return when each has answered, or the records have that verdict on it. One that is `GONE` is `SILENT` too."""
 
     def call(entry: Entry) -> dict[int, int]:
         return {each: entry.called.setdefault(each, entry.number + 1) for each in sorted(coordinators)}
 
+    def is_open(mark: int | None, number: int) -> bool:
+        return mark in (number, SILENT) and mark != verdict
+
     def unanswered(entry: Entry) -> list[int]:
-        return [each for each, number in calls.items() if entry.called.get(each) == number != SILENT]
+        return [each for each, number in calls.items() if number > verdict and is_open(entry.called.get(each), number)]
 
     calls = await records.change(call)
     deadline = clock.now() + seconds
     while unanswered(records.entry) and clock.now() < deadline:
         await asyncio.sleep(max(_LOOK_SECONDS, seconds / 300))
         await records.confirm()
-    await records.change(lambda entry: entry.called.update(dict.fromkeys(unanswered(entry), SILENT)))
+    await records.change(lambda entry: entry.called.update(dict.fromkeys(unanswered(entry), verdict)))
 
 
-def silent_in(entry: Entry) -> set[int]:
+def silent_in(entry: Entry, verdict: int = SILENT) -> set[int]:
     """They include 0, for the launches of a run that has no leader."""
-    return {0, *(each for each, number in entry.called.items() if number == SILENT)}
+    return {0, *(each for each, number in entry.called.items() if number <= verdict)}
 
 
 def launches_of(entry: Entry, coordinators: Collection[int]) -> set[str]:
@@ -56,11 +63,11 @@ async def watch_guest(records: LogRecords, guest: int, pin_seconds: float) -> No
         await asyncio.sleep(pin_seconds / 10)
         if guest not in records.entry.guests.values():
             return
-        await call_roll(records, [guest], pin_seconds)
+        await call_roll(records, [guest], pin_seconds, GONE)
         await records.change(partial(_dismiss_if_silent, guest))
 
 
 def _dismiss_if_silent(guest: int, entry: Entry) -> None:
-    if guest in silent_in(entry):
+    if guest in silent_in(entry, GONE):
         release_all_pins(entry.run, tokens := launches_of(entry, [guest]))
         entry.guests = {token: each for token, each in entry.guests.items() if token not in tokens}
