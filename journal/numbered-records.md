@@ -30,6 +30,20 @@ Call a record *genuine* if it was the first under its name, and a *stray* otherw
 No step uses a clock. The roll call does, but only the caller's own, and a wrong verdict costs a reader an error or a job its run, to an operator who asked for that.
 One window is left: in a folder, `ls` can see a record between its `link` and the folder's `fsync`. A pin closes it, since that syncs the folder too.
 
+## Storage that goes back
+
+A backup breaks step 2, since `top` falls, and step 6, since dead saves live again. Between two such events the proof holds. Across one, these rules take over.
+
+- **A record is known by its id.** A look reads the record that it holds again, beside the listing. A coordinator ends when the newest record does not descend from its own.
+- **A writer reads the predecessor before it creates, and again afterwards.** If the storage went back between the two, its record is an *orphan*, and it deletes it.
+- **A reader checks the predecessor of the highest record.** So nobody builds on an orphan, and nobody can take its number before it is deleted. If it is still there after 16 looks, the reader raises and names the file.
+
+Two other ways with orphans were weighed, and not built. Readers could pass over one. But a sound newest record whose predecessor was lost looks just the same, and passing over that would undo commits in silence.
+Any writer could delete one. But of two such deletions, the later could take the genuine record that has followed the first.
+
+Serials and epochs are issued again after a backup, since nothing in the storage remembers them. A random leap at each new term would make that unlikely. But the record would then declare the serials in between dead without knowing them, or need an ever longer list of gaps.
+So nothing may rest on a serial alone. Files, caches and a checkpoint's identity go by random ids, and [deletions](deleting-in-folders-and-buckets.md) by the names of files.
+
 ## Options
 
 | Option | Why not |
@@ -47,8 +61,8 @@ Six records are kept where three are needed, because a full quota would otherwis
 
 ## What it costs
 
-A change is one creation, and then a listing beside a read of `origin`. A commit takes two changes. An idle leader looks every 2 s, which is 43,000 listings and as many reads a day.
-These are medians on three cores of a machine that was busy with other work, with MinIO on loopback:
+A change is a read, a creation, and then a listing beside three reads. A commit takes two changes. An idle leader looks every 2 s, which is 43,000 listings and twice as many reads a day.
+These medians are from before the reads that compare ids, on three cores of a machine that was busy with other work, with MinIO on loopback:
 
 | | Folder | S3 |
 |---|--:|--:|

@@ -48,6 +48,8 @@ _RANGE_BYTES = PIECE_BYTES_MAX // 4
 _GAP_BYTES_MAX = 256 * KIB
 """Reading through a smaller gap costs less than another request does."""
 _NO_BUCKET = re.compile("<Code>(NoSuchBucket|ContainerNotFound|InvalidBucketName)")
+_NO_OBJECT = re.compile("<Code>(NoSuchKey|NoSuchObject|BlobNotFound)")
+"""A gateway that has lost its route answers 404 too, so only these codes prove that an object is absent."""
 _NO_ROOM = re.compile(r"<Code>\w*(Quota|StorageFull)|507 Insufficient Storage")
 _BAD_RANGE = re.compile("416 Range Not Satisfiable|InvalidRange")
 _BAD_KEY = re.compile("401:? Unauthorized|403:? Forbidden|<Code>(Expired|Invalid)Token|code: AccessDenied")
@@ -55,7 +57,9 @@ _NO_KEY = re.compile("/latest/api/token|/computeMetadata/|/metadata/identity/")
 """With no credentials in the environment, obstore asks the cloud's machine for its own."""
 _REFUSED = re.compile("400:? Bad Request|404:? Not Found|405:? Method|501:? Not Implemented|redirect without LOCATION")
 _THROTTLED = re.compile("503 Service Unavailable|429 Too Many")
-_PASSING = re.compile("<Code>(RequestTimeout|IncompleteBody|OperationTimedOut|NoSuchUpload|InvalidPart<)")
+_PASSING = re.compile(
+    r"<Code>(RequestTimeout|IncompleteBody|OperationTimedOut|NoSuchUpload|InvalidPart<|[\w.]*Throttl)"
+)
 """Their status otherwise means that the request is wrong. An upload is gone if only its last answer was lost."""
 
 
@@ -121,7 +125,7 @@ class Bucket:
             sending.cancel()
 
     async def get(self, name: str) -> bytes | None:
-        with self._asking("read"), _unless_absent():
+        with self._asking("read"), _unless_absent(needs_proof=True):
             return await _call(lambda: bytes(obstore.get(self._store, self._prefix + name).bytes()))
         return None
 
@@ -129,7 +133,7 @@ class Bucket:
         first, copying, is_over = ranges[0][0], threading.Lock(), False
 
         def fetch(start: int, stop: int) -> bool:
-            with self._asking("read"), _unless_absent():
+            with self._asking("read"), _unless_absent(needs_proof=True):
                 answer = obstore.get(self._store, self._prefix + name, options={"range": (start, stop)})
                 data: Any = answer.bytes()  # `stream` would hold the GIL while it copies.
                 with copying:
@@ -221,7 +225,8 @@ class Bucket:
             )
         if _BAD_KEY.search(words):
             return AuthenticationError(f"{text} Check the credentials, and what they allow.")
-        if _REFUSED.search(words) and not _PASSING.search(words):
+        is_of_a_gateway = self._has_answered and isinstance(error, FileNotFoundError)
+        if _REFUSED.search(words) and not (_PASSING.search(words) or is_of_a_gateway):
             return StorageError(f"{text} Check the endpoint and the region.")
         self._was_throttled |= bool(_THROTTLED.search(words))
         return UnavailableError(text)
@@ -246,11 +251,12 @@ def _call(function: Callable[P, T], *arguments: P.args, **options: P.kwargs) -> 
 
 
 @contextlib.contextmanager
-def _unless_absent() -> Iterator[None]:
+def _unless_absent(needs_proof: bool = False) -> Iterator[None]:
     try:
         yield
     except FileNotFoundError as error:
-        if _NO_BUCKET.search(str(error)) or _NO_KEY.search(str(error)):
+        words = str(error)
+        if _NO_BUCKET.search(words) or _NO_KEY.search(words) or (needs_proof and not _NO_OBJECT.search(words)):
             raise
     except exceptions.GenericError as error:
         if not _BAD_RANGE.search(str(error)):

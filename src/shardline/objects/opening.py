@@ -66,9 +66,12 @@ async def make_store(objects: Objects) -> str:
     return found
 
 
-async def require_conditional_creation(objects: Objects) -> None:
-    """Some S3 servers ignore the condition. A run's coordinator asks again, since a store can be moved to one."""
-    name = layout.probe(clock.new_name(8))
+async def require_conditional_creation(objects: Objects, run: str = "") -> None:
+    """Some S3 servers ignore the condition. A run's coordinator asks again, since a store can be moved to one.
+
+    It does so within its `run`, which may be all that it can write.
+    """
+    name = f"{layout.proofs(run)}/{clock.new_name(8)}" if run else layout.probe(clock.new_name(8))
     await objects.create(name, b"first")
     is_overwritten = await objects.create(name, b"second")
     await objects.delete([name])

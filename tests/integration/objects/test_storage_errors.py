@@ -200,10 +200,44 @@ def test_missing_credentials_are_named(bucket, proxy, monkeypatch):
     assert asked == ["/latest/api/token"]
 
 
+@pytest.mark.parametrize("answer", [(404, "NoRoute"), (400, "ThrottlingException"), (400, "KMS.ThrottlingException")])
+def test_a_passing_refusal_is_neither_a_loss_nor_a_failure(bucket, proxy, answer):
+    async def script(objects, keeper):
+        def refuse_twice():
+            answers = iter([answer] * 2)
+            proxy.meddle = lambda *_: next(answers, None)
+
+        segment = await save(keeper, SMALL)
+        refuse_twice()
+        assert await load(keeper, segment) == SMALL
+        refuse_twice()
+        assert await objects.create("run/small", b"bytes")
+        refuse_twice()
+        assert await objects.get("run/small") == b"bytes"
+
+    run(bucket, script, patience_seconds=30)
+
+
 def test_a_server_that_is_down_may_come_back(bucket, proxy):
     proxy.__exit__()
     with pytest.raises(UnavailableError, match=f"Cannot read {bucket}.*[Cc]onnection refused"):
         run(bucket, lambda objects, _: find_store(objects), patience_seconds=0)
+
+
+def test_an_empty_mount_point_takes_no_bytes_and_denies_none(tmp_path):
+    async def script(objects, keeper):
+        await make_store(objects)
+        segment = await save(keeper, SMALL)
+        point.rename(tmp_path / "disk")
+        point.mkdir()
+        for call in save(keeper, SMALL), load(keeper, segment), objects.list("run/records"):
+            with pytest.raises(StorageError, match="Check that it is mounted"):
+                await call
+        assert not list(point.iterdir())
+        (tmp_path / "disk").rename(point)
+        assert await load(keeper, segment) == SMALL
+
+    run(str(point := tmp_path / "point"), script)
 
 
 def test_a_missing_folder_is_made_only_by_a_writer_and_not_made_again_in_mid_run(tmp_path):

@@ -9,9 +9,10 @@ from shardline.errors import DataLossError, UnavailableError
 from shardline.objects.opening import make_store
 from shardline.objects.patient import Patient
 from simulation.cases.test_numbered_records import add, grow, on_a_bucket
-from simulation.objects import FakeBucket
+from simulation.objects import FakeBucket, FakeObjects
 from simulation.programs import Action
 from simulation.serverless.backups import put_back_under_a_job, require_whole
+from simulation.serverless.faults import next_request
 from simulation.serverless.story import RUN, tell
 
 
@@ -123,6 +124,50 @@ def test_an_agent_that_wakes_spares_a_newer_job_s_saves():
     tell(script)
 
 
+def test_a_deletion_that_has_failed_is_not_repeated_on_a_backup(monkeypatch):
+    async def script(story):
+        await story.commit(keep_last=1)
+        await asyncio.sleep(5)
+        backup = story.auditor.back_up(RUN)
+
+        async def fail_once(*_):
+            monkeypatch.undo()
+            story.put_back(backup)
+            raise UnavailableError("The server is starting.")
+
+        monkeypatch.setattr(FakeObjects, "_delete_in_batches", fail_once)
+        story.job(Action("restore"), Action("save"), keep_last=1)
+        await asyncio.sleep(60)
+        assert story.steps() == [1]
+        await require_whole(story)
+
+    tell(script)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a request that has been decided on cannot be called back"
+)
+@pytest.mark.parametrize("request_kind", ["deletion", "commit"])
+def test_a_request_that_a_backup_overtakes_does_no_harm(monkeypatch, request_kind):
+    async def script(story):
+        await story.commit(keep_last=1)
+        story.job(Action("restore"), Action("save"), keep_last=1)
+        await next_request(story.cluster, "put", "/saves/", 30)
+        backup, method = story.auditor.back_up(RUN), "create" if request_kind == "commit" else "delete_listed"
+        send = getattr(FakeObjects, method)
+
+        async def send_late(objects, name, *rest):
+            if request_kind == "commit" or "/saves/" in name:
+                monkeypatch.undo()
+                story.put_back(backup)
+            return await send(objects, name, *rest)
+
+        monkeypatch.setattr(FakeObjects, method, send_late)
+        await asyncio.sleep(60)
+
+    tell(script)
+
+
 @pytest.mark.parametrize("newcomer", ["nobody", "a reader", "another store"])
 def test_a_store_that_is_out_of_sight_is_an_outage(newcomer):
     async def script(story):
@@ -152,7 +197,12 @@ def test_a_store_that_is_out_of_sight_is_an_outage(newcomer):
     [
         "copied",
         "copied to the same address on another server",
-        pytest.param("moved", marks=pytest.mark.xfail(strict=True, reason="agents do not follow a store that moves")),
+        pytest.param(
+            "moved",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="agents do not follow a store that moves"
+            ),
+        ),
     ],
 )
 def test_a_job_resumes_from_a_store_that_is_elsewhere_now(fate):

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from shardline.admin import verification
+from shardline.admin.access import Storage
 from shardline.catalog.run_log import RunLog
 from shardline.coordinator.records import rules
 from shardline.coordinator.run.coordinator import RunCoordinator
@@ -179,6 +180,38 @@ def test_a_leader_that_wakes_after_its_successor_changes_nothing():
             with contextlib.suppress(UnavailableError):
                 await old._records.update(RUN, lambda run: rules.set_kept(run, 1, True))
             assert old.failure and not story.entry.run.kept_steps, "a deposed leader goes on"
+
+    tell(script)
+
+
+def test_a_job_in_an_existing_store_writes_only_within_its_run():
+    async def script(story):
+        await make_store(story.cluster.bucket.client())
+        written = []
+        story.cluster.storage_taps.append(lambda _, verb, name: verb in ("create", "put") and written.append(name))
+        await story.commit(ranks=2)
+        assert {name.partition("/")[0] for name in written} == {RUN}
+
+    tell(script)
+
+
+def test_a_run_that_may_not_be_read_hides_no_other():
+    async def script(story):
+        await story.commit()
+        bucket, objects = story.cluster.bucket, story.cluster.bucket.client()
+        bucket.objects["private/records/origin"], closed = b"1000000000\n", ["private"]
+
+        async def list_unless_closed(folder=""):
+            if folder.partition("/")[0] in closed:
+                raise AuthenticationError("Permission denied.")
+            return await bucket.client().list(folder)
+
+        objects.list = list_unless_closed
+        assert [each.run for each in await Storage(objects, 5).checkpoints(None)] == [RUN]
+        assert any("Run 'private' is left out" in text for *_, text in story.cluster.trace)
+        closed.append(RUN)
+        with pytest.raises(AuthenticationError):
+            await Storage(objects, 5).checkpoints(None)
 
     tell(script)
 

@@ -122,7 +122,7 @@ class RunCoordinator:
         run_log, coordinator = RunLog(objects, run, await require_store(objects)), clock.new_id() or 1
         entry = await run_log.newest()
         if entry.term == seen_term:
-            await require_conditional_creation(objects)
+            await require_conditional_creation(objects, run)
         while entry.term == seen_term:
             called = {each: number for each, number in entry.called.items() if each != entry.leader}
             draft = msgspec.structs.replace(entry, term=seen_term + 1, seat=seat, leader=coordinator, called=called)

@@ -1,0 +1,15 @@
+# A lost mount looked like an empty store, and a reader made one there
+
+Found by an independent tester.
+
+**How it showed.** An evaluator started while the mount was gone. The running job got `LaunchError` and lost its held snapshot, and an open reader got `None`. If the store was itself the mount point, no snapshot was held.
+
+**Cause.** Any launch that joined made a store, and any store at the address was taken for the launch's own. A run that it lacked counted as deleted.
+
+**Fix.** A reader makes no store. A launch and a leader remember their store's id, and another id or none is an outage. A folder that has lost its marker takes no files of a run, or a save could commit with its bytes hidden under the mount.
+
+**Test.** `test_a_store_that_is_out_of_sight_is_an_outage` in `tests/simulation/cases/test_backups.py`, and `test_an_empty_mount_point_takes_no_bytes_and_denies_none` in `tests/integration/objects/test_storage_errors.py`.
+
+**Cost.** A reader of a store that does not exist waits for its `timeout` and raises, where it got `None`. A job whose whole store is deleted waits as in an outage.
+
+**Open.** A new job that may write still makes a store in a lost mount, since it cannot tell that from a first use. A reader's worker still makes the empty folder, whose inode names its agent.

@@ -1,0 +1,11 @@
+# Tests that let a reader, or the records themselves, make the store
+
+[A reader now makes no store](../bugs/a-lost-mount-looked-empty.md), and nor does `RunLog`. So these make an empty store first. Their steps, limits and assertions are unchanged.
+
+- The cases in a bucket of `tests/simulation/cases/test_followers_and_branches.py`. In one, a follower joined 70 s before any job, with a `timeout` of 60 s.
+- The cases without a job in `tests/simulation/cases/test_numbered_records.py`, and `tests/integration/hosted/test_run_log.py`.
+
+The tests of the tier have no records, so `tests/support/keepers.py` answers the keeper's look with the record that it was last given.
+
+The planted bug `writer-believes-its-stray` has a scripted case of its own, since a writer that first reads its predecessor seldom leaves a stray.
+The auditor excuses a lost pin only after the longer roll call, which is stricter. It counts a record as a stray, and not as a fork, if a backup has undone its predecessor.
