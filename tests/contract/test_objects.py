@@ -107,14 +107,14 @@ def test_listing_and_deleting_go_by_whole_parts_of_names(check, run):
     check(test)
 
 
-def test_deleting_what_was_listed_spares_what_has_come_since(check, run):
+def test_deleting_what_was_listed_spares_what_has_come_since(check):
     async def test(objects):
         for name in "old", "new":
-            assert await objects.create(f"{run}/1/{name}", b"x")
-        await objects.delete_listed(f"{run}/1", ["old", "absent"])
-        assert await objects.list(f"{run}/1") == Listing({"new": 1}, [])
-        await objects.delete_listed(f"{run}/1", ["new"])
-        assert await objects.list(run) == Listing({}, [])
+            assert await objects.create(f"run/1/{name}", b"x")
+        await objects.delete_listed("run/1", ["old", "absent"])
+        assert await objects.list("run/1") == Listing({"new": 1}, [])
+        await objects.delete_listed("run/1", ["new"])
+        assert await objects.list("run") == Listing({}, [])
 
     check(test)
 

@@ -30,6 +30,7 @@ BUGS = {
                 "                is_ours, newest = await self._log.append(before, draft)"
             ),
         },
+        elsewhere={_LOG: {" and id_in(data) in (None, _id_at(entry, number))": ""}},
     ),
     "answer-from-an-old-record": Bug("an old record", _RECORDS, {"await self._look_with_others()": "pass"}),
     "refusal-from-an-old-record": Bug("has no step", _RECORDS, {"if await self._is_newest(before):": "if True:"}),
@@ -38,7 +39,7 @@ BUGS = {
     ),
     "deposed-leader-goes-on": Bug("deposed", _RECORDS, {"self.is_leader and newest.leader != self.id": "False"}),
     # Storage that is put back.
-    "fork-unnoticed": Bug("DID NOT RAISE", _LOG, {" or has_forked)": ")"}),
+    "fork-unnoticed": Bug("put back", _LOG, {" or has_forked)": ")"}),
     "orphan-believed": Bug("DID NOT RAISE", _LOG, {"number == 1 or": "True or"}),
     "sweep-from-memory": Bug(
         "wrong deletion", "tiers/objects/sweeper.py", {"if (await self._look(run)).serials.": "if self._serials[run]."}
