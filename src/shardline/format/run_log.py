@@ -1,4 +1,4 @@
-"""A run's numbered records, as a folder or a bucket holds them. Each is whole, so only the newest is ever read."""
+"""A run's numbered records, as a folder or a bucket holds them. Each is whole, and names those before it."""
 
 import msgspec
 
@@ -7,8 +7,8 @@ from shardline.format import READABLE_RECORD_FORMATS, RECORD_FORMAT
 from shardline.format.checksums import with_crc, without_crc
 from shardline.format.records import Run
 
-SILENT = 0
-"""In `Entry.called`, for a coordinator that has not answered in time."""
+SILENT, GONE = 0, -1
+"""In `Entry.called`, for a coordinator that has not answered for as long as a job may be silent, or a pin unused."""
 
 
 class Entry(msgspec.Struct):
@@ -39,8 +39,17 @@ class _Head(msgspec.Struct):
     format: int
 
 
+class _Ids(msgspec.Struct):
+    ids: tuple[int, ...]
+
+
 def pack_entry(entry: Entry) -> bytes:
     return with_crc(msgspec.msgpack.encode(entry))
+
+
+def id_in(data: bytes) -> int | None:
+    """Return a record's own id, or None if the record is damaged."""
+    return None if (body := without_crc(data)) is None else msgspec.msgpack.decode(body, type=_Ids).ids[-1]
 
 
 def unpack_entry(data: bytes, place: str) -> Entry:

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from shardline.errors import InvalidInputError, NotFoundError, StorageError, VersionError
+from shardline.errors import InvalidInputError, NotFoundError, StorageError, UnavailableError, VersionError
 from shardline.objects import layout
 from shardline.objects.address import is_folder
 from shardline.objects.folder import Folder
@@ -40,6 +40,14 @@ async def find_store(objects: Objects) -> str:
     return found
 
 
+async def require_store(objects: Objects, store_id: str = "") -> str:
+    """Like `find_store`, for a store that has been there. Its absence, or another in its place, is an outage."""
+    if (found := await _read_marker(objects)) is None or store_id not in ("", found):
+        what = "Another store has taken the place of the one" if found else "There is no store"
+        raise UnavailableError(f"{what} at {objects.address}. Check that it is mounted, and was not moved or deleted.")
+    return found
+
+
 async def make_store(objects: Objects) -> str:
     """Return the store's id, having made the store if the place was empty. Any number of hosts may do so at once."""
     await objects.make()
@@ -58,9 +66,12 @@ async def make_store(objects: Objects) -> str:
     return found
 
 
-async def require_conditional_creation(objects: Objects) -> None:
-    """Some S3 servers ignore the condition. A run's coordinator asks again, since a store can be moved to one."""
-    name = layout.probe(clock.new_name(8))
+async def require_conditional_creation(objects: Objects, run: str = "") -> None:
+    """Some S3 servers ignore the condition. A run's coordinator asks again, since a store can be moved to one.
+
+    It does so within its `run`, which may be all that it can write.
+    """
+    name = f"{layout.proofs(run)}/{clock.new_name(8)}" if run else layout.probe(clock.new_name(8))
     await objects.create(name, b"first")
     is_overwritten = await objects.create(name, b"second")
     await objects.delete([name])

@@ -13,6 +13,7 @@ from unittest import mock
 
 import pytest
 from s3_proxy import LOSE_ANSWER, SLOW_DOWN, S3Proxy
+from support.keepers import KeeperWithoutRecords
 
 from shardline.errors import AuthenticationError, DataLossError, StorageError, UnavailableError, VersionError
 from shardline.format.records import SaveId
@@ -22,7 +23,6 @@ from shardline.limits import MIB, SECTION_BYTES
 from shardline.objects import layout, multipart
 from shardline.objects.opening import find_store, make_store, open_objects
 from shardline.runtime.tasks import TaskScope
-from shardline.tiers.objects.keeper import ObjectKeeper
 
 SAVE = SaveId("run", 1)
 SMALL = random.Random(0).randbytes(MIB + 1)
@@ -36,7 +36,7 @@ def run(address, script, patience_seconds=5):
         objects, background = open_objects(address, patience_seconds), TaskScope()
         try:
             async with asyncio.timeout(60):
-                return await script(objects, ObjectKeeper(objects, background))
+                return await script(objects, KeeperWithoutRecords(objects, background))
         finally:
             await background.close()
 
@@ -88,7 +88,7 @@ def test_throttling_errors_and_lost_answers_cost_only_time(bucket, proxy):
         for number in range(4):
             assert await objects.create(f"run/records/{number}", b"mine")
             assert not await objects.create(f"run/records/{number}", b"theirs")
-        keeper = ObjectKeeper(objects, TaskScope())
+        keeper = KeeperWithoutRecords(objects, TaskScope())
         for data in SMALL, LARGE:
             assert await load(keeper, await save(keeper, data)) == data
         await objects.delete_folder("run")
@@ -200,10 +200,44 @@ def test_missing_credentials_are_named(bucket, proxy, monkeypatch):
     assert asked == ["/latest/api/token"]
 
 
+@pytest.mark.parametrize("answer", [(404, "NoRoute"), (400, "ThrottlingException"), (400, "KMS.ThrottlingException")])
+def test_a_passing_refusal_is_neither_a_loss_nor_a_failure(bucket, proxy, answer):
+    async def script(objects, keeper):
+        def refuse_twice():
+            answers = iter([answer] * 2)
+            proxy.meddle = lambda *_: next(answers, None)
+
+        segment = await save(keeper, SMALL)
+        refuse_twice()
+        assert await load(keeper, segment) == SMALL
+        refuse_twice()
+        assert await objects.create("run/small", b"bytes")
+        refuse_twice()
+        assert await objects.get("run/small") == b"bytes"
+
+    run(bucket, script, patience_seconds=30)
+
+
 def test_a_server_that_is_down_may_come_back(bucket, proxy):
     proxy.__exit__()
     with pytest.raises(UnavailableError, match=f"Cannot read {bucket}.*[Cc]onnection refused"):
         run(bucket, lambda objects, _: find_store(objects), patience_seconds=0)
+
+
+def test_an_empty_mount_point_takes_no_bytes_and_denies_none(tmp_path):
+    async def script(objects, keeper):
+        await make_store(objects)
+        segment = await save(keeper, SMALL)
+        point.rename(tmp_path / "disk")
+        point.mkdir()
+        for call in save(keeper, SMALL), load(keeper, segment), objects.list("run/records"):
+            with pytest.raises(StorageError, match="Check that it is mounted"):
+                await call
+        assert not list(point.iterdir())
+        (tmp_path / "disk").rename(point)
+        assert await load(keeper, segment) == SMALL
+
+    run(str(point := tmp_path / "point"), script)
 
 
 def test_a_missing_folder_is_made_only_by_a_writer_and_not_made_again_in_mid_run(tmp_path):

@@ -18,26 +18,28 @@ from shardline.coordinator.records import rules
 from shardline.coordinator.run.handlers import Request, RunHandlers
 from shardline.coordinator.run.private_log import PrivateLog
 from shardline.coordinator.run.records import LogRecords
-from shardline.coordinator.run.roll_call import watch_guest
+from shardline.coordinator.run.roll_call import call_roll, silent_in, watch_guest
 from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
-from shardline.format.records import RUN_KEY_PREFIX
+from shardline.format.records import RUN_KEY_PREFIX, Launch
 from shardline.format.run_log import Entry
 from shardline.format.store import RecordCopy
 from shardline.hosting import cards
 from shardline.hosting.offices import GiveWay
 from shardline.hosting.seats import unpack_seat
 from shardline.objects.interface import Objects
-from shardline.objects.opening import make_store, require_conditional_creation
+from shardline.objects.opening import require_conditional_creation, require_store
 from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, LaunchId, Watch
 from shardline.protocol.group_api import first_in
 from shardline.protocol.messages import Done, Message
+from shardline.protocol.peer_api import Asker
 from shardline.rpc import server
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope, wait_for_event
 from shardline.tiers.objects.keeper import ObjectKeeper
+from shardline.tiers.objects.sweeper import Verdict
 
 log = logging.getLogger(__name__)
 
@@ -66,21 +68,40 @@ class _Context(LeaderContext):
     async def addresses_left(self, launch: LaunchId) -> set[str]:
         return await cards.addresses_left(self._objects, launch)
 
-    async def why_apart(self) -> str:
-        """A guest answers its readers only if the leader is out of their reach, or has no work that they must see."""
+    async def why_apart(self, wants_held: bool, step: int | None) -> str:
+        """A guest answers its readers only if the leader is out of their reach, or has no work that they must see.
+
+        A leader that does not answer may only be paused, with a rescue to make. Roll calls wait for both.
+        """
         if (records := self.records).is_leader:
             return ""
         await records.confirm()
-        unseen, leader = records.unseen(), unpack_seat(records.entry.seat)
-        if unseen and leader and self._give_way and await self._give_way(leader):
+        await self._give_way_if_reached()
+        is_due = self._give_way and step is None and any(each.takes_snapshots or each.open for each in self._led())
+        while is_due and records.entry.leader not in silent_in(records.entry):
+            await call_roll(records, [records.entry.leader])
+            await self._give_way_if_reached()
+            is_due = any(each.open and each.open.is_rescue for each in self._led())
+        is_known_to_live = self._give_way and records.entry.leader not in silent_in(records.entry)
+        if wants_held or (step is None and not is_known_to_live):
+            for launch in (each for each in reversed(records.unseen()) if each.takes_snapshots):
+                return (
+                    f"A restore did not wait for any snapshot that launch {launch.token!r} holds. It sees only "
+                    "commits, since it cannot reach that job's coordinator, or could not write to the run."
+                )
+        return ""
+
+    def _led(self) -> list[Launch]:
+        return [each for each in self.records.unseen() if each.token not in self.records.entry.guests]
+
+    async def _give_way_if_reached(self) -> None:
+        records, leader = self.records, unpack_seat(self.records.entry.seat)
+        if records.unseen() and leader and self._give_way and await self._give_way(leader):
             records.end(UnavailableError("the run's leader serves this launch from now on"))
             raise records.failure
-        for launch in (each for each in reversed(unseen) if each.takes_snapshots):
-            return (
-                f"A restore did not wait for any snapshot that launch {launch.token!r} holds. It sees only commits, "
-                "since it cannot reach that job's coordinator, or could not write to the run."
-            )
-        return ""
+
+    def asker(self) -> Asker:
+        return Asker(self._objects.address, self.records.entry.term, self.records.entry.leader)
 
 
 class RunCoordinator:
@@ -88,7 +109,9 @@ class RunCoordinator:
         self._log, self._give_way = run_log, give_way
         self._background, self._tidying = TaskScope(), TaskScope()
         self._records = LogRecords(run_log, entry, coordinator, self._background)
-        self._keeper = ObjectKeeper(run_log.objects, self._background)
+        self._keepers_log = RunLog(run_log.objects, run_log.run, run_log.store_id)
+        """A deletion must not wait for its turn behind a change, which may be waiting for room."""
+        self._keeper = ObjectKeeper(run_log.objects, self._background, self._read_verdict)
         self._handlers: RunHandlers | None = None
         self._guest_watches: dict[int, asyncio.Task[None]] = {}
         self._called_at = clock.now()
@@ -96,11 +119,10 @@ class RunCoordinator:
     @classmethod
     async def take_over(cls, objects: Objects, run: str, seen_term: int, seat: str) -> Self | None:
         """Begin the term after that one. Return None if somebody else has. `seat` says how to reach the new leader."""
-        run_log, coordinator = RunLog(objects, run), clock.new_id() or 1
+        run_log, coordinator = RunLog(objects, run, await require_store(objects)), clock.new_id() or 1
         entry = await run_log.newest()
         if entry.term == seen_term:
-            await make_store(objects)
-            await require_conditional_creation(objects)
+            await require_conditional_creation(objects, run)
         while entry.term == seen_term:
             called = {each: number for each, number in entry.called.items() if each != entry.leader}
             draft = msgspec.structs.replace(entry, term=seen_term + 1, seat=seat, leader=coordinator, called=called)
@@ -193,6 +215,10 @@ class RunCoordinator:
         if isinstance(request, KeepStep) and isinstance(self._log, PrivateLog):
             raise AuthenticationError(f"Step {request.step} is not kept: {self._log.objects.address} is read-only.")
         return await self._handlers.serve(request)
+
+    async def _read_verdict(self, _: str) -> Verdict:
+        entry = await self._keepers_log.newest()
+        return Verdict(_serials_in(entry).serials, rules.readable(entry.run))
 
     def _is_overdue(self) -> bool:
         return self.is_stuck or self._records.seconds_waited > PATIENCE_SECONDS
