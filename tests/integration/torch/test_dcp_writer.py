@@ -1,6 +1,7 @@
 """Programs that work with DCP's own writer, and must work with `StorageWriter`."""
 
 import contextlib
+import io
 import secrets
 from functools import partial
 from pathlib import Path
@@ -14,6 +15,7 @@ import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from commands import shardline
 from harness import Cluster
+from torch.distributed.checkpoint.state_dict_loader import _load_state_dict_from_keys
 from torch.distributed.tensor import Shard
 from torch_ranks import mesh_of, on_ranks, spread
 
@@ -229,3 +231,50 @@ def save_with_one_planner_for_both_writers(store: str, run: str, folder: Path) -
 
 def test_one_planner_caches_the_plans_of_both_writers(healthy: Cluster, tmp_path: Path) -> None:
     on_ranks(healthy, 2, save_with_one_planner_for_both_writers, secrets.token_hex(8), tmp_path)
+
+
+class Cursor:
+    def __init__(self, line: int) -> None:
+        self.line = line
+
+    def state_dict(self) -> dict[str, Any]:
+        return {"line": self.line}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self.line = state["line"]
+
+
+def load_positions_that_differ(store: str, run: str) -> None:
+    with Checkpointer(store, run) as ckpt:
+        ckpt.commit(1, {"data": Cursor(line := 100 + dist.get_rank())})
+    dcp.load({"data": (cursor := Cursor(0))}, storage_reader=StorageReader(store, run))
+    assert cursor.line == line
+
+
+def test_dcp_gives_each_rank_the_values_that_its_object_saved(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, load_positions_that_differ, secrets.token_hex(8))
+
+
+@pytest.mark.parametrize(
+    "state", [{"0.weight": torch.ones(1)}, {"model": {"0.weight": torch.ones(1)}, "groups": [{"lr": 1}, {"lr": 2}]}]
+)
+def test_a_load_without_a_template_gives_the_saved_tree(healthy: Cluster, state: dict[str, Any]) -> None:
+    reader = StorageReader(healthy.store, write(healthy, state), host=healthy.host("host-0"))
+    assert _load_state_dict_from_keys(storage_reader=reader) == state
+
+
+def test_a_planner_s_transform_is_honoured_or_refused(healthy: Cluster) -> None:
+    class Doubles(dcp.DefaultSavePlanner):
+        def transform_object(self, write_item: dcp.WriteItem, object: Any) -> Any:
+            return super().transform_object(write_item, 2 * object)
+
+    class Encodes(dcp.DefaultSavePlanner):
+        def resolve_data(self, write_item: dcp.WriteItem) -> io.BytesIO:
+            return io.BytesIO(b"four")
+
+    writer = partial(StorageWriter, healthy.store, run := secrets.token_hex(8), host=healthy.host("host-0"))
+    dcp.save({"count": 4}, storage_writer=writer(1), planner=Doubles())
+    with pytest.raises(dcp.CheckpointException, match="a form of its own"):
+        dcp.save({"count": 4}, storage_writer=writer(2), planner=Encodes())
+    job_of(healthy.store, run).leave_all()
+    assert restore(healthy, run, {"count": 0}) == {"count": 8}

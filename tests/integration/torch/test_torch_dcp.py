@@ -257,7 +257,7 @@ def test_one_process_loads_another_dtype_a_part_or_everything(healthy: Cluster) 
     dcp.load(state, storage_reader=StorageReader(healthy.store, run), planner=partial)
     assert is_identical(state["model"]["b"], random_tensor(1, (3,)).double())
     _load_state_dict(state := {}, StorageReader(healthy.store, run), planner=_EmptyStateDictLoadPlanner(), no_dist=True)
-    assert (state["groups"], sorted(state["model"])) == ({"0": {"betas": (0.9, 1)}}, ["b", "w"])
+    assert (state["groups"], sorted(state["model"])) == ([{"betas": (0.9, 1)}], ["b", "w"])
     assert is_identical(state["model"]["w"], random_tensor(1, (50, 900)))
 
 

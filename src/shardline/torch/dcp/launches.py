@@ -7,7 +7,6 @@ saving needs another launch, which continues from the resume point in its `Proce
 import contextlib
 import logging
 import os
-import threading
 import weakref
 from collections import Counter
 from collections.abc import Callable
@@ -18,6 +17,7 @@ import torch.distributed as dist
 
 from shardline import Checkpointer, NotSavedError, State
 from shardline.adapter import ProcessMemory, memory_of
+from shardline.torch.dcp.turns import Gate, Turns
 
 log = logging.getLogger("shardline")
 
@@ -46,8 +46,6 @@ class WriterLaunch(NamedTuple):
     rank_info: RankInfo
     options: dict[str, Any]
     checkpointer: Checkpointer
-    turns: threading.Lock
-    """`async_save` can have several threads in one Checkpointer."""
 
 
 class WriterJob:
@@ -61,6 +59,10 @@ class WriterJob:
         self.launches: dict[int, WriterLaunch] = {}
         """By rank, since ranks can be threads."""
         self._joins: Counter[RankInfo] = Counter()
+        self.gate, self._turns = Gate(), dict[int, Turns]()
+
+    def turns_of(self, rank: int) -> Turns:
+        return self._turns.setdefault(rank, Turns())
 
     def share_memory(self, cells: torch.Tensor | None = None) -> torch.Tensor:
         """Share `ProcessMemory` with `async_save`'s process. The trainer's result is that process's `cells`."""
@@ -84,7 +86,7 @@ class WriterJob:
             checkpointer = _PlanCheckpointer(
                 self._store, self._run, rank=rank, world_size=world_size, launch=name, **options
             )
-            self.launches[rank] = WriterLaunch(rank_info, options, checkpointer, threading.Lock())
+            self.launches[rank] = WriterLaunch(rank_info, options, checkpointer)
         launch = self.launches[rank]
         if options != launch.options:
             log.warning("Run %r goes on with the options of its first save, %s.", self._run, launch.options)

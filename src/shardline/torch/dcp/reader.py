@@ -22,6 +22,7 @@ from shardline.adapter import (
     PER_RANK,
     StoreAddress,
     Tensor,
+    Tree,
     check_run_name,
     check_store,
     gains_keys,
@@ -35,6 +36,7 @@ from shardline.adapter import (
 from shardline.torch.by_name import optimizer_of_group
 from shardline.torch.dcp.backend import done, refuse_checkpoint_id, seated
 from shardline.torch.dcp.endings import Load, frame_of
+from shardline.torch.dcp.paths import paths_in
 from shardline.torch.dcp.places import refuse_misplaced
 from shardline.torch.dcp.targets import (
     branches_of,
@@ -42,6 +44,7 @@ from shardline.torch.dcp.targets import (
     has_arrays,
     items_under,
     load_value,
+    nest_anew,
     warn_of_unasked,
 )
 from shardline.torch.dcp.versions import require_supported_torch
@@ -151,11 +154,13 @@ class StorageReader(dcp.StorageReader):
                     raise NotFoundError(f"Run {self._run!r} has no checkpoint any more.")
                 if (pinned.step, pinned.committed_at) != (self._planned_by.step, self._planned_by.committed_at):
                     self._refuse_unplanned({*pinned.tensors, *pinned.values}, pinned.step, planner, branches)
+                own = pinned.saved(pinned.contents(rename=self._rename), state).own_values if values else {}
                 targets = [data_of(item.storage_index.fqn, target) for item, target, _ in tensors]
                 with pinned.filling(targets):
                     if load := frame_of("load"):  # It calls the objects' `load_state_dict` after this has returned.
                         keep_from_saves(load, targets)
                     pinned.fill(state, rename=self._rename)
+                    state.update((name, own[name]) for name in state.keys() & own.keys())
                     for name, branch in branches:
                         refuse_reordered_groups(name, branch, state)
                     for item, target, filled in tensors:
@@ -164,6 +169,8 @@ class StorageReader(dcp.StorageReader):
                         if isinstance(planner, _EmptyStateDictLoadPlanner) or not is_no_pickle(target):
                             require_safe_extra_state(item.dest_index.fqn, target)
                         planner.commit_tensor(item, target)
+                    if isinstance(planner, _EmptyStateDictLoadPlanner) and planner.flatten_state_dict:
+                        nest_anew(planner, paths_in(Tree.joined(pinned.trees()), self._saved))
                     for item in values:
                         load_value(planner, item, self._value_in(state, item.storage_index.fqn))
         this_load.count_at_its_end()
@@ -256,9 +263,9 @@ class _Entries(dict[str, Any]):
 
 
 def _path_of(name: str, names: Container[str]) -> tuple[str, ...]:
-    """Say where a load with no template puts an entry. DCP also selects entries by the beginnings of these paths.
+    """A load with no template selects entries by the beginnings of these paths. `read_data` nests them as saved.
 
-    A checkpoint has only dotted names, so each dot starts a level, except after the name of another entry.
+    A listing has only dotted names, so each dot starts a level, except after the name of another entry.
     """
     parts = name.split(".")
     depth = next(depth for depth in range(len(parts)) if ".".join(parts[: depth + 1]) in names)

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 import torch
 import torch.distributed.checkpoint as dcp
+from torch.distributed.checkpoint._traverse import set_element
 
 from shardline.torch.dcp.endings import frame_of
 from shardline.torch.extra_state import (
@@ -52,6 +53,14 @@ def items_under(name: str, saved: Iterable[str]) -> dict[str, list[int]]:
     places = {tuple(path[: depth + 1]) for path in items.values() for depth in range(len(path))}
     has_gaps = any(last and (*outer, last - 1) not in places for *outer, last in places)
     return {} if has_gaps else dict(sorted(items.items(), key=lambda item: item[1]))
+
+
+def nest_anew(planner: dcp.DefaultLoadPlanner, paths: Mapping[str, tuple[str | int, ...]]) -> None:
+    """Move each entry of the planner's state to its path."""
+    planner.mappings = {name: paths[name] for name in planner.state_dict}
+    planner.original_state_dict.clear()
+    for name, entry in planner.state_dict.items():
+        set_element(planner.original_state_dict, paths[name], entry)
 
 
 def load_value(planner: Any, item: dcp.ReadItem, value: object) -> None:

@@ -1,6 +1,8 @@
 """The backend of `dcp.save` and `dcp.async_save`. DCP still plans, and Shardline stores and commits."""
 
 import contextlib
+import io
+import itertools
 import logging
 import os
 import secrets
@@ -30,6 +32,7 @@ from shardline.torch.dcp.backend import done, refuse_checkpoint_id, seated
 from shardline.torch.dcp.launches import RankInfo, job_of
 from shardline.torch.dcp.paths import tree_entries
 from shardline.torch.dcp.places import digests_of_moments, first_to_differ, refuse_misplaced, split_optimizer_error
+from shardline.torch.dcp.unpickling import ZIP_MAGIC
 from shardline.torch.dcp.versions import prepare_for_exit, require_supported_torch
 from shardline.torch.extra_state import (
     require_restorable_extra_state,
@@ -46,6 +49,8 @@ _OWN_CACHE = " for Shardline"
 """Ends the key of a planner's cache while it plans for us. A plan that another writer has cached names no launch."""
 _cached_launches: dict[tuple[str, int], str] = {}
 """By the planner's class and the rank. DCP keeps one cache for each class, whatever the run."""
+_calls = itertools.count(1)
+_ZIP_END, _ZIP_END_BYTES = b"PK\x05\x06", 22
 
 
 class StorageWriter(dcp.StorageWriter):
@@ -73,6 +78,17 @@ class StorageWriter(dcp.StorageWriter):
         self._rank_info: RankInfo | None = None
         self._has_coordinator = self._is_coordinator = True
         self._split_moment: str | None = None
+        self._call, self._is_called = next(_calls), False
+
+    @property
+    def checkpoint_id(self) -> None:
+        """There is none. But DCP asks, for its log, and that is all that a writer sees of the program's own thread."""
+        if not self._is_called:
+            self._call, self._is_called = next(_calls), True
+
+    @property
+    def _seconds_max(self) -> float:
+        return float(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         self._rank_info = job_of(self._store, self._run).rank_info_of(kwargs.get("rank", 0))
@@ -97,6 +113,7 @@ class StorageWriter(dcp.StorageWriter):
         """Go on with the launch if all ranks are still in it."""
         if not self._has_coordinator:
             return [replace(plan, storage_data=self._rank_info) for plan in plans]
+        job_of(self._store, self._run).gate.enter(self._seconds_max)
         self._split_moment = first_to_differ(plan.storage_data[1] for plan in plans if plan.storage_data)
         if not all(plan.usable for plan in plans):
             return seated(plans, _AS_CACHED)
@@ -107,14 +124,18 @@ class StorageWriter(dcp.StorageWriter):
 
     def write_data(self, plan: dcp.SavePlan, planner: Any) -> Future[list[WriteResult]]:
         _set_cache_key(planner, "")  # The program may give the same planner to another writer next.
-        with self._logging_errors():
-            launch = job_of(self._store, self._run).join(_seat_in(plan, planner), self._options)
-            with launch.turns:
+        job = job_of(self._store, self._run)
+        with contextlib.ExitStack() as turn:
+            turn.callback(job.gate.leave)
+            with self._logging_errors():
+                call, self._is_called, seat = self._call, False, _seat_in(plan, planner)
+                turn.enter_context(job.turns_of(seat.rank).of_call(call))
+                launch = job.join(seat, self._options)
                 state = cast(Any, partial(_state_to_save, plan, planner, self._split_moment))
                 save = launch.checkpointer.save(self.step, state, generation=self._generation)
-        outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
-        if outcome.status != "committed":
-            raise launch.checkpointer.error_for(outcome)
+            outcome = save.wait(self._seconds_max)
+            if outcome.status != "committed":
+                raise launch.checkpointer.error_for(outcome)
         self.save_id = f"{self._run}/{self.step}/{launch.checkpointer.epoch}"
         return done([WriteResult(item.index, item.tensor_storage_size() or 0, None) for item in plan.items])
 
@@ -193,6 +214,21 @@ def _seat_in(plan: dcp.SavePlan, planner: object) -> RankInfo:
     return seat
 
 
+def _value_of(item: dcp.WriteItem, planner: Any) -> Any:
+    """`resolve_data` gives a pickle, so it is called only if the program has its own hook there."""
+    hooks = {name: getattr(planner, name, None) for name in ("resolve_data", "transform_object")}
+    if all(getattr(hook, "__func__", None) is getattr(dcp.DefaultSavePlanner, name) for name, hook in hooks.items()):
+        return planner.lookup_object(item.index)
+    data = planner.resolve_data(item).getvalue()
+    if not (data.startswith(ZIP_MAGIC) and data[-_ZIP_END_BYTES:].startswith(_ZIP_END)):
+        raise InvalidInputError(
+            f"The planner encodes {item.index.fqn!r} in a form of its own. A load cannot hand that back, since "
+            "planners unpickle what they get, and no checkpoint may run code. Have it return what `torch.save` "
+            "writes, of your encoded bytes if you like."
+        )
+    return torch.load(io.BytesIO(data), weights_only=False)  # This process has just made the pickle.
+
+
 def _state_to_save(plan: dcp.SavePlan, planner: Any, split_moment: str | None) -> dict[str, Any]:
     if split_moment:
         raise split_optimizer_error(split_moment)
@@ -201,7 +237,7 @@ def _state_to_save(plan: dcp.SavePlan, planner: Any, split_moment: str | None) -
     for item in plan.items:
         name = item.index.fqn
         if item.type == WriteItemType.BYTE_IO or item.tensor_data is None:
-            data = planner.lookup_object(item.index)  # `resolve_data` would pickle it
+            data = _value_of(item, planner)
             state[name] = Whole(to_plain(name, data))
         else:
             data, chunk = planner.resolve_data(item), item.tensor_data.chunk
