@@ -53,6 +53,7 @@ Three later runs of 9d4990e on 32 idle cores gave these seconds, and the same ve
 - **A scalar may change its form.** `TrainState.create` makes `step` an `int`, and a jitted step makes it an array. Without this rule the plainest program could not restore its own checkpoint.
 - **Weak types and uncommitted arrays follow `like`.** A scale that came back strongly typed would turn bfloat16 products into float32. JAX's builders of arrays take no `weak_type`,
   so a small jitted function makes one. An array that came back committed to one device could not be added to a sharded one.
+  Following `like` proved wrong for an array that was saved strong. See [the bug](bugs/jax-strong-array-comes-back-weak.md).
 - **Orbax's checkpoints are imported by the job itself,** with the eight-line function in docs/jax.md, which the test runs from that page. A command would have had to guess the pytree and a sharding that fits in memory.
 
 ## What went wrong

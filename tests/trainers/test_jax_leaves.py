@@ -108,7 +108,10 @@ def test_like_may_come_from_eval_shape(ckpt: Checkpointer) -> None:
         like = jax.eval_shape(lambda: jnp.zeros((8, 12), out_sharding=PartitionSpec("z")))
         _, placed = ckpt.restore(like)
         assert ckpt.save(2, placed, overlap=True).wait(PATIENCE) == COMMITTED
-        weak = ckpt.restore(jax.ShapeDtypeStruct(like.shape, like.dtype, sharding=like.sharding, weak_type=True))[1]
+        weak_like = jax.ShapeDtypeStruct(like.shape, like.dtype, sharding=like.sharding, weak_type=True)
+        assert_same(ckpt.restore(weak_like)[1], placed)
+        ckpt.commit(3, np.asarray(placed))  # NumPy knows no weak types, so `like` decides.
+        weak = ckpt.restore(weak_like)[1]
     assert weak.weak_type and weak.sharding.is_equivalent_to(placed.sharding, 2) and np.array_equal(weak, placed)
     assert_same(placed, jax.device_put(matrix(), NamedSharding(mesh, PartitionSpec("z"))))
     with pytest.raises(InvalidInputError, match="set_mesh"):

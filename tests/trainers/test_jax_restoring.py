@@ -139,3 +139,10 @@ def test_a_defaultdict_that_lacks_a_key_is_refused_if_only_names_were_saved(ckpt
     commit_only_names(ckpt, {"seen.1": 2})
     with pytest.raises(InvalidInputError, match=r"no place for 'seen\.1'"):
         ckpt.restore({"seen": defaultdict(int)})
+
+
+def test_a_weak_scalar_that_has_turned_strong_comes_back_strong(ckpt: Checkpointer) -> None:
+    like = {"scale": jax.numpy.array(1.0)}
+    ckpt.commit(0, like)
+    ckpt.commit(1, {"scale": like["scale"] - np.float32(0.5)})
+    assert [ckpt.restore(like, step)[1]["scale"].weak_type for step in (0, 1)] == [True, False]

@@ -74,8 +74,13 @@ def local_data(leaf: jax.Array) -> dict[jax.Device, jax.Array]:
     return {shard.device: shard.data for shard in stored.addressable_shards}
 
 
-def assemble(like: Any, sharding: jax.sharding.Sharding, part_at: Callable[[Box], NDArray[Any]]) -> jax.Array:
-    """Return an array of the type that `like` has. Any difference would make `jax.jit` compile the step again."""
+def assemble(
+    like: Any, sharding: jax.sharding.Sharding, part_at: Callable[[Box], NDArray[Any]], was_strong: bool
+) -> jax.Array:
+    """Return an array of the type that `like` has. Any difference would make `jax.jit` compile the step again.
+
+    But what was saved with a strong type stays strong, since a weak array often turns so in the job's first step.
+    """
     shape, dtype = stored_type(like)
     is_committed = like.committed if isinstance(like, jax.Array) else like.sharding is not None
     if is_committed or len(sharding.device_set) > 1:
@@ -84,7 +89,7 @@ def assemble(like: Any, sharding: jax.sharding.Sharding, part_at: Callable[[Box]
         array = jax.device_put(part_at(Box((0,) * len(shape), shape)))
     if is_key(like):
         return jax.random.wrap_key_data(array, dtype=like.dtype)
-    return _weakly_typed(array) if like.weak_type else array
+    return _weakly_typed(array) if like.weak_type and not was_strong else array
 
 
 @jax.jit

@@ -62,9 +62,7 @@ class Checkpointer(shardline.Checkpointer):
         def read(pinned: shardline.Pinned) -> None:
             nonlocal tree
             lost = (grown := Grown(pinned, like, options)).lost()
-            tree = jax.tree.unflatten(
-                grown.structure, read_leaves(pinned, grown.leaves, grown.saved.is_exact, **options)
-            )
+            tree = jax.tree.unflatten(grown.structure, read_leaves(pinned, grown, **options))
             warn_of_passed_over(lost)
 
         restored = self.restore_with(read, step, rewind=rewind)

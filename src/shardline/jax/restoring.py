@@ -11,10 +11,12 @@ import numpy as np
 from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, Shard
 from shardline.adapter import Contents
 from shardline.jax.arrays import Box, assemble, is_array, local_boxes, local_data, sharding_of, stored_type
+from shardline.jax.tree import Grown
 
 
-def read_leaves(pinned: Pinned, like: dict[str, Any], has_tree: bool, **options: Unpack[RestoreOptions]) -> list[Any]:
-    """Return the restored leaves in the order of `like`, and change none of those in `like`."""
+def read_leaves(pinned: Pinned, grown: Grown, **options: Unpack[RestoreOptions]) -> list[Any]:
+    """Return the restored leaves in the order of `grown.leaves`, and change none of those."""
+    like, has_tree = grown.leaves, grown.saved.is_exact
     contents, state = pinned.contents(**options), dict[str, Any]()
     for name, leaf in like.items():
         if type(leaf) in (list, tuple):  # Only one of Keyed values is a leaf.
@@ -25,7 +27,8 @@ def read_leaves(pinned: Pinned, like: dict[str, Any], has_tree: bool, **options:
     # Each entry is dropped once its array is on the devices, to free the host's memory.
     may_round = options.get("cast", False)
     return [
-        leaf if name in missing else _leaf_from(name, leaf, state.pop(name), may_round) for name, leaf in like.items()
+        leaf if name in missing else _leaf_from(name, leaf, state.pop(name), may_round, grown.was_strong(name))
+        for name, leaf in like.items()
     ]
 
 
@@ -62,7 +65,7 @@ def _room_for(name: str, leaf: Any, saved: Any) -> Any:
     return [Shard(np.zeros(box.shape, dtype), shape, box.offset) for box in boxes]
 
 
-def _leaf_from(name: str, leaf: Any, restored: Any, may_round: bool) -> Any:
+def _leaf_from(name: str, leaf: Any, restored: Any, may_round: bool, was_strong: bool) -> Any:
     if type(leaf) in (list, tuple):
         return type(leaf)(replace(old, value=new.value) for old, new in zip(leaf, restored, strict=True))
     if not is_array(leaf):
@@ -74,7 +77,7 @@ def _leaf_from(name: str, leaf: Any, restored: Any, may_round: bool) -> Any:
     if not (isinstance(restored, list) and all(isinstance(each, Shard) for each in restored)):
         raise InvalidInputError(f"{name!r} was saved as {restored!r}, and cannot be restored as {leaf.dtype}.")
     parts = {Box(shard.offset, shard.data.shape): shard.data for shard in restored}
-    return assemble(leaf, sharding_of(name, leaf), parts.__getitem__)
+    return assemble(leaf, sharding_of(name, leaf), parts.__getitem__, was_strong)
 
 
 def _as_shards(number: Any, dtype: Any, may_round: bool) -> list[Shard]:

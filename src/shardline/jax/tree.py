@@ -62,7 +62,12 @@ class StoredTree:
         notes = notes_on(pair for pair in leaves.items() if not is_array(pair[1]))
         arrays = {name: leaf for name, leaf in leaves.items() if is_array(leaf)}
         # A structure may hold arrays, which cannot be compared.
-        evidence = list(leaves), str(structure), notes, [(each.sharding, each.dtype) for each in arrays.values()]
+        evidence = (
+            list(leaves),
+            str(structure),
+            notes,
+            [(each.sharding, each.dtype, is_key(each) or each.weak_type) for each in arrays.values()],
+        )
         if self._made[0] != evidence:
             all_notes = notes | {name: _note_of(leaf) for name, leaf in arrays.items()}
             _record(recorder := Recorder(), all_notes, "", tree)
@@ -89,6 +94,9 @@ class Grown(Rebuilder):
         """Return what was saved where `like` has None, or a node that could not grow. Any other subset may be meant."""
         under = self.passed_over(lambda name: not is_outline(name) and self.leaves.keys().isdisjoint(beginnings(name)))
         return sorted(under + [name for name in self._nones if name in self._contents])
+
+    def was_strong(self, name: str) -> bool:
+        return self.saved.notes.get(name, ())[:2] == (_ON_DEVICES, False)
 
     def entry(self, name: str, held: Any, mode: Mode) -> Later:
         if held is not None and self._held.get(name) is held:
