@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from harness import Cluster
 
-from trainers.test_torchtitan import TEXT, use
+from trainers.test_torchtitan import LOAD_ONLY, PP_2, TEXT, TP_2, assert_resumes_closely, use
 from trainers.torchtitan_jobs import Job
 
 
@@ -55,3 +55,18 @@ def test_nor_is_one_that_grows_into_such_a_shape(healthy: Cluster, tmp_path: Pat
     chosen = *TEXT, *use(healthy, secrets.token_hex(8)), "--training.steps", 3, "--checkpoint.interval", 1
     job = Job(tmp_path / "job", 1, chosen, setup=grow_a_circle_after_the_first_state).finish(fails=True)
     assert "'dataloader.dp_rank_0' could not be restored, since it nests" in job.log
+
+
+def give_the_loader_its_own_state_dict() -> None:
+    from torchtitan.hf_datasets.text_datasets import HuggingFaceTextDataLoader as Loader
+
+    usual = Loader.state_dict
+    Loader.state_dict = lambda self: usual(self) | {"epochs": 1}
+
+
+def test_a_loaders_subclass_keeps_its_position_when_the_ranks_change_roles(healthy: Cluster, tmp_path: Path) -> None:
+    chosen = *TEXT, *use(healthy, secrets.token_hex(8)), "--training.steps", 6
+    first = Job(tmp_path / "first", 4, (*chosen, *TP_2), setup=give_the_loader_its_own_state_dict).finish()
+    changed = *chosen, *PP_2, LOAD_ONLY, "--checkpoint.load_step", 3
+    second = Job(tmp_path / "second", 4, changed, setup=give_the_loader_its_own_state_dict).finish()
+    assert_resumes_closely(second, first, 3)

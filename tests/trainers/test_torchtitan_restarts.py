@@ -15,7 +15,7 @@ from harness import Cluster
 
 from shardline import Checkpointer, InvalidInputError
 from shardline.torch.dcp import unpickling
-from trainers.test_torchtitan import TEXT, saved_in, use
+from trainers.test_torchtitan import LOAD_ONLY, TEXT, assert_resumes_exactly, saved_in, use
 from trainers.torchtitan_jobs import Job, record
 
 
@@ -108,3 +108,46 @@ def save_before_the_model_is_loaded() -> None:
         restore(self, source, *arguments, **options)
 
     kind._restore = restore_with_a_signal
+
+
+def test_a_branch_starts_from_its_parents_step_or_not_at_all(healthy: Cluster, tmp_path: Path) -> None:
+    base = Job(tmp_path / "base", 1, (*TEXT, *use(healthy, run := secrets.token_hex(8)))).finish()
+    gone = use(healthy, f"{run}-look", start_from=(run, 2))
+    look = Job(tmp_path / "look", 1, (*TEXT, *gone, LOAD_ONLY)).finish(fails=True)
+    assert "NotFoundError" in look.log and look.losses == {}
+    named = *use(healthy, f"{run}-branch", start_from=(run, 9)), "--checkpoint.load_step", 9
+    assert_resumes_exactly(Job(tmp_path / "branch", 1, (*TEXT, *named)).finish(), base, 9)
+
+
+def test_a_phase_that_counts_from_0_is_sent_to_another_run_before_it_trains(healthy: Cluster, tmp_path: Path) -> None:
+    same = use(healthy, run := secrets.token_hex(8))
+    first = Job(tmp_path / "first", 1, (*TEXT, *same)).finish()
+    anew = *TEXT, "--checkpoint.exclude_from_loading", "train_state,lr_scheduler"
+    refused = Job(tmp_path / "refused", 1, (*anew, *same)).finish(fails=True)
+    assert "Give the new phase another `run`" in refused.log and refused.losses == {}
+    advised = "--checkpoint.initial_load_path", f"{healthy.store}/{run}", "--checkpoint.no-initial_load_model_only"
+    second = Job(tmp_path / "second", 1, (*anew, *use(healthy, f"{run}-2"), *advised)).finish()
+    assert second.digests[0] == first.digests[9]
+
+
+def spoil_the_gradient_of_step_5() -> None:
+    from torchtitan.trainer import Trainer
+
+    usual = Trainer.forward_backward_step
+
+    def forward_backward_step(trainer: Any, **batch: Any) -> Any:
+        loss = usual(trainer, **batch)
+        trainer.checkpointer.maybe_wait_for_saving()
+        if trainer.step == 5:
+            next(trainer.model_parts[0].parameters()).grad.mul_(torch.nan)
+        return loss
+
+    Trainer.forward_backward_step = forward_backward_step
+
+
+def test_a_restart_passes_over_a_snapshot_with_nan_weights(healthy: Cluster, tmp_path: Path) -> None:
+    chosen = *TEXT, *use(healthy, run := secrets.token_hex(8), snapshot_interval=5), "--metrics.log_freq", 3
+    first = Job(tmp_path / "first", 2, chosen, setup=spoil_the_gradient_of_step_5).finish(fails=True)
+    restart = Job(tmp_path / "restart", 2, chosen).finish()
+    assert "step 5 has NaN weights" in restart.log
+    assert restart.digests[4] == first.digests[4] and healthy.steps(run)[-1] == 9

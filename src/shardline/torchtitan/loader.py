@@ -8,7 +8,7 @@ import numpy as np
 from torchtitan.components.checkpointer import DATALOADER
 from torchtitan.components.dataloader import ParallelAwareDataloader
 
-from shardline import InvalidInputError, Keyed
+from shardline import InvalidInputError, Keyed, Pinned
 from shardline.torch.dcp.nesting import Outline
 from shardline.torch.dcp.unpickling import load_state, names_in
 
@@ -88,6 +88,16 @@ class _KeyedLoader:
 
     def load_state_dict(self, entries: list[Keyed]) -> None:
         self._loader.load_state_dict({each.key: each.value for each in entries})
+
+
+def has_changed_places(loader: Any, pinned: Pinned) -> bool:
+    """Whether the rank with this number saved another data-parallel rank's position, which an object would get back."""
+    if not isinstance(loader, ParallelAwareDataloader):
+        return False
+    name = f"{DATALOADER}.dp_rank_{loader.dp_rank}"
+    contents = pinned.contents()
+    names = [name] if name in contents else contents.names_under(f"{name}.")
+    return bool(names) and pinned.saved(contents, ()).leaves.isdisjoint(names)
 
 
 def with_keyed_loader(state: dict[str, Any]) -> dict[str, Any]:

@@ -12,6 +12,7 @@ from typing import Annotated, Any
 import torch
 import torch.distributed as dist
 import tyro
+from torch.distributed.tensor import DTensor
 from torchtitan.components import checkpointer as stock
 from torchtitan.components.checkpointer import DATALOADER, MODEL, OPTIMIZER, TRAIN_STATE
 from torchtitan.components.dataloader import ParallelAwareDataloader
@@ -23,6 +24,7 @@ from shardline.adapter import check_store
 from shardline.torch import Checkpointer
 from shardline.torchtitan.loader import (
     guard_unpickling,
+    has_changed_places,
     make_position_exact,
     refuse_unloadable_states,
     with_keyed_loader,
@@ -119,23 +121,61 @@ class CheckpointManager(stock.CheckpointManager):
                 step if step != -1 else "held" if self._config.resume_from_held else None
             )
         except NotFoundError:
-            if self.checkpointer.steps():
+            if step in (-1, self._step_of_parent()) or self.checkpointer.steps():
                 raise
             saved = None
         if saved is None:
             return self._load_initial(step)
         if step == -1 and (in_folder := self._find_load_step()) > saved.step:
             logger.warning(f"Step {in_folder} in {self.folder} is passed over, since the run has step {saved.step}.")
+        is_own = saved.step != self._step_of_parent() or bool(self.checkpointer.steps())
         # Without the rewind, the store would refuse to let the job go on from a step that is several commits old.
-        if rewind := step != -1 and not self.load_only:
+        if rewind := step != -1 and is_own and not self.load_only:
             logger.warning(f"checkpoint.load_step rewinds the run to step {step}. Take it out before the next restart.")
         if saved.step == 0 and any(name.startswith(f"{OPTIMIZER}.") for name in saved.tensors):
             logger.warning("Only the model is loaded from step 0. To resume from an import, import it with its --step.")
+        if is_own:
+            self._refuse_to_count_anew(saved.step)
         self._restore(self.checkpointer, saved, model_only=saved.step == 0, rewind=rewind)
+        while step == -1 and (earlier := self._before_diverged_snapshot(saved.step)):
+            logger.warning(f"The snapshot of step {saved.step} has NaN weights, so step {earlier.step} is restored.")
+            self._restore(self.checkpointer, saved := earlier, model_only=earlier.step == 0)
         # The job that committed the last step may have died before its final weights were whole, and no save follows.
         if saved.step == self._last_step() and not self.load_only:
             self._write_final_weights(saved.step, unless_whole=True)
         return True
+
+    def _step_of_parent(self) -> int | None:
+        start_from = self._config.options.get("start_from", self._config.start_from)
+        return start_from[1] if start_from else None
+
+    def _refuse_to_count_anew(self, step: int) -> None:
+        """The store would refuse the first save, but only after the job has trained up to it."""
+        config = self._config
+        if TRAIN_STATE not in self.exclude_from_loading or self.load_only or config.options.get("overwrite"):
+            return
+        firsts = config.interval, config.snapshot_interval, int(config.enable_first_step_checkpoint), self._last_step()
+        if min(filter(None, firsts)) < step:
+            raise InvalidInputError(
+                f"With {TRAIN_STATE} in checkpoint.exclude_from_loading the job counts from 0, so its saves would not "
+                f"continue run {config.run!r}, which is at step {step}. Give the new phase another `run`, with "
+                f"checkpoint.initial_load_path set to {self._store}/{config.run} and initial_load_model_only off."
+            )
+
+    def _before_diverged_snapshot(self, step: int) -> Description | None:
+        """If the restored step is a snapshot with NaN weights, return the commit before it. All ranks call this.
+
+        torchtitan checks its loss only when it logs. That stops it before its next save, but not before a snapshot.
+        """
+        if not self._config.snapshot_interval or step % self._config.interval == 0 or step == self._last_step():
+            return None
+        weights = (each for part in self.states[MODEL].model for each in part.parameters())
+        has_nan = any((each.to_local() if isinstance(each, DTensor) else each).isnan().any() for each in weights)
+        earlier = [each for each in self.checkpointer.steps() if each < step] if has_nan else []
+        choices: list[Any] = [earlier[-1:]] * self.checkpointer.world_size
+        if dist.is_initialized():
+            dist.all_gather_object(choices, earlier[-1:])
+        return next((self.checkpointer.describe(choice[0]) for choice in choices if choice), None)
 
     def _last_step(self) -> int | None:
         try:
@@ -169,10 +209,14 @@ class CheckpointManager(stock.CheckpointManager):
         # The restore lasts until the objects have their state, so that a signal handler cannot save them before.
         with source.broadcasting(self._config.broadcast), source.pin(saved.step, rewind=rewind) as pinned:
             assert pinned, "A step that is named is found, or `pin` raises."
+            if is_by_name := has_changed_places(state.get(DATALOADER), pinned):
+                state[DATALOADER] = self.states[DATALOADER].state_dict()
             with pinned.filling():
                 source.fill(pinned, state, cast=True)
                 if OPTIMIZER in state:
                     self.states[OPTIMIZER].load_state_dict(state[OPTIMIZER])
+                if is_by_name:
+                    self.states[DATALOADER].load_state_dict(state[DATALOADER])
                 # Some entries are only copies, such as those cut from a fused attention weight. This puts them in.
                 self.states[MODEL].load_state_dict(state)
         what = "the model of step" if model_only else "step"
