@@ -12,4 +12,4 @@ Numbering writers as they are made would refuse a last save whose writer was mad
 
 **Tests.** `tests/integration/torch/test_dcp_order.py`.
 
-**Cost.** A save that overlaps another now waits, and keeps its staged copy meanwhile. Without collectives there is no coordinator, so ranks can still take two overlapping saves in different orders.
+**Cost.** A save that overlaps another now waits, and keeps its staged copy meanwhile. Without collectives there is no coordinator, so the earlier of two overlapping saves may fail.
