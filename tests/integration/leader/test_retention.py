@@ -93,7 +93,9 @@ def test_a_save_does_not_replace_a_step_that_an_operator_kept(run: Run) -> None:
     rules.set_kept(run, 3, True)  # during the upload
     with pytest.raises(RefusedError, match="An operator has kept step 3"):
         job.finish(Checkpoint(serial or 0, 3, job.launch.epoch, 1, 1, ()))
-    job.commit(5).restore(1, rewind=True).commit(2)
+    job.commit(5).restore(1, rewind=True)
+    with pytest.raises(RefusedError, match="An operator has kept step 2"):
+        job.commit(2)
     Writer(run, overwrite=True).commit(2)
     assert reasons_of(run)[2] == ["keep_last", "operator"]
 
