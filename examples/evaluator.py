@@ -4,13 +4,14 @@ python evaluator.py LAST_STEP
 """
 
 import argparse
+import contextlib
 import math
 import os
 import uuid
 
 import numpy as np
 
-from shardline import Checkpointer
+from shardline import Checkpointer, RefusedError
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("last_step", type=int)
@@ -22,8 +23,9 @@ with Checkpointer(store, "first", rank=0, world_size=1, launch=uuid.uuid4().hex,
     for step in ckpt.follow({"weights": weights}):
         score = weights[0]  # A real evaluation goes here.
         if score > best:
-            best = score
-            ckpt.keep(step)
+            with contextlib.suppress(RefusedError):  # The job may have been rewound past this step meanwhile.
+                ckpt.keep(step)
+                best = score
         print(f"Step {step} scores {score}.", flush=True)
         if step >= last_step:
             break

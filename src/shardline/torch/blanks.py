@@ -4,7 +4,6 @@ The tree has a note on each tensor's device, memory layout and sharding. A job m
 tensors that it does have then show what has become of each saved sharding.
 """
 
-from collections import defaultdict
 from collections.abc import Mapping
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -76,7 +75,6 @@ class Blanks:
     def __init__(self, held: Mapping[str, torch.Tensor], contents: Contents, notes: Mapping[str, Note]) -> None:
         self._held, self._contents, self._notes = held, contents, notes
         self._new_meshes: dict[object, DeviceMesh] = {}
-        self._shapes_under: dict[str, set[tuple[int, ...]]] = {}
 
     def note(self, name: str) -> TensorNote | None:
         return TensorNote(*note) if (note := self._notes.get(name)) and note[0] == TENSOR else None
@@ -94,8 +92,7 @@ class Blanks:
             if note and saved.shape and not (note.mesh or its_note.mesh) and isinstance(parameter, DTensor):
                 return _as_noted(_on_mesh(saved, note, parameter.device_mesh), note)  # The job had no DTensors.
         note = note or TensorNote()
-        twin = self._twins.get((saved.shape, note.home)) if saved.shape else None
-        if twin is not None and (note.mesh or not isinstance(twin, DTensor) or self._is_of_a_parameter(saved)):
+        if saved.shape and (twin := self._twins.get((saved.shape, note.home))) is not None:
             return _as_noted(_like(twin, dtype, note.order), note)
         if note.mesh and (mesh := self._mesh_for(saved.name, note)):
             return _as_noted(_on_mesh(saved, note, mesh), note)
@@ -111,32 +108,6 @@ class Blanks:
                     if note_of(tensor)[0] == TENSOR and (key not in twins or _note_of(tensor).home == note.home):
                         twins[key] = tensor
         return twins
-
-    def _is_of_a_parameter(self, saved: Tensor) -> bool:
-        """An equal shape may be chance. It must have a parameter's name, or be one of a set with one for each."""
-        if not self._keys_by_shape[saved.shape].isdisjoint(saved.name.split(".")):
-            return True
-        prefix = saved.name.rpartition(".")[0]
-        if prefix not in self._shapes_under:
-            self._shapes_under[prefix] = {each.shape for each in self._contents.under(f"{prefix}.")}
-        return any(shapes <= self._shapes_under[prefix] for shapes in self._trained_shapes.values())
-
-    @cached_property
-    def _keys_by_shape(self) -> defaultdict[tuple[int, ...], set[str]]:
-        keys = defaultdict[tuple[int, ...], set[str]](set)
-        for name, tensor in self._held.items():
-            if isinstance(tensor, DTensor):
-                keys[tuple(tensor.shape)].add(name.rpartition(".")[2])
-        return keys
-
-    @cached_property
-    def _trained_shapes(self) -> dict[str, set[tuple[int, ...]]]:
-        """Those of the sharded parameters that are not frozen, for each entry of the state that has any."""
-        shapes = defaultdict[str, set[tuple[int, ...]]](set)
-        for name, tensor in self._held.items():
-            if isinstance(tensor, DTensor) and (tensor.requires_grad or not isinstance(tensor, torch.nn.Parameter)):
-                shapes[name.partition(".")[0]].add(tuple(tensor.shape))
-        return shapes
 
     def _mesh_for(self, name: str, note: TensorNote) -> DeviceMesh | None:
         """Return None if what was on the saved mesh is no longer sharded."""

@@ -37,13 +37,10 @@ class BroadcastBuffers:
         if not _wrappers:
             return frozenset()
         last_seen, names = self._last
-        if (seen := (list(tensors), set(map(id, _wrappers)))) == last_seen and not names:
-            return names
-        buffers = set().union(*map(_broadcast_by, _wrappers))
-        # A name may stand for another tensor now, whose copies must be compared.
-        if seen != last_seen or not all(identity_of(tensors[name]) in buffers for name in names):
+        if (seen := (list(tensors), set(map(id, _wrappers)))) != last_seen:
+            buffers = set().union(*map(_broadcast_by, _wrappers))
             names = frozenset(name for name in tensors if buffers and identity_of(tensors[name]) in buffers)
-            self._last = seen, names | self._last[1] if seen == last_seen else names
+            self._last = seen, names
         return names
 
     def digests(

@@ -4,9 +4,7 @@ import copy
 import json
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping
-from functools import cached_property
-from itertools import pairwise, starmap
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import torch
@@ -65,7 +63,6 @@ class OptimizerTarget:
         self._present = {name for group in self._groups for names in group.names for name in names}
         schedulers = (each for each in objects.values() if isinstance(each, torch.optim.lr_scheduler.LRScheduler))
         self._is_scheduled = any(getattr(each, "optimizer", each) is optimizer for each in schedulers)
-        self._saved_keys = _group_keys(template, name)
         self._saved = self._saved_groups()
         self._sources = list(map(self._sources_of, self._groups))
 
@@ -112,43 +109,9 @@ class OptimizerTarget:
 
         return finish
 
-    def origins(self) -> list[set[int]]:
-        """Return the numbers of each group's saved groups, or none if each stage has numbered its own."""
-        numbers = [{source.number for source, _ in each} - {_UNKNOWN} for each in self._sources]
-        return [set() if self._has_stages else each for each in numbers]
-
-    def rates_of_stages(self) -> list[Any]:
-        """Return each group's first rate, if stages differ in those and this rank may get another stage's scheduler."""
-        if self._template.saved.is_own or all(map(self._have_equal_rates, self._keys_by_number.values())):
-            return []
-        return self._first_rates(key for group in self._groups for key in self._origins_of(group)[:1])
-
-    @cached_property
-    def _keys_by_number(self) -> dict[str, list[str]]:
-        keys = defaultdict(list)
-        for key in self._saved_keys:
-            keys[key.partition("-")[0]].append(key)
-        return keys
-
-    @property
-    def _has_stages(self) -> bool:
-        return len(self._keys_by_number) < len(self._saved_keys)
-
-    def _have_equal_rates(self, keys: list[str]) -> bool:
-        return len(keys) < 2 or all(starmap(is_equal, pairwise(self._first_rates(keys))))
-
-    def _first_rates(self, keys: Iterable[str]) -> list[Any]:
-        return [self._saved_rates[key] for key in keys if key in self._saved_rates]
-
-    @cached_property
-    def _saved_rates(self) -> dict[str, Any]:
-        names = {key: f"{self._name}.param_groups.{key}.initial_lr" for key in self._saved_keys}
-        names = {key: name for key, name in names.items() if (was := self._contents.get(name)) and not was.is_array}
-        return dict(zip(names, self._template.peek(list(names.values())), strict=True))
-
     def _saved_groups(self) -> list[Group]:
         """In these, a parameter's first name is the key of its state, and the others are what it may be called now."""
-        prefix, keys = f"{self._name}.param_groups.", self._saved_keys
+        prefix, keys = f"{self._name}.param_groups.", _group_keys(self._template, self._name)
         lists: dict[str, Any] = {group.key: group.names_as_json for group in self._groups}
         if not keys:
             paths = (each.removeprefix(prefix).rpartition(".")[0] for each in self._contents.names_under(prefix))
@@ -231,13 +194,14 @@ class OptimizerTarget:
         numbers = {source.number for source, _ in self._sources[group.number]}
         if numbers <= {_UNKNOWN} or group.number in numbers:
             return
-        alike = [each.key for each in self._saved if each.number == group.number]
-        if self._is_scheduled and not alike:  # The scheduler's lists are too short, so they follow the groups.
-            if not self._has_stages:
+        if "initial_lr" in options:
+            alike = (each for each in self._saved if each.number == group.number)
+            names = (f"{self._name}.param_groups.{each.key}.initial_lr" for each in alike)
+            rates = self._template.peek(
+                [name for name in names if (was := self._contents.get(name)) and not was.is_array]
+            )
+            if any(is_equal(options["initial_lr"], rate) for rate in rates):
                 return
-            alike = self._saved_keys if self._have_equal_rates(self._saved_keys) else []
-        if "initial_lr" in options and any(is_equal(options["initial_lr"], rate) for rate in self._first_rates(alike)):
-            return
         if "initial_lr" in options or self._is_scheduled:
             raise InvalidInputError(
                 f"The parameters in group {group.number} of {self._name!r} were saved in group {min(numbers)}, "

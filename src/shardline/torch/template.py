@@ -8,7 +8,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from torch.optim.lr_scheduler import LRScheduler
 
 from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, RestoreReport, Shard, State
 from shardline.adapter import (
@@ -44,9 +43,7 @@ from shardline.torch.optimizers import (
     parameters_of,
     refuse_reordered,
 )
-from shardline.torch.originals import Originals
 from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
-from shardline.torch.schedulers import regrouped
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
 from shardline.torch.tensors import PLAIN_TYPES, Sharder, dtype_named, identity_of, name_of
 from shardline.torch.tree import holds_leaves, is_stateful, parts_to_store, require_dict, viewed
@@ -91,9 +88,6 @@ class Held:
             state = state_of(stand_in)
         self._visit(name, self.states.setdefault((name, id(stateful)), state), is_in_object=True)
 
-    def has_saved_arrays(self, name: str) -> bool:
-        return any(each.is_array for each in self._contents.under(f"{name}.")) or name in self._contents
-
     def _has_tensors_to_fill(self, name: str, stateful: Any) -> bool:
         """Other objects are asked for their state only if the tree is not enough, since asking can change them.
 
@@ -101,7 +95,8 @@ class Held:
         """
         if isinstance(stateful, torch.nn.Module | torch.optim.Optimizer):
             return True
-        return not isinstance(stateful, Iterable) and (self.has_saved_arrays(name) or self._contents.skips_missing)
+        has_arrays = any(each.is_array for each in self._contents.under(f"{name}.")) or name in self._contents
+        return not isinstance(stateful, Iterable) and (has_arrays or self._contents.skips_missing)
 
     def _visit_entries(self, prefix: str, branch: Any, is_in_object: bool) -> None:
         ties: dict[object, list[str]] = {}
@@ -147,9 +142,7 @@ class TorchTemplate(Template):
         self._sharder, self._blanks = sharder, Blanks(held.tensors, self.contents, self.saved.notes)
         self.claimed.update(identity_of(held.tensors[name]) for name in held.fixed)
         self.objects = held.objects
-        self._copies, self._originals = Copies(), Originals()
-        self._by_name: dict[int, OptimizerTarget] = {}
-        """By the `id` of each optimizer that was stored under its parameters' names."""
+        self._copies = Copies()
         self._owners: dict[str, _Owner] = {}
         """For the prefix of each parameter's state in an optimizer."""
         self._never_unpickled = {name for name in held.other_names if is_no_pickle(held.tensors.get(name))}
@@ -158,11 +151,8 @@ class TorchTemplate(Template):
 
     def restore(self, state: State) -> None:
         try:
-            restore, others = self.plan(state), self._keep_originals()
-            restore()
-            self._originals.put_back_replaced([state, *others])
+            self.plan(state)()
         finally:
-            self._originals.put_back_all()
             self._copies.release()
 
     def read(self) -> RestoreReport:
@@ -339,9 +329,6 @@ class TorchTemplate(Template):
             require_safe_extra_state(name, state := restored(), self._never_unpickled)
             if isinstance(stateful, torch.nn.Module):
                 state = self.held.modules[f"{name}."].wrapped(state)
-            if isinstance(stateful, LRScheduler) and (target := self._by_name.get(id(vars(stateful).get("optimizer")))):
-                state = regrouped(name, state, target.origins(), target.rates_of_stages())
-            self._originals.before_loading(stand_in)
             load_state_dict_uncast(stand_in, state, self._former_dtype)
             return stateful
 
@@ -350,9 +337,9 @@ class TorchTemplate(Template):
     def _optimizer(self, name: str, optimizer: Any, state: Any, mode: Mode) -> Later:
         """`optimizer` is None if the state has only its `state_dict()`."""
         if is_stored_by_name(self, name):
-            target = OptimizerTarget(self, name, optimizer, state, self.held.tensors, self.held.objects)
-            self._by_name[id(optimizer or target)] = target
-            return target.plan(mode, partial(self._expect_entries, optimizer))
+            return OptimizerTarget(self, name, optimizer, state, self.held.tensors, self.held.objects).plan(
+                mode, partial(self._expect_entries, optimizer)
+            )
         parameters = dict(zip(numbers_of(state), parameters_of(optimizer), strict=False))
         if self.contents.names_under(f"{name}."):
             self.saved.assume_dict(f"{name}.state.", dict.fromkeys(numbers_of(state)) | state["state"])
@@ -389,28 +376,11 @@ class TorchTemplate(Template):
     def _handed_over(self, name: str, restored: Later) -> Later:
         """An entry of an object is copied if other code than torch's own loads it."""
         owner = next(filter(self.objects.__contains__, beginnings(name)), "")
-        is_copied = self._has_own_loading(owner, name.removeprefix(f"{owner}."))
-        return (lambda: self._copies.of(name, restored(), owner)) if is_copied else restored
-
-    def _has_own_loading(self, owner: str, key: str) -> bool:
         if module := self.held.modules.get(f"{owner}."):
-            return "_extra_state" in key or module.loads_by_itself(key)
-        return owner in self.objects and not is_torch_s(self.held.objects[owner].load_state_dict)
-
-    def _keep_originals(self) -> list[Any]:
-        """Return the rest of the objects' states. A loader's is among those, since asking it again can change it."""
-        others = []
-        for (name, own), state in self.held.states.items():
-            stateful, module = self.held.objects.get(name), self.held.modules.get(f"{name}.")
-            keys = map(str, state) if module and isinstance(state, Mapping) else [""]
-            may_be_asked = module or (self.held.stand_ins[name, own] is stateful and not isinstance(stateful, Iterable))
-            if not (may_be_asked and any(self._has_own_loading(name, key) for key in keys)):
-                others.append(state)
-            elif module:
-                self._originals.keep(stateful, module.wrapped(state), may_be_uneven=False)
-            else:
-                self._originals.keep(stateful, state, may_be_uneven=self.held.has_saved_arrays(name))
-        return others
+            is_copied = "_extra_state" in name or module.loads_by_itself(name.removeprefix(f"{owner}."))
+        else:
+            is_copied = owner in self.objects and not is_torch_s(self.held.objects[owner].load_state_dict)
+        return (lambda: self._copies.of(name, restored(), owner)) if is_copied else restored
 
     def _fits(self, saved: Tensor, held: torch.Tensor, shape: Any) -> bool:
         return self.contents.fits(Tensor(saved.name, name_of(held.dtype), tuple(shape)), saved)

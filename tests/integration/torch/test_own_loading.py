@@ -1,6 +1,5 @@
 """A program's own `load_state_dict` gets tensors that share no memory with its own, as from `torch.load`."""
 
-import copy
 import secrets
 
 import pytest
@@ -160,88 +159,3 @@ def test_dcp_load_warns_of_an_object_s_entries_that_no_rank_asks_for(healthy, ck
     for app, warnings in ({"held": -ROWS}, 0), (Clearing(-ROWS, torch.clone), 1):
         dcp.load({"app": app}, storage_reader=StorageReader(healthy.store, ckpt.run, host=healthy.host("host-0")))
         assert caplog.text.count("'app.best' and 0 more were saved") == warnings
-
-
-class Carrying:
-    """It takes what it loads in place of what it has."""
-
-    def __init__(self, held, take=lambda loaded: loaded):
-        self.held, self.take = held, take
-
-    def state_dict(self):
-        return {"held": self.held, "count": torch.ones(())}
-
-    def load_state_dict(self, state):
-        self.held = self.take(state["held"])
-
-
-class CarryingModule(nn.Module):
-    def __init__(self, held, take):
-        super().__init__()
-        self.held, self.take = held, take
-
-    get_extra_state, set_extra_state = Carrying.state_dict, Carrying.load_state_dict
-
-
-REFERENCES = {kind: KINDS[kind] for kind in ("Shard", "PerRank", "Keyed")} | {
-    "tensor": (lambda tensor: tensor, lambda tensor: tensor),
-    "view": (lambda tensor: tensor.view(-1), lambda tensor: tensor.view(5, 3)),
-    "tuple": (lambda tensor: (tensor,), lambda pair: pair[0]),
-    "array": (lambda tensor: tensor.numpy(), torch.from_numpy),
-}
-
-
-@pytest.mark.parametrize("holder", [Carrying, CarryingModule])
-@pytest.mark.parametrize("kind", REFERENCES)
-def test_a_constant_that_a_fresh_object_starts_from_keeps_its_value(ckpt, kind, holder):
-    wrap, memory = REFERENCES[kind]
-    ckpt.commit(1, {"app": holder(wrap(ROWS.clone()), None)})
-    for take in (lambda loaded: loaded, copy.deepcopy):
-        ckpt.restore({"app": (app := holder(wrap(constant := -ROWS), take))})
-        assert torch.equal(memory(app.held), ROWS) and torch.equal(constant, -ROWS)
-
-
-def test_two_objects_may_start_from_one_constant(ckpt):
-    ckpt.commit(1, {"a": Carrying(ROWS), "b": Carrying(2 * ROWS)})
-    ckpt.restore(state := {"a": Carrying(constant := -ROWS), "b": Carrying(constant)})
-    assert torch.equal(torch.stack([state["a"].held, state["b"].held, constant]), torch.stack([ROWS, 2 * ROWS, -ROWS]))
-
-
-def test_a_frozen_model_outside_the_state_changes_only_if_the_object_loads_it(ckpt):
-    def load_too(weights):
-        frozen.load_state_dict(weights)
-        return weights
-
-    ckpt.commit(1, {"best": Carrying((trained := nn.Linear(3, 5)).state_dict())})
-    before = (frozen := nn.Linear(3, 5)).weight.clone()
-    ckpt.restore({"best": Carrying(frozen.state_dict())})
-    assert torch.equal(frozen.weight, before)
-    ckpt.restore({"best": Carrying(frozen.state_dict(), load_too)})
-    assert torch.equal(frozen.weight, trained.weight)
-
-
-def test_a_restore_that_raises_leaves_such_a_constant_as_it_was(ckpt):
-    ckpt.commit(1, {"app": Carrying(ROWS)})
-    with pytest.raises(ZeroDivisionError):
-        ckpt.restore({"app": Carrying(constant := -ROWS, lambda _: 1 / 0)})
-    assert torch.equal(constant, -ROWS)
-
-
-class Turning:
-    """Its state is its own tensor only until it has turned."""
-
-    def __init__(self, rows, turn):
-        self.rows, self.turn = rows, turn
-
-    def state_dict(self):
-        return {"rows": self.rows.roll(self.turn, 0) if self.turn else self.rows, "turn": self.turn}
-
-    def load_state_dict(self, state):
-        self.turn = state["turn"]
-        self.rows.data.copy_(state["rows"].roll(-self.turn, 0))
-
-
-def test_an_object_whose_state_is_a_copy_after_loading_keeps_what_it_has_loaded(ckpt):
-    ckpt.commit(1, {"app": Turning(ROWS, 2)})
-    ckpt.restore({"app": (app := Turning(-ROWS, 0))})
-    assert torch.equal(app.rows, ROWS)
