@@ -6,8 +6,10 @@ An independent tester found this.
 
 **Cause.** A tensor that the restore makes was sharded like any tensor that had been saved with the same shape and placement. Under DDP all have the same placement.
 
-**Fix.** A tensor that was saved plain stays plain, unless it belongs to a parameter. It does if its name has the parameter's key, or if its list or dict has the shapes of all trained parameters, as an average of the weights does.
+**Fix.** A tensor that was saved plain stays plain, unless its name has a number or the parameter's key, as all that a program keeps for each parameter does. A tensor that has such a name and shape by chance still comes back sharded, which is open.
 
-**Test.** `test_a_plain_tensor_is_sharded_only_if_it_belongs_to_a_parameter` in `tests/integration/torch/test_new_splits.py`.
+The first form asked instead that the tensor's own list or dict have the shapes of all parameters. An independent tester showed that this left the moments in a bare `optimizer.state_dict()` unsharded.
 
-**Cost.** A plain list with averages of only some trained parameters now stays plain when the model becomes sharded. Give the fresh object its sharded tensors then.
+**Test.** `test_a_plain_tensor_is_sharded_only_if_it_belongs_to_a_parameter` in `tests/integration/torch/test_new_splits.py`. Its case `bias` is expected to fail.
+
+**Cost.** There is none.

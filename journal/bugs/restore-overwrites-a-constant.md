@@ -6,12 +6,18 @@ An independent tester found this.
 
 **Cause.** An object's tensors are filled in place, since one that was written for DCP loads only its plain values.
 
-**Fix.** The restore keeps the old bytes, and asks the object for its state again after loading. A tensor gets its bytes back if another lasting tensor has taken its place, no entry of the state still has its memory, and the loading code has not written to it. A restore that raises puts all of them back.
+**It is open.** One fix was built and taken back.
 
-Two other designs were thought through and dropped. To fill only copies, and afterwards the tensors that the object has ignored, breaks an object for DCP that derives something from its tensors while it loads. To load a second time breaks loading code that appends or pops.
+That fix kept the old bytes of such tensors on the host, asked the object for its state again after loading, and gave the old bytes back to each tensor that the object had replaced. It passed the first case and 671 other tests. An independent tester then found five ways in which it broke programs that had worked, three of them in silence:
 
-Three cases remain. A loader is never asked again, since asking can change it. The weights of a module that the object itself holds get no copy, since that would be the whole model. And a write through `.data` to a tensor that the object then lets go of cannot be told from the restore's own, so it is undone.
+- The second `state_dict()` began the pass of a loader within the object, before the program had set its epoch.
+- It changed the state of an object that draws a seed there, and raised in one that loads lazily.
+- It hung where only some ranks of a collective made it.
+- Master weights that began as aliases of the parameters were replaced and then copied into the model. That write has the same bytes as the restore's own, and `.data`, DTensors and NumPy hide it from the version counter. So the random first weights came back.
+- The host held a second copy of a model that the object kept in a dict.
 
-**Test.** `test_a_constant_that_a_fresh_object_starts_from_keeps_its_value` and the four tests after it, in `tests/integration/torch/test_own_loading.py`.
+Five forms of the bug also remained. So nothing may be undone after loading, and no object may be asked again.
 
-**Cost.** For an object with loading code of its own, the host holds a copy of the tensors that are in none of its modules and optimizers, and `state_dict` is called once more.
+What is left to try is the other order: to fill only the copies, and after loading to fill just those tensors whose copies the loading code has neither read nor kept. That is exact for every object that works with `torch.load`. It would break an object for DCP that derives something from its own tensors while it loads, unless that read is seen too.
+
+**Test.** `test_a_constant_that_a_fresh_object_starts_from_keeps_its_value` in `tests/integration/torch/test_own_loading.py` is expected to fail. The test after it guards against the failed fix.

@@ -6,10 +6,12 @@ An independent tester found this.
 
 **Cause.** A scheduler has lists with an item for each group, and they came back as they were saved.
 
-**Fix.** If the number of groups has changed, each group gets the item of the group that had its parameters, and the restore raises if there is no single one. If stages differ in their rates and a rank does not get its own saved values, the base rates come from its groups.
+**Fix.** If the number of groups has changed, each group gets the item of the group that had its parameters. The restore raises if there is no single one, as when several stages have saved the scheduler. If a rank gets base rates that are another stage's first rates, it takes those of its own groups.
 
-The rest of the last case is open. A stage that has moved still gets another stage's other plain values, such as a decay of its own. A cure must find a saved rank with the same role, and today that takes a read of every rank's entry.
+The first form did more, and an independent tester broke it three ways. It fitted any list of another length, though the groups were unchanged. It let stages merge if their first rates were equal, and so gave one the other's peak rate. And it reset base rates that the program had lowered. Merged stages are refused again.
 
-**Test.** `test_a_scheduler_s_lists_follow_the_groups` and `test_a_stage_that_has_moved_to_another_rank_keeps_its_schedule` in `tests/integration/torch/test_new_splits.py`. One case of the second is expected to fail.
+One part is open. A stage that has moved still gets another stage's other plain values, such as a decay of its own. A cure must find a saved rank with the same role, and today that takes a read of every rank's entry. It would also let stages merge.
 
-**Cost.** There is none.
+**Test.** `test_a_scheduler_s_lists_follow_the_groups` and the three tests after it, in `tests/integration/torch/test_new_splits.py`. One case of the last is expected to fail.
+
+**Cost.** A restore of several stages onto another number of groups is refused, even for a scheduler that never reads its lists.

@@ -4,6 +4,7 @@ The tree has a note on each tensor's device, memory layout and sharding. A job m
 tensors that it does have then show what has become of each saved sharding.
 """
 
+from collections import defaultdict
 from collections.abc import Mapping
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -92,7 +93,8 @@ class Blanks:
             if note and saved.shape and not (note.mesh or its_note.mesh) and isinstance(parameter, DTensor):
                 return _as_noted(_on_mesh(saved, note, parameter.device_mesh), note)  # The job had no DTensors.
         note = note or TensorNote()
-        if saved.shape and (twin := self._twins.get((saved.shape, note.home))) is not None:
+        twin = self._twins.get((saved.shape, note.home)) if saved.shape else None
+        if twin is not None and (note.mesh or not isinstance(twin, DTensor) or self._names_a_parameter(saved)):
             return _as_noted(_like(twin, dtype, note.order), note)
         if note.mesh and (mesh := self._mesh_for(saved.name, note)):
             return _as_noted(_on_mesh(saved, note, mesh), note)
@@ -108,6 +110,19 @@ class Blanks:
                     if note_of(tensor)[0] == TENSOR and (key not in twins or _note_of(tensor).home == note.home):
                         twins[key] = tensor
         return twins
+
+    def _names_a_parameter(self, saved: Tensor) -> bool:
+        """An equal shape may be chance. What a program keeps for each parameter is under its key or its number."""
+        has_number = any(map(str.isdigit, saved.name.split(".")))
+        return has_number or any(key in saved.name for key in self._keys_by_shape[saved.shape])
+
+    @cached_property
+    def _keys_by_shape(self) -> defaultdict[tuple[int, ...], set[str]]:
+        keys = defaultdict[tuple[int, ...], set[str]](set)
+        for name, tensor in self._held.items():
+            if isinstance(tensor, DTensor):
+                keys[tuple(tensor.shape)].add(name.rpartition(".")[2])
+        return keys
 
     def _mesh_for(self, name: str, note: TensorNote) -> DeviceMesh | None:
         """Return None if what was on the saved mesh is no longer sharded."""

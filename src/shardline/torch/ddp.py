@@ -27,21 +27,16 @@ _wrappers: WeakSet[DistributedDataParallel] = WeakSet()
 
 
 class BroadcastBuffers:
-    """Finds the names of those buffers in a state, and caches them until its names or the wrappers change."""
+    """Finds the names of those buffers in a state. A name may stand for another tensor at each save."""
 
     def __init__(self) -> None:
-        self._last: tuple[object, frozenset[str]] = None, frozenset()
+        self._names = frozenset[str]()
 
     def names_in(self, tensors: Mapping[str, torch.Tensor], objects: Iterable[Any]) -> frozenset[str]:
         _note_wrappers(objects)  # A deep copy of a wrapper has not been noted yet.
-        if not _wrappers:
-            return frozenset()
-        last_seen, names = self._last
-        if (seen := (list(tensors), set(map(id, _wrappers)))) != last_seen:
-            buffers = set().union(*map(_broadcast_by, _wrappers))
-            names = frozenset(name for name in tensors if buffers and identity_of(tensors[name]) in buffers)
-            self._last = seen, names
-        return names
+        buffers = set().union(*map(_broadcast_by, _wrappers))
+        self._names = frozenset(name for name in (tensors if buffers else ()) if identity_of(tensors[name]) in buffers)
+        return self._names
 
     def digests(
         self,
@@ -51,7 +46,7 @@ class BroadcastBuffers:
         objects: Iterable[Any],
     ) -> dict[str, Any]:
         """Call this after `names_in`. Return an entry for each buffer that this rank sends to only part of `group`."""
-        if not (wrappers := [each for each in _wrappers if self._last[1] and _leads_part_of(group, each)]):
+        if not (wrappers := [each for each in _wrappers if self._names and _leads_part_of(group, each)]):
             return {}
         buffers = set().union(*map(_broadcast_by, wrappers))
         for each in objects:  # A wrapper over all ranks that is in the state counts more than an older one.
@@ -59,7 +54,7 @@ class BroadcastBuffers:
                 buffers -= _broadcast_by(each)
         return {
             f"{name}.{_DIGEST}": _digest_of(tensors[name])
-            for name in sorted(self._last[1])
+            for name in sorted(self._names)
             if name not in may_differ and "_extra_state" not in name and _is_ordinary(tensors[name])
             if identity_of(tensors[name]) in buffers
         }

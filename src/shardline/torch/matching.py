@@ -13,6 +13,7 @@ from shardline import InvalidInputError
 from shardline.adapter import SCALAR_TYPES, Later, Mode, Template, prefixes_above
 from shardline.torch.by_name import OTHER_STATE, UNNAMED, Group, name_groups
 from shardline.torch.optimizers import numbers_of, parameters_of, refuse_reordered
+from shardline.torch.schedulers import Regrouping
 from shardline.torch.values import is_equal
 
 _MEMBERSHIP = "params", "param_names"
@@ -63,6 +64,7 @@ class OptimizerTarget:
         self._present = {name for group in self._groups for names in group.names for name in names}
         schedulers = (each for each in objects.values() if isinstance(each, torch.optim.lr_scheduler.LRScheduler))
         self._is_scheduled = any(getattr(each, "optimizer", each) is optimizer for each in schedulers)
+        self._saved_keys = _group_keys(template, name)
         self._saved = self._saved_groups()
         self._sources = list(map(self._sources_of, self._groups))
 
@@ -109,9 +111,25 @@ class OptimizerTarget:
 
         return finish
 
+    def regrouping(self) -> Regrouping:
+        saved, keys = self._template.saved, self._saved_keys
+        has_stages = len({key.partition("-")[0] for key in keys}) < len(keys)
+        own = [key for group in self._groups for key in self._origins_of(group)[:1]]
+        may_get_another_s = has_stages and not saved.is_own
+        return Regrouping(
+            {len(form.keys) for form in saved.branches(f"{self._name}.param_groups.") if keys},
+            [{source.number for source, _ in each if not has_stages} for each in self._sources],
+            self._first_rates(own if may_get_another_s else []),
+            self._first_rates([key for key in keys if may_get_another_s and key not in own]),
+        )
+
+    def _first_rates(self, keys: list[str]) -> list[Any]:
+        names = (f"{self._name}.param_groups.{key}.initial_lr" for key in keys)
+        return self._template.peek([name for name in names if (was := self._contents.get(name)) and not was.is_array])
+
     def _saved_groups(self) -> list[Group]:
         """In these, a parameter's first name is the key of its state, and the others are what it may be called now."""
-        prefix, keys = f"{self._name}.param_groups.", _group_keys(self._template, self._name)
+        prefix, keys = f"{self._name}.param_groups.", self._saved_keys
         lists: dict[str, Any] = {group.key: group.names_as_json for group in self._groups}
         if not keys:
             paths = (each.removeprefix(prefix).rpartition(".")[0] for each in self._contents.names_under(prefix))
@@ -195,11 +213,7 @@ class OptimizerTarget:
         if numbers <= {_UNKNOWN} or group.number in numbers:
             return
         if "initial_lr" in options:
-            alike = (each for each in self._saved if each.number == group.number)
-            names = (f"{self._name}.param_groups.{each.key}.initial_lr" for each in alike)
-            rates = self._template.peek(
-                [name for name in names if (was := self._contents.get(name)) and not was.is_array]
-            )
+            rates = self._first_rates([each.key for each in self._saved if each.number == group.number])
             if any(is_equal(options["initial_lr"], rate) for rate in rates):
                 return
         if "initial_lr" in options or self._is_scheduled:

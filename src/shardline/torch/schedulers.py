@@ -1,37 +1,58 @@
-"""Fits a scheduler's lists, which have an item for each parameter group, to another number of groups."""
+"""Fits a scheduler's lists, which have an item for each parameter group, to the groups that the optimizer has now."""
 
-from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
+
+from torch.optim import lr_scheduler
 
 from shardline import InvalidInputError
 from shardline.torch.values import is_equal
 
-_BY_GROUP = "base_lrs", "_last_lr", "lr_lambdas", "min_lrs", "max_lrs", "base_momentums", "max_momentums"
-"""Those of torch's schedulers."""
+_BY_GROUP = {
+    lr_scheduler.LRScheduler: ("base_lrs", "_last_lr"),
+    lr_scheduler.LambdaLR: ("lr_lambdas",),
+    lr_scheduler.MultiplicativeLR: ("lr_lambdas",),
+    lr_scheduler.ReduceLROnPlateau: ("min_lrs",),
+    lr_scheduler.CyclicLR: ("max_lrs", "base_momentums", "max_momentums"),
+}
 
 
-def regrouped(name: str, state: Any, origins: Sequence[set[int]], rates: list[Any]) -> Any:
-    """`origins` has the positions that each group's parameters had in the saved lists, where those are known.
+class Regrouping(NamedTuple):
+    """How an optimizer's groups differ from the saved ones."""
 
-    If the state may be that of another stage of a pipeline, `rates` has the groups' own first rates.
-    """
-    if not isinstance(state, dict):
-        return state
-    if len(rates) == len(origins) and "base_lrs" in state:
-        state["base_lrs"] = rates.copy()
-    for key in _BY_GROUP:
-        if isinstance(saved := state.get(key), list) and saved and len(saved) != len(origins):
-            state[key] = [_item_for(f"{name}.{key}", saved, number, each) for number, each in enumerate(origins)]
-    for number, inner in enumerate(state.get("_schedulers", ())):
-        regrouped(f"{name}._schedulers.{number}", inner, origins, rates)
-    return state
+    saved_counts: set[int]
+    """How many groups those ranks had, whose scheduler this rank may get."""
+    origins: list[set[int]]
+    """The numbers of each group's saved groups, or none if each stage of a pipeline has numbered its own."""
+    rates: list[Any]
+    rates_of_others: list[Any]
+    """The first rates of these groups, and those of other stages, if this rank may get the scheduler of one."""
 
+    def apply(self, name: str, scheduler: Any, state: Any) -> None:
+        if not isinstance(state, dict):
+            return
+        for key in (key for kind, keys in _BY_GROUP.items() if isinstance(scheduler, kind) for key in keys):
+            if isinstance(saved := state.get(key), list) and len(saved) in self.saved_counts - {len(self.origins)}:
+                state[key] = [self._item_for(f"{name}.{key}", saved, number) for number in range(len(self.origins))]
+        if len(self.rates) == len(self.origins) and self._are_another_stage_s(state.get("base_lrs", [])):
+            state["base_lrs"] = self.rates.copy()
+        for pair in zip(getattr(scheduler, "_schedulers", ()), state.get("_schedulers", ()), strict=False):
+            self.apply(name, *pair)
 
-def _item_for(name: str, saved: list[Any], number: int, positions: set[int]) -> Any:
-    first, *others = [saved[each] for each in positions] if positions and max(positions) < len(saved) else saved
-    if not all(is_equal(first, each) for each in others):
-        raise InvalidInputError(
-            f"{name!r} was saved with different values for {len(saved)} parameter groups, and no single one of those "
-            f"belongs to what is now group {number}. Give the optimizer the groups that it had."
-        )
-    return first
+    def _are_another_stage_s(self, rates: list[Any]) -> bool:
+        """The program may have changed them during the run."""
+
+        def is_among(rate: Any, others: list[Any]) -> bool:
+            return any(is_equal(rate, each) for each in others)
+
+        foreign = [each for each in rates if not is_among(each, self.rates)] if self.rates_of_others else []
+        return bool(foreign) and all(is_among(each, self.rates_of_others) for each in foreign)
+
+    def _item_for(self, name: str, saved: list[Any], number: int) -> Any:
+        items = [saved[each] for each in self.origins[number]]
+        if not (items and all(is_equal(items[0], each) for each in items)):
+            raise InvalidInputError(
+                f"{name!r} was saved for {len(saved)} parameter groups, and the checkpoint does not say which value "
+                f"belongs to what is now group {number}. Give the optimizer the groups that it had, or leave the "
+                "scheduler out of the restore and make it anew with `last_epoch`."
+            )
+        return items[0]

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from torch.optim.lr_scheduler import LRScheduler
 
 from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, RestoreReport, Shard, State
 from shardline.adapter import (
@@ -143,6 +144,8 @@ class TorchTemplate(Template):
         self.claimed.update(identity_of(held.tensors[name]) for name in held.fixed)
         self.objects = held.objects
         self._copies = Copies()
+        self._by_name: dict[int, OptimizerTarget] = {}
+        """By the `id` of each optimizer that was stored under its parameters' names."""
         self._owners: dict[str, _Owner] = {}
         """For the prefix of each parameter's state in an optimizer."""
         self._never_unpickled = {name for name in held.other_names if is_no_pickle(held.tensors.get(name))}
@@ -329,6 +332,8 @@ class TorchTemplate(Template):
             require_safe_extra_state(name, state := restored(), self._never_unpickled)
             if isinstance(stateful, torch.nn.Module):
                 state = self.held.modules[f"{name}."].wrapped(state)
+            if isinstance(stateful, LRScheduler) and (target := self._by_name.get(id(vars(stateful).get("optimizer")))):
+                target.regrouping().apply(name, stateful, state)
             load_state_dict_uncast(stand_in, state, self._former_dtype)
             return stateful
 
@@ -337,9 +342,10 @@ class TorchTemplate(Template):
     def _optimizer(self, name: str, optimizer: Any, state: Any, mode: Mode) -> Later:
         """`optimizer` is None if the state has only its `state_dict()`."""
         if is_stored_by_name(self, name):
-            return OptimizerTarget(self, name, optimizer, state, self.held.tensors, self.held.objects).plan(
-                mode, partial(self._expect_entries, optimizer)
-            )
+            target = OptimizerTarget(self, name, optimizer, state, self.held.tensors, self.held.objects)
+            if optimizer is not None:
+                self._by_name[id(optimizer)] = target
+            return target.plan(mode, partial(self._expect_entries, optimizer))
         parameters = dict(zip(numbers_of(state), parameters_of(optimizer), strict=False))
         if self.contents.names_under(f"{name}."):
             self.saved.assume_dict(f"{name}.state.", dict.fromkeys(numbers_of(state)) | state["state"])

@@ -253,7 +253,7 @@ class FlatState:
         else:
             raise InvalidInputError(f"The data of {name!r} must be a NumPy array with items of a fixed size.")
         try:  # A box is kept until the next save, so it must hold no number that can change, such as a tensor's item.
-            whole, offset = tuple(map(index, shard.global_shape)), tuple(map(index, shard.offset))
+            whole, offset = (*map(index, shard.global_shape),), (*map(index, shard.offset),)
             replica, replicas = index(shard.replica), index(shard.replicas)
         except TypeError:
             raise InvalidInputError(

@@ -21,21 +21,31 @@ from shardline.torch import Checkpointer
 
 
 def restore_beside_a_sharded_model(store, run):
-    state = {"model": fully_shard(nn.Linear(4, 6)), **{name: Holder(None) for name in ("stats", "named", "listed")}}
+    state = {
+        "model": fully_shard(nn.Linear(4, 6)),
+        **{name: Holder(None) for name in ("stats", "named", "listed", "nested")},
+    }
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
         ckpt.restore(state)
-    assert [(type(each), each.tolist()) for each in state["stats"].state.values()] == [(torch.Tensor, [1] * 6)] * 2
-    for average in (state["named"].state.values(), state["listed"].state["shadow"]):
+    assert [type(each) for each in state["stats"].state.values()] == [torch.Tensor] * 2
+    assert [each.tolist() for each in state["stats"].state.values()] == [[1] * 6] * 2
+    nested = [each["mean"] for each in state["nested"].state]
+    for average in (state["named"].state.values(), state["listed"].state["shadow"], nested):
         for each, parameter in zip(average, state["model"].parameters(), strict=True):
             assert isinstance(each, DTensor) and torch.equal(each.to_local(), 2 * parameter.to_local())
 
 
-def test_a_plain_tensor_is_sharded_only_if_it_belongs_to_a_parameter(healthy):
+BY_CHANCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has a parameter's key and shape.")
+
+
+@pytest.mark.parametrize("key", ["mean", pytest.param("bias", marks=BY_CHANCE)])
+def test_a_plain_tensor_is_sharded_only_if_it_belongs_to_a_parameter(healthy, key):
     model, run = nn.Linear(4, 6), secrets.token_hex(8)
     state = {
         "model": model,
-        "stats": Holder({"mean": torch.ones(6), "variance": torch.ones(6)}),
+        "stats": Holder({key: torch.ones(6), "variance": torch.ones(6)}),
         "named": Holder({name: 2 * each.detach() for name, each in model.named_parameters()}),
+        "nested": Holder([{"mean": 2 * each.detach()} for each in model.parameters()]),
         "listed": Holder({"shadow": [2 * each.detach() for each in model.parameters()]}),
     }
     with Checkpointer(healthy.store, run, host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
@@ -80,13 +90,30 @@ def rates_on(cluster, run, stages, *options):
     )
 
 
-@pytest.mark.parametrize(
-    "splits", [([[0, 1, 2]], [[0, 1], [2]]), ([[0], [1, 2]], [[0, 1, 2]])], ids=["split", "merged"]
-)
-def test_a_scheduler_s_lists_follow_the_groups(healthy, splits):
-    run = secrets.token_hex(8)
-    unbroken, resumed = (rates_on(healthy, run, each, ["lambda", "cyclic", "sequential"], True) for each in splits)
+def test_a_scheduler_s_lists_follow_the_groups(healthy):
+    run, kinds = secrets.token_hex(8), ["lambda", "cyclic", "sequential"]
+    unbroken, resumed = (rates_on(healthy, run, each, kinds, True) for each in ([[0, 1, 2]], [[0, 1], [2]]))
     assert resumed == unbroken
+
+
+def test_lists_that_may_be_another_stage_s_are_not_fitted_to_another_number_of_groups(healthy):
+    rates_on(healthy, run := secrets.token_hex(8), [[0, 1], [2, 3]], ["cyclic"], True)
+    with pytest.raises(InvalidInputError, match="does not say which value belongs"):
+        rates_on(healthy, run, [[2]], ["cyclic"], True)
+
+
+def test_a_scheduler_s_lists_stay_as_they_were_if_the_groups_do(healthy):
+    def state():
+        model = nn.ParameterList(torch.ones(1) for _ in range(3))
+        optimizer = torch.optim.SGD([{"params": [model[each]], "lr": 1 + each} for each in (0, 1)])
+        scheduler = schedulers.StepLR(optimizer, 2)
+        optimizer.add_param_group({"params": [model[2]]})
+        return {"model": model, "optimizer": optimizer, "scheduler": scheduler}
+
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, saved := state())
+        ckpt.restore(restored := state())
+    assert restored["scheduler"].state_dict() == saved["scheduler"].state_dict()
 
 
 OTHER_VALUES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only its rates follow the parameters.")

@@ -159,3 +159,32 @@ def test_dcp_load_warns_of_an_object_s_entries_that_no_rank_asks_for(healthy, ck
     for app, warnings in ({"held": -ROWS}, 0), (Clearing(-ROWS, torch.clone), 1):
         dcp.load({"app": app}, storage_reader=StorageReader(healthy.store, ckpt.run, host=healthy.host("host-0")))
         assert caplog.text.count("'app.best' and 0 more were saved") == warnings
+
+
+class Carrying:
+    def __init__(self, hidden, then=lambda _: None):
+        self.hidden, self.then = hidden, then
+
+    def state_dict(self):
+        return {"hidden": self.hidden}
+
+    def load_state_dict(self, state):
+        self.hidden = state["hidden"]
+        self.then(self)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is filled in place, as an object for DCP needs.")
+def test_a_constant_that_a_fresh_object_starts_from_keeps_its_value(ckpt):
+    ckpt.commit(1, {"app": Carrying(ROWS)})
+    ckpt.restore({"app": (app := Carrying(constant := -ROWS))})
+    assert torch.equal(app.hidden, ROWS) and torch.equal(constant, -ROWS)
+
+
+def test_what_an_object_has_loaded_is_neither_undone_nor_asked_for_again(ckpt):
+    def load_the_weights(app):
+        weights.data.copy_(app.hidden)
+        app.state_dict = None
+
+    ckpt.commit(1, {"app": Carrying(ROWS)})
+    ckpt.restore({"app": Carrying(weights := -ROWS, load_the_weights)})
+    assert torch.equal(weights, ROWS)

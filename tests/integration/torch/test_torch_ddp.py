@@ -137,10 +137,10 @@ def save_a_stranger_under_a_buffer_s_name(store: str, run: str) -> list[str]:
     for each in (model.module, stranger):
         each.running_mean += dist.get_rank()
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
-        states = ({"model": each} for each in (model.module, stranger, model.module))
+        states = ({"model": each} for each in (stranger, model.module, stranger))
         return [ckpt.save(step, state).wait(PATIENCE).status for step, state in enumerate(states)]
 
 
 def test_a_name_that_no_longer_stands_for_a_broadcast_buffer_is_compared(healthy: Cluster) -> None:
     outcomes = on_ranks(healthy, 2, save_a_stranger_under_a_buffer_s_name, secrets.token_hex(8))
-    assert outcomes == [["committed", "failed", "committed"]] * 2
+    assert outcomes == [["failed", "committed", "failed"]] * 2
