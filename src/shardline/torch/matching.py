@@ -4,9 +4,7 @@ import copy
 import json
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping
-from functools import cached_property
-from itertools import pairwise, starmap
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import torch
@@ -15,6 +13,7 @@ from shardline import InvalidInputError
 from shardline.adapter import SCALAR_TYPES, Later, Mode, Template, prefixes_above
 from shardline.torch.by_name import OTHER_STATE, UNNAMED, Group, name_groups
 from shardline.torch.optimizers import numbers_of, parameters_of, refuse_reordered
+from shardline.torch.schedulers import Regrouping
 from shardline.torch.values import is_equal
 
 _MEMBERSHIP = "params", "param_names"
@@ -112,39 +111,21 @@ class OptimizerTarget:
 
         return finish
 
-    def origins(self) -> list[set[int]]:
-        """Return the numbers of each group's saved groups, or none if each stage has numbered its own."""
-        numbers = [{source.number for source, _ in each} - {_UNKNOWN} for each in self._sources]
-        return [set() if self._has_stages else each for each in numbers]
+    def regrouping(self) -> Regrouping:
+        saved, keys = self._template.saved, self._saved_keys
+        has_stages = len({key.partition("-")[0] for key in keys}) < len(keys)
+        own = [key for group in self._groups for key in self._origins_of(group)[:1]]
+        may_get_another_s = has_stages and not saved.is_own
+        return Regrouping(
+            {len(form.keys) for form in saved.branches(f"{self._name}.param_groups.") if keys},
+            [{source.number for source, _ in each if not has_stages} for each in self._sources],
+            self._first_rates(own if may_get_another_s else []),
+            self._first_rates([key for key in keys if may_get_another_s and key not in own]),
+        )
 
-    def rates_of_stages(self) -> list[Any]:
-        """Return each group's first rate, if stages differ in those and this rank may get another stage's scheduler."""
-        if self._template.saved.is_own or all(map(self._have_equal_rates, self._keys_by_number.values())):
-            return []
-        return self._first_rates(key for group in self._groups for key in self._origins_of(group)[:1])
-
-    @cached_property
-    def _keys_by_number(self) -> dict[str, list[str]]:
-        keys = defaultdict(list)
-        for key in self._saved_keys:
-            keys[key.partition("-")[0]].append(key)
-        return keys
-
-    @property
-    def _has_stages(self) -> bool:
-        return len(self._keys_by_number) < len(self._saved_keys)
-
-    def _have_equal_rates(self, keys: list[str]) -> bool:
-        return len(keys) < 2 or all(starmap(is_equal, pairwise(self._first_rates(keys))))
-
-    def _first_rates(self, keys: Iterable[str]) -> list[Any]:
-        return [self._saved_rates[key] for key in keys if key in self._saved_rates]
-
-    @cached_property
-    def _saved_rates(self) -> dict[str, Any]:
-        names = {key: f"{self._name}.param_groups.{key}.initial_lr" for key in self._saved_keys}
-        names = {key: name for key, name in names.items() if (was := self._contents.get(name)) and not was.is_array}
-        return dict(zip(names, self._template.peek(list(names.values())), strict=True))
+    def _first_rates(self, keys: list[str]) -> list[Any]:
+        names = (f"{self._name}.param_groups.{key}.initial_lr" for key in keys)
+        return self._template.peek([name for name in names if (was := self._contents.get(name)) and not was.is_array])
 
     def _saved_groups(self) -> list[Group]:
         """In these, a parameter's first name is the key of its state, and the others are what it may be called now."""
@@ -231,13 +212,10 @@ class OptimizerTarget:
         numbers = {source.number for source, _ in self._sources[group.number]}
         if numbers <= {_UNKNOWN} or group.number in numbers:
             return
-        alike = [each.key for each in self._saved if each.number == group.number]
-        if self._is_scheduled and not alike:  # The scheduler's lists are too short, so they follow the groups.
-            if not self._has_stages:
+        if "initial_lr" in options:
+            rates = self._first_rates([each.key for each in self._saved if each.number == group.number])
+            if any(is_equal(options["initial_lr"], rate) for rate in rates):
                 return
-            alike = self._saved_keys if self._have_equal_rates(self._saved_keys) else []
-        if "initial_lr" in options and any(is_equal(options["initial_lr"], rate) for rate in self._first_rates(alike)):
-            return
         if "initial_lr" in options or self._is_scheduled:
             raise InvalidInputError(
                 f"The parameters in group {group.number} of {self._name!r} were saved in group {min(numbers)}, "
