@@ -8,5 +8,5 @@
 The tests of the tier have no records, so `tests/support/keepers.py` answers the keeper's look with the record that it was last given.
 
 The planted bug `writer-believes-its-stray` has a scripted case of its own, since a writer that first reads its predecessor seldom leaves a stray.
-`loser-keeps-its-draft` also takes out the comparing of ids, which would now stop it.
+`loser-keeps-its-draft` also takes out the comparing of ids, which would now stop it. `dead-guest-keeps-its-pin` is hunted with its scripted case, since few seeds have that ending.
 The auditor excuses a lost pin only after the longer roll call, which is stricter. It counts a record as a stray, and not as a fork, if a backup has undone its predecessor.

@@ -58,6 +58,7 @@ BUGS = {
     "garbage-stays": Bug("resumes", _COORDINATOR, {"        await self._keeper.delete_dead(dead)\n": ""}),
 }
 CASES = {
+    "dead-guest-keeps-its-pin": "test_numbered_records.py::test_a_dead_readers_pin_ends",
     "writer-believes-its-stray": "test_numbered_records.py::test_a_writer_that_pauses_does_not_believe_its_stray",
     "fork-unnoticed": "test_backups.py::test_a_writer_notices_another_history_of_the_same_length",
     "orphan-believed": "test_backups.py::test_no_reader_believes_an_orphan",
