@@ -34,6 +34,8 @@ A sharded model is filled in place before the hooks, as `ModelParallelStrategy` 
 No hook runs after validation, the module's own hooks and the plateau schedulers, so a snapshot follows the loops' `on_advance_end`. Its counters are then set to a place from which Lightning resumes exactly.
 Our first try wrapped the epoch's end from `on_train_epoch_end`, which runs within that very call, so the snapshot came an epoch late. The tester's fourteen cases all passed, and 3 of the differential test's first 24 seeds failed.
 A fourth showed [a loader that resumed in the wrong order](bugs/lightning-stateful-loader-resumes-in-another-order.md).
+The next 42 seeds showed two more faults. A SIGTERM within validation made a snapshot of an unfinished batch, and Lightning leaves out the plateau schedulers at the end of a resumed epoch.
+One other failure was the test's own: Lightning saves "last" at the end of a process that has saved nothing, which an unbroken job never is. The test's callback now leaves that out on both sides.
 
 ## What it costs
 

@@ -4,10 +4,11 @@
 
 | Test or case | It asserted | Now |
 |---|---|---|
-| `test_the_example_resumes_on_another_world_size` | The folder is empty, which was a bug's cause. | It has just one file, a pointer to step 2. |
+| `test_the_example_resumes_on_another_world_size` | The folder is empty, which was a bug's cause. | It has just one pointer for each run, to its last step. |
 | `test_a_checkpoint_of_only_the_weights_…` | A mark lies beside the file. | The file is alone. |
 | `test_no_save_replaces_another_…` | The run has 18 steps, and the folder nothing. | The ten saves under the program's paths are six files, and the run has 8 steps. The checks of the weights are unchanged. |
 | Two cases with `not os.path.exists` | A program's save leaves no file. | It leaves one. |
+| "a link that is made over a path…" | It made the link where no file was. | It moves the file away first. |
 | "fit refuses to resume a run that has only such averages" | `FileNotFoundError`, as after the Tuner. | The run is empty, so `fit` begins it. |
 | "an older step does not bring back a path…" | It removed the mark first. | There is none to remove. |
 | "a failed save leaves the path to the weights" | That, with a mock for the Checkpointer. | `a_failed_save_leaves_the_file_at_its_path`, with a real failure. |

@@ -32,7 +32,7 @@ def test_the_example_resumes_on_another_world_size(
     resumed = losses(cluster, "run", ranks=3, steps=8, save_every=3)
     assert resumed == pytest.approx({step: uninterrupted[step] for step in range(4, 9)}, rel=1e-5)
     assert cluster.steps("run") == [1, 2]
-    assert [pointer_at(str(each)).step for each in folder.rglob("*") if each.is_file()] == [2]
+    assert sorted(pointer_at(str(each))[:2] for each in folder.glob("*/*")) == [("run", 2), ("uninterrupted", 8)]
 
 
 WITH_WEIGHTS_ONLY = """
@@ -252,7 +252,7 @@ CASES = {
         "print('right', load('b') == 1 and os.path.isdir('b'))",
     ),
     "a link that is made over a path does not give that path's step to its target": (
-        "self.save(1, 'a'); self.save(2, 'b'); os.symlink('a', 'b')",
+        "self.save(1, 'a'); self.save(2, 'b'); os.rename('b', 'away'); os.symlink('a', 'b')",
         "print('right', load('a') == load('b') == 1)",
     ),
     "a callback that saves other weights within fit replaces no step": (

@@ -25,7 +25,10 @@ from trainers.lightning_parts import Death, Net, data, loaded, make_trainer, wei
 
 job, parent_of_jobs = lightning_parts.job, lightning_parts.parent_of_jobs
 
-FIRST, COUNT = map(int, (os.environ.get("SHARDLINE_DIFFERENTIAL_SEEDS") or "0:6").split(":"))
+SEEDS = [0, 1, 2, 3, 6, 29, 40]
+if asked := os.environ.get("SHARDLINE_DIFFERENTIAL_SEEDS"):
+    first, count = map(int, asked.split(":"))
+    SEEDS = range(first, first + count)
 BY_EPOCH = [
     {},
     {"save_last": True},
@@ -101,6 +104,9 @@ class Saver(ModelCheckpoint):
         if self.monitor is None or self.monitor in monitor_candidates:
             super()._save_topk_checkpoint(trainer, monitor_candidates)
 
+    def on_train_end(self, trainer, pl_module):
+        """Lightning saves "last" here if this process has saved nothing, and so an unbroken job does not."""
+
     def _should_remove_checkpoint(self, trainer, previous, current):
         """Lightning spares the path that it was told to resume from, and "shardline" tells it none."""
         return previous != current
@@ -132,7 +138,7 @@ def checkpoints_left(case, is_stock):
     return left
 
 
-@pytest.mark.parametrize("seed", range(FIRST, FIRST + COUNT))
+@pytest.mark.parametrize("seed", SEEDS)
 def test_a_job_ends_as_it_does_with_lightning_s_own_checkpoints(job, seed):
     print(case := draw(seed))
     ends = []

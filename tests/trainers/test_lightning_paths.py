@@ -125,6 +125,13 @@ def a_failed_save_leaves_the_file_at_its_path():
     assert loaded("top/one.ckpt").trained == 8
 
 
+def a_file_outlives_a_failed_save_that_was_to_replace_it():
+    fit(1, ModelCheckpoint("top", "{epoch}", save_last=True), is_stock=True)
+    with failing(1), pytest.raises(NotSavedError):
+        fit(2, ModelCheckpoint("top", "{epoch}"), path="top/last.ckpt")
+    assert loaded("top/epoch=0.ckpt").trained == 4
+
+
 def a_lost_folder_comes_back():
     fit(3, ModelCheckpoint("top", "best", monitor="score", save_top_k=2), ModelCheckpoint("top"))
     shutil.rmtree("top")
@@ -190,6 +197,7 @@ def the_tables_of_earlier_releases_are_read():
         a_later_save_makes_up_for_a_failed_one,
         fit_does_not_resume_from_a_failed_save,
         a_failed_save_leaves_the_file_at_its_path,
+        a_file_outlives_a_failed_save_that_was_to_replace_it,
         a_lost_folder_comes_back,
         the_folder_need_not_be_writable,
         a_copy_a_link_and_another_run_find_the_step,

@@ -118,6 +118,12 @@ class Run:
             self.paths.remove(path)
             self._has_saved = True
 
+    def may_delete(self, path: str) -> bool:
+        """A pointer can go at once, but one of Lightning's own files only when the step that replaces it is saved."""
+        if self._save is None or self.ckpt.rank or path not in self.paths.leaving or time_of_checkpoint(path) is None:
+            return True
+        return not self._save.wait().reason
+
     def find(self, path: str) -> Pointer | None:
         """Return the step that was last saved under the path, or None if that was one of Lightning's own files."""
         self.learn()

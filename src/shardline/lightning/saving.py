@@ -129,6 +129,8 @@ class SavesToShardline(Strategy):
 
     def remove_checkpoint(self, filepath: Any) -> None:
         """As in the base class, rank 0's call is enough."""
+        if self._run and not self._run.may_delete(own_path(filepath)):
+            return
         super().remove_checkpoint(filepath)
         if self.is_global_zero:
             remove_mark(own_path(filepath))

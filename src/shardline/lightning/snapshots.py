@@ -26,6 +26,7 @@ class Snapshots(Callback):
         self._seen = trainer.global_step
 
     def on_train_batch_end(self, trainer: Any, *_: Any) -> None:
+        trainer.fit_loop._restarting = False  # Otherwise a resumed epoch ends without its plateau schedulers.
         _after_advance(trainer.fit_loop.epoch_loop, partial(self._after_batch, trainer))
         _after_advance(trainer.fit_loop, partial(self._after_epoch, trainer))
 
@@ -71,8 +72,9 @@ def _after_advance(loop: Any, then: Callable[[], None]) -> None:
         del loop.on_advance_end
         try:
             loop.on_advance_end(*arguments)
-        except SIGTERMException:  # Lightning raises that when the work is done.
-            then()
+        except SIGTERMException:  # Lightning raises that within validation, or else when the work is done.
+            if not loop.trainer.validating:
+                then()
             raise
         then()
 
