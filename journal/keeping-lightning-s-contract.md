@@ -36,6 +36,7 @@ Our first try wrapped the epoch's end from `on_train_epoch_end`, which runs with
 A fourth showed [a loader that resumed in the wrong order](bugs/lightning-stateful-loader-resumes-in-another-order.md).
 The next 42 seeds showed two more faults. A SIGTERM within validation made a snapshot of an unfinished batch, and Lightning leaves out the plateau schedulers at the end of a resumed epoch.
 One other failure was the test's own: Lightning saves "last" at the end of a process that has saved nothing, which an unbroken job never is. The test's callback now leaves that out on both sides.
+Seed 55 then showed that a resumed job which saved nothing never released what its predecessor had replaced.
 
 ## What it costs
 

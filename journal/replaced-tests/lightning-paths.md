@@ -9,6 +9,7 @@
 | `test_no_save_replaces_another_…` | The run has 18 steps, and the folder nothing. | The ten saves under the program's paths are six files, and the run has 8 steps. The checks of the weights are unchanged. |
 | Two cases with `not os.path.exists` | A program's save leaves no file. | It leaves one. |
 | "a link that is made over a path…" | It made the link where no file was. | It moves the file away first. |
+| "to remove a link leaves the step…" | That, for a program's path, which is no step now. | The same for a path of Lightning's own. |
 | "fit refuses to resume a run that has only such averages" | `FileNotFoundError`, as after the Tuner. | The run is empty, so `fit` begins it. |
 | "an older step does not bring back a path…" | It removed the mark first. | There is none to remove. |
 | "a failed save leaves the path to the weights" | That, with a mock for the Checkpointer. | `a_failed_save_leaves_the_file_at_its_path`, with a real failure. |

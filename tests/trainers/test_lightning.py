@@ -300,8 +300,8 @@ CASES = {
         "print('right', (own, load('a'), load(os.path.realpath('b'))) == (2, 2, 4))",
     ),
     "to remove a link leaves the step that it leads to": (
-        "self.save(1, 'a'); os.symlink('a', 'link'); self.strategy.remove_checkpoint('link'); self.save(2, 'b')",
-        "print('right', load('a') == 1)",
+        "self.save(1, OWN); os.symlink(OWN, 'link'); self.strategy.remove_checkpoint('link'); self.save(2, 'b')",
+        "print('right', load(OWN) == 1)",
     ),
     "an older step does not bring back a path that has gone to the weights": (
         "self.save(1, 'a'); self.save(1, 'b'); self.save(2, 'a', weights_only=True)",

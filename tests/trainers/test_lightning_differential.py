@@ -25,7 +25,7 @@ from trainers.lightning_parts import Death, Net, data, loaded, make_trainer, wei
 
 job, parent_of_jobs = lightning_parts.job, lightning_parts.parent_of_jobs
 
-SEEDS = [0, 1, 2, 3, 6, 29, 40]
+SEEDS = [0, 1, 2, 3, 6, 29, 40, 55]
 if asked := os.environ.get("SHARDLINE_DIFFERENTIAL_SEEDS"):
     first, count = map(int, asked.split(":"))
     SEEDS = range(first, first + count)

@@ -33,7 +33,8 @@ class Run:
         self.is_at_held = False
         """Whether `fit` has resumed without waiting for that step's commit, and has saved nothing since."""
         self._is_known = False
-        self._has_saved = False
+        self._may_release = False
+        """A job that only reads releases nothing."""
         self._highest = 0
         self._committed: set[int] = set()
         self._failed: dict[int, Outcome] = {}
@@ -66,6 +67,7 @@ class Run:
         if not self.has_resumed or self.ckpt.rank:
             return
         spared = self.ckpt.spared_steps()
+        self._may_release |= not self.paths.replaced.keys().isdisjoint(spared)
         for path, step in list(self.paths.steps.items()):
             if path == LATEST or step not in self._committed:
                 continue
@@ -96,7 +98,7 @@ class Run:
         self.ckpt.spare_saves()
         self._save = save = self.ckpt.save(step, _with_table(state, paths))
         self.paths, self._named, self._highest, self._snapshot, self.is_at_held = paths, named, step, None, False
-        self._has_saved = True
+        self._may_release = True
         if must_wait and (outcome := save.wait()).status != "committed":
             self._failed[step] = outcome
         elif has_file:
@@ -106,7 +108,7 @@ class Run:
         """No path stands for it, since it may never be committed. If it is, `fit` resumes from it."""
         if may_be_last:
             self.ckpt.wait()  # It is then not skipped.
-        self._highest, self.is_at_held, self._has_saved = self._highest + 1, False, True
+        self._highest, self.is_at_held, self._may_release = self._highest + 1, False, True
         self._snapshot = self.ckpt.snapshot(self._highest, _with_table(state, self._broadcast(self.paths)))
 
     def note_file(self, path: str) -> None:
@@ -116,7 +118,7 @@ class Run:
             if self._is_older:
                 add_mark(path)
             self.paths.remove(path)
-            self._has_saved = True
+            self._may_release = True
 
     def may_delete(self, path: str) -> bool:
         """A pointer can go at once, but one of Lightning's own files only when the step that replaces it is saved."""
@@ -158,7 +160,7 @@ class Run:
             else:
                 self._committed.add(outcome.step)
                 self._is_older = False
-        for step in self.paths.unneeded(self._committed) if self._has_saved and not self.ckpt.rank else ():
+        for step in self.paths.unneeded(self._committed) if self._may_release and not self.ckpt.rank else ():
             try:
                 self.ckpt.release(step)
             except UnavailableError as error:
