@@ -61,7 +61,8 @@ def last_is_found():
 
 
 def a_program_s_save_is_a_file():
-    fit(3, LambdaCallback(on_train_batch_end=lambda trainer, *_: trainer.save_checkpoint("export.ckpt")), max_steps=9)
+    export = LambdaCallback(on_train_batch_end=lambda trainer, *_: trainer.save_checkpoint("export.ckpt"))
+    fit(3, export, max_steps=9, ours={})
     assert Net.load_from_checkpoint("export.ckpt").trained == 9
 
 
