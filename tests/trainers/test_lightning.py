@@ -32,7 +32,7 @@ def test_the_example_resumes_on_another_world_size(
     resumed = losses(cluster, "run", ranks=3, steps=8, save_every=3)
     assert resumed == pytest.approx({step: uninterrupted[step] for step in range(4, 9)}, rel=1e-5)
     assert cluster.steps("run") == [1, 2]
-    assert [pointer_at(str(each)).step for each in folder.rglob("*") if each.is_file()] == [2]
+    assert sorted(pointer_at(str(each))[:2] for each in folder.glob("*/*")) == [("run", 2), ("uninterrupted", 8)]
 
 
 WITH_WEIGHTS_ONLY = """
@@ -252,7 +252,7 @@ CASES = {
         "print('right', load('b') == 1 and os.path.isdir('b'))",
     ),
     "a link that is made over a path does not give that path's step to its target": (
-        "self.save(1, 'a'); self.save(2, 'b'); os.symlink('a', 'b')",
+        "self.save(1, 'a'); self.save(2, 'b'); os.rename('b', 'away'); os.symlink('a', 'b')",
         "print('right', load('a') == load('b') == 1)",
     ),
     "a callback that saves other weights within fit replaces no step": (
@@ -300,8 +300,8 @@ CASES = {
         "print('right', (own, load('a'), load(os.path.realpath('b'))) == (2, 2, 4))",
     ),
     "to remove a link leaves the step that it leads to": (
-        "self.save(1, 'a'); os.symlink('a', 'link'); self.strategy.remove_checkpoint('link'); self.save(2, 'b')",
-        "print('right', load('a') == 1)",
+        "self.save(1, OWN); os.symlink(OWN, 'link'); self.strategy.remove_checkpoint('link'); self.save(2, 'b')",
+        "print('right', load(OWN) == 1)",
     ),
     "an older step does not bring back a path that has gone to the weights": (
         "self.save(1, 'a'); self.save(1, 'b'); self.save(2, 'a', weights_only=True)",
