@@ -6,7 +6,7 @@ An independent tester found this.
 
 **Cause.** torchtitan checks the loss only when it logs. Its saves usually come just after a check, but snapshots come in between.
 
-**Fix.** A restart that has restored a snapshot looks for NaN in the weights. If any rank has one, all restore the commit before. Checking at each snapshot would make every step wait for the device, and taking snapshots only at log steps would lose more work.
+**Fix.** A restart that has restored a snapshot looks for NaN in the weights. If any rank has one, all restore the commit before, or stop with an error if there is none. Checking at each snapshot would make every step wait for the device, and taking snapshots only at log steps would lose more work.
 
 **Tests.** `test_a_restart_passes_over_a_snapshot_with_nan_weights`.
 

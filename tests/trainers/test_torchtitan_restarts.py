@@ -151,3 +151,10 @@ def test_a_restart_passes_over_a_snapshot_with_nan_weights(healthy: Cluster, tmp
     restart = Job(tmp_path / "restart", 2, chosen).finish()
     assert "step 5 has NaN weights" in restart.log
     assert restart.digests[4] == first.digests[4] and healthy.steps(run)[-1] == 9
+
+
+def test_a_restart_stops_if_such_a_snapshot_is_all_that_the_run_has(healthy: Cluster, tmp_path: Path) -> None:
+    chosen = *TEXT, *use(healthy, secrets.token_hex(8), snapshot_interval=5), "--checkpoint.interval", 6
+    logging = *chosen, "--metrics.log_freq", 6
+    Job(tmp_path / "first", 1, logging, setup=spoil_the_gradient_of_step_5).finish(fails=True)
+    assert "has no earlier step" in Job(tmp_path / "restart", 1, chosen).finish(fails=True).log

@@ -175,10 +175,15 @@ class CheckpointManager(stock.CheckpointManager):
             return None
         weights = (each for part in self.states[MODEL].model for each in part.parameters())
         has_nan = any((each.to_local() if isinstance(each, DTensor) else each).isnan().any() for each in weights)
-        earlier = [each for each in self.checkpointer.steps() if each < step] if has_nan else []
-        choices: list[Any] = [earlier[-1:]] * self.checkpointer.world_size
+        earlier = [each for each in self.checkpointer.steps() if each < step][-1:] if has_nan else None
+        choices = [earlier] * self.checkpointer.world_size
         if dist.is_initialized():
-            dist.all_gather_object(choices, earlier[-1:])
+            dist.all_gather_object(choices, earlier)
+        if [] in choices:
+            raise InvalidInputError(
+                f"The snapshot of step {step} has NaN weights, and run {self._config.run!r} has no earlier step. "
+                "Choose another `run` to begin again, or set checkpoint.load_step to load it as it is."
+            )
         return next((self.checkpointer.describe(choice[0]) for choice in choices if choice), None)
 
     def _last_step(self) -> int | None:
