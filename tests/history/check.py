@@ -272,4 +272,7 @@ class _Judge(Model):
 
 
 def _may_be_skipped(save: Save) -> bool:
-    return any(call.busy or call.may_lack_an_arena for call in save.calls.values())
+    """One snapshot with no outcome fills the arenas if the leader keeps a replaced one, as for an upload."""
+    calls = save.calls.values()
+    is_crowded = any(call.is_behind_others for call in calls) and save.failed_for("arenas were still in use")
+    return is_crowded or any(call.busy or call.may_lack_an_arena for call in calls)

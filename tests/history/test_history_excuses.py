@@ -117,7 +117,7 @@ STORIES = {
     "a catalog that was just recovered": ("", lost(record.Recovered())),
     "a catalog that was recovered long ago": ("errors", lost(record.Recovered(), after=11)),
     "no rescue after a lost catalog": ("rescue", Snapshots().die().suffer("old catalog", "catalog").restart(1)),
-    "a save that takes the arena of a replaced snapshot": ("", taken("held")),
+    "a save that takes the arena of a replaced snapshot": ("skip", taken("held")),
     "a save that takes the arena of one that is needed": ("skip", taken("failed")),
 }
 

@@ -37,23 +37,25 @@ class Rank:
 
 
 @pytest.mark.parametrize(
-    ("mirror", "outcomes", "taken"),
+    ("mirror", "outcomes"),
     [
-        (True, ["held", "held", None], 1),
-        (True, ["staged", "held", "staged"], 1),
-        (False, ["staged", "staged", None], 1),
-        (True, ["held", None, None], None),
-        (True, [None, None, None], None),
-        (True, ["held", "staged", None], None),
-        (True, ["held", "staged", "staged"], None),
-        (False, ["staged", None, None], None),
+        (True, ["held", "held", None]),
+        (True, ["staged", "held", "staged"]),
+        (False, ["staged", "staged", None]),
+        (True, ["held", None, None]),
+        (True, [None, None, None]),
+        (True, ["held", "staged", None]),
+        (True, ["held", "staged", "staged"]),
+        (False, ["staged", None, None]),
     ],
 )
-def test_a_save_takes_only_the_arena_of_a_snapshot_that_a_newer_one_has_replaced(
-    mirror: bool, outcomes: list[SnapshotOutcome | None], taken: int | None
+def test_a_save_takes_only_an_arena_that_has_been_released(
+    mirror: bool, outcomes: list[SnapshotOutcome | None]
 ) -> None:
     rank = Rank(outcomes, mirror)
-    assert rank.begin(4) == (rank.slots[taken] if taken else None)
+    assert rank.begin(4) is None
+    rank.release(1)
+    assert rank.begin(5) == rank.slots[1]
 
 
 def test_snapshots_that_outrun_their_mirrors_cost_one_save_and_not_all() -> None:

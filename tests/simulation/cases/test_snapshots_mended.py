@@ -15,7 +15,6 @@ from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import Keep
 from shardline.rpc.client import Client, LeaderClient
-from shardline.worker.link.protocol import WorkerProtocol
 from simulation.auditor import Auditor
 from simulation.cases.test_kept import call
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
@@ -387,7 +386,7 @@ async def flushed_step(cluster: Cluster) -> int | None:
     return (await until_committed(LeaderClient(Client(TOKEN), cluster.store, 45), MODEL.run)).step
 
 
-async def flush_a_snapshot_whose_arena_a_save_takes(cluster: Cluster, history: History) -> asyncio.Task[int | None]:
+async def flush_a_replaced_snapshot(cluster: Cluster, history: History) -> asyncio.Task[int | None]:
     """Step 1 is flushed slowly, step 2 is held and step 3 gets no mirror. This returns just before step 4 is saved."""
 
     def let_the_upload_go_on() -> None:
@@ -408,24 +407,16 @@ async def flush_a_snapshot_whose_arena_a_save_takes(cluster: Cluster, history: H
     return flushing
 
 
-def test_a_flush_waits_for_the_save_that_has_taken_its_snapshot_s_arena() -> None:
+def test_a_save_does_not_take_the_arena_of_a_snapshot_that_is_being_flushed() -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        assert await (await flush_a_snapshot_whose_arena_a_save_takes(cluster, history)) == 4
-        assert [each.attempt.step for each in history.commits] == [4]
-
-    play(script, Shape(domains=3, hosts=2))
-
-
-def test_a_flush_commits_from_the_mirrors_if_a_save_has_taken_the_arena_and_is_still_copying(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    """The upload finds the arena overwritten before the leader can know of the save."""
-
-    async def script(cluster: Cluster, history: History) -> None:
-        flushing = await flush_a_snapshot_whose_arena_a_save_takes(cluster, history)
-        stage = WorkerProtocol.stage
-        monkeypatch.setattr(WorkerProtocol, "stage", lambda *arguments: cluster.loop.call_later(60, stage, *arguments))
+        flushing = await flush_a_replaced_snapshot(cluster, history)
+        await asyncio.sleep(0.4)
+        calls = [call for each in history.versions.values() if each.step == 4 for call in each.calls]
+        assert {call.status for call in calls} == {"skipped"}
+        parts = [part for host in cluster.hosts for each in launches_on(cluster, host) for part in each.saves.parts()]
+        assert parts and not any(part.is_overwritten for part in parts)
         assert await flushing == 1
+        assert [each.attempt.step for each in history.commits] == [1]
         reader = Job(cluster, history, MODEL, Program([Action("restore", step=1)], 1, read_only=True))
         assert await reader.changed.until(lambda: reader.is_over, 30) and history.restores[-1].version
 

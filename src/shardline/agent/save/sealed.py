@@ -22,7 +22,7 @@ from shardline.protocol.peer_api import Seal
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.runtime.tasks import in_thread, maybe_in_thread, run_all
 
-TAKEN = "A save found no free arena, and took that of this snapshot."
+TAKEN = "A worker has written to the arena of this snapshot."
 _SECTIONS_AT_ONCE = 8
 _GATHERED_BYTES = 32 * KIB
 """Copying fewer bytes than this costs less than sending them from where they are."""

@@ -72,9 +72,8 @@ class Flight:
 class Flights:
     """Other threads read this without the lock, so the list is replaced and never changed."""
 
-    def __init__(self, arenas: Arenas, is_mirrored: bool = True) -> None:
+    def __init__(self, arenas: Arenas) -> None:
         self._arenas = arenas
-        self._best_outcomes = ("held",) if is_mirrored else ("held", "staged")
         self._keeps_room_for_saves = False
         """Set once a save has found no arena. Where mirrors are slower than steps, every save would find none."""
         self._flights: list[Flight] = []
@@ -97,29 +96,20 @@ class Flights:
     def is_free(self, slot: int) -> bool:
         return all(each.slot != slot for each in self._flights)
 
-    def slots_for_a_save(self) -> list[int]:
-        """The free slots, and those whose snapshots a newer one has replaced.
-
-        A snapshot with no outcome on this rank is never among them. The leader may have just called it held, and
-        released all older ones in its favour. If a save takes a slot, the agent sees the arena's generation change.
-        """
-        flights = self._flights
-        best = (each.sequence for each in flights if each.status and each.status.outcome in self._best_outcomes)
-        newest = max(best, default=0)
-        needed = {each.slot for each in flights if each.state is not StateOnWorker.KEPT or each.sequence >= newest}
-        return [slot for slot in range(ARENAS) if slot not in needed]
+    def free_slots(self) -> list[int]:
+        """A rank writes to no others. It cannot know why the leader keeps a snapshot that a newer one has replaced."""
+        return list(filter(self.is_free, range(ARENAS)))
 
     def add(self, flight: Flight) -> str:
         """Give the flight an arena's slot and return "", or return why it must be skipped."""
-        free, for_a_save = list(filter(self.is_free, range(ARENAS))), self.slots_for_a_save()
         saving = next((each for each in self._flights if not each.attempt.is_snapshot), None)
         if saving and not flight.attempt.is_snapshot:
             return f"the save of step {saving.attempt.step} was still in flight."
-        if not (slots := free if flight.attempt.is_snapshot else free or for_a_save):
+        if not (slots := self.free_slots()):
             self._keeps_room_for_saves |= not flight.attempt.is_snapshot
             steps = ", ".join(str(each.attempt.step) for each in self._flights)
             return f"all {ARENAS} arenas were still in use, for steps {steps}."
-        if flight.attempt.is_snapshot and self._keeps_room_for_saves and len(for_a_save) == 1:
+        if flight.attempt.is_snapshot and self._keeps_room_for_saves and len(slots) == 1:
             for pending in self.undecided()[:1] if not saving else ():
                 return f"step {pending.attempt.step} had no outcome yet, and the last arena is kept for a save."
         flight.slot = min(slots, key=self._reluctance)
