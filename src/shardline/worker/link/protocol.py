@@ -52,7 +52,7 @@ class WorkerProtocol:
         self.no_agent = ""
         """Why there is no agent. `AgentClient` sets this once saves should fail rather than wait for one."""
         self.continuity = Continuity(launch.run, member.overwrite, memory or ProcessMemory())
-        self.flights = Flights(arenas, member.mirror)
+        self.flights = Flights(arenas)
         self.last_commit: Commit | None = None
         self._launch = launch
         self._send = send
