@@ -42,17 +42,18 @@ Half of these seeds' restores of the latest step ask for `"held"`. One of them i
 
 | Violation | Means |
 |---|---|
-| fifth promise | A job had failed, and the next restore returned something older than its newest held snapshot. With no host lost, the same goes for one that was only staged. With `"held"` it goes for a live job too, and it goes on for an adopted snapshot. |
+| fifth promise | A job had failed, and the next restore returned something older than its newest held snapshot. With no host lost, the same goes for one that was only staged. With `"held"` it goes for a live job too, and it goes on behind a fence until a newer launch has a snapshot as good, or a commit. |
 | held too soon | A rank heard "held" before every part had been whole in two racks, or on two hosts where the racks do not allow that. |
 | wrong bytes in a mirror | A partner counted a mirror as whole, though the network had damaged one of its pieces. |
 | held is not saved | A snapshot's outcome was "committed", or a save's was "held" or "staged". |
 | final outcome | A snapshot was committed, though a rank left it out or heard that it had failed or been skipped. |
-| order of commits, fence, rollback | A snapshot was committed after a later call of its launch, after a newer launch's first snapshot, or after its own launch had rewound. |
+| order of commits, fence, rollback | A snapshot was committed after a later call of its launch, after a newer launch's first snapshot though it was taken behind the fence or that launch had committed, or after its own launch had rewound. |
 | timer | A snapshot from before its launch's last restore was committed, though no rank had left, no agent was lost or stopped since the uncommitted held snapshot before it, and nobody had asked for it. For a rescue, all causes since the launch's last commit began count. |
 | retention | A rescued commit retired an ordinary one, or rescued commits piled up. |
 | save skipped for a snapshot | A rank with no save in flight skipped a save, though at most one of its snapshots lacked an outcome, and the last mirror had not failed. Or fewer than three of its snapshots could need an arena. |
 | needless skip, undisturbed snapshots | A rank that had heard every outcome skipped a snapshot. On a healthy store, a snapshot was not held, whether or not commits ran beside it. |
 | cost of a snapshot | Snapshots that were not committed changed the run's record, or sent a fragment to a node. |
+| arena taken | A rank wrote to an arena that no agent had given back. |
 | memory, memory given back | A launch had more than three arenas for a rank or three mirrors on a host, or an agent kept a snapshot of a job that was over. |
 | close, flush, agents' exit | One of these ended without an error, and the newest held snapshot was not committed. |
 
@@ -90,7 +91,7 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | drain held up by a save | A drain that is not done | No save is open. |
 | every copy of a part lost or out of reach | A restart from an older step | It covers a snapshot only if holders of one part in two racks (one holder, if it is not mirrored) lost their memory after it began, or were out of reach for 5 s in which that restore, a writer's or an agent that was told to stop was still waiting and could reach the store. A later snapshot that was as safe may stand in for it. |
 | a live job took its snapshot back from a reader | An older step for `"held"` | It needs the job to have been alive, and the restore to have warned of it. |
-| adopted snapshot had been replaced | An older step than the adopted one | Every newer writer that restored it must have ended before the fence, and a later snapshot must have been held before the fence. |
+| a replaced snapshot is still kept | A skipped save | No agent may have given back any of the rank's three arenas, and some snapshot must lack its outcome or its mirror. |
 | staged snapshot needs a slow host that is left out | The same, but never for a held snapshot | It needs a fault to have slowed that host, the restart to do without it, and a warning that names it. |
 | no commit possible for five minutes | The same | It needs five minutes in which most nodes ran, the disks of two domains took no writes, and the rest were too few for a commit. |
 | snapshot would replace a kept step | The same | It needs the catalog to have listed that step as kept since the snapshot began, and the leader to have refused its commit for that reason before the restore ended. |

@@ -5,7 +5,7 @@ force between the moment that could first harm it and the answer of the restore 
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
@@ -129,16 +129,6 @@ class _Snapshots:
                 ):
                     yield Violation("from memory", f"{restore} got {got}, though {snapshot} was held before")
 
-    def _has_restored(self, heirs: Iterable[Launch], snapshot: Save) -> bool:
-        """Whether one of them has got this snapshot from memory, or a later one of its launch that was not held."""
-        numbers = {each.number for each in heirs}
-        gots = (got for restore, got, _ in self.answers if restore.is_held and restore.launch.number in numbers)
-        return any(
-            got is snapshot
-            or (got.launch is snapshot.launch and got.order > snapshot.order and got.statuses != {"held"})
-            for got in filter(None, gots)
-        )
-
     def _may_be_apart(self, restore: Restore, missed: Save, at: float) -> bool:
         """Without servers, a reader that could not reach the job's coordinator goes by the commits alone.
 
@@ -161,15 +151,9 @@ class _Snapshots:
         if at < snapshot.began:
             return False
         newer = (each for each in self.saves if each.launch is not launch and each.began < at)
-        newer = (each for each in newer if not (each.lacks_a_rank or each.has_raised))  # those fence nobody
-        # A launch that has adopted the snapshot gives it up only once it has something of its own.
-        newer = (
-            each
-            for each in newer
-            if not (each.is_snapshot and each.whole > at and self._has_restored([each.launch], snapshot))
-        )
-        if any(not self.model.is_older(each.launch, launch) for each in newer):
-            return allow("snapshot of a launch that a newer one has fenced", True)
+        newer = (each for each in newer if each.possible < at and not self.model.is_older(each.launch, launch))
+        if any(min(each.whole, each.known) < inf for each in newer):
+            return allow("snapshot that a newer launch has replaced", True)
         bearable = 1 if launch.mirror and len(hosts) > 1 else 0
         lost = hosts & self._victims(snapshot.began, at, "kill", "kill all")
         if count_racks(lost) > bearable:
@@ -212,10 +196,6 @@ class _Snapshots:
         own, allow = self.of_launch[snapshot.launch.number], self.model.excuses.allow
         if any(call.busy for call in snapshot.calls.values()):
             return True
-        newer = [each for each in own if each.order > snapshot.order and each.began < snapshot.answered]
-        replaced = min((each.order for each in newer if each.promised < inf), default=None)
-        if replaced and any(not each.is_snapshot and each.order > replaced for each in newer):
-            return allow("skip of a replaced snapshot whose arena a save took", True)
         earlier = [each for each in own if each.order < snapshot.order and each.whole < inf]
         if earlier and snapshot.launch.mirror and "staged" in earlier[-1].statuses:
             return allow("skip beside a held snapshot and a staged one", True)
@@ -258,17 +238,12 @@ class _Snapshots:
         return sum(stop.host in each.launch.hosts for each in since) < 2
 
     def _of_order(self, restore: Restore, got: Save | None) -> Iterator[Violation]:
-        """A snapshot that the restore did not get was not committed then, and in these two cases never may be."""
-        taken_over = [each for each in self.saves if each.whole < restore.began]
+        """A snapshot that its own launch's restore did not get was not committed then, and no timer may commit it."""
         for late in (each for each in self.saves if each.is_snapshot and each.known < inf and each is not got):
             if got and not self.model.precedes(got, late):
                 continue
             if late.launch is restore.launch and late.rollbacks < restore.number and self._was_undisturbed(late):
                 yield Violation("rollback", f"a timer committed {late} after {restore}")
-            elif (
-                fence := next((each for each in taken_over if self.model.fences(each, late.launch)), None)
-            ) and not self._has_restored([each.launch for each in taken_over], late):
-                yield Violation("order", f"{late} was committed after {fence}: {restore} still got {got}")
 
     def _was_undisturbed(self, snapshot: Save) -> bool:
         """Whether its job ran alone and met no fault until the commit was known, and all ranks then saved again."""

@@ -30,6 +30,9 @@ class Snapshots(Story):
         self.add(*(record.Saving(launch, rank, step, False, is_snapshot=True) for rank in range(ranks)))
         return self.add(*(record.Decided(launch, rank, step, status) for rank in range(ranks)))
 
+    def begin_snapshot(self, step: int) -> Self:
+        return self.add(*(record.Saving(1, rank, step, False, is_snapshot=True) for rank in RANKS))
+
     def snapshot_in_vain(self, step: int) -> Self:
         """It is skipped, and `close` raises for it."""
         self.add(*(record.Saving(1, rank, step, True, is_snapshot=True) for rank in RANKS))
@@ -198,9 +201,15 @@ STORIES = {
     "held, and given as the last commit": ("latest", Snapshots().add(record.Committed(1, 0, 2)).restart(1)),
     "a failed one that is restored": ("final", Snapshots().snapshot(1, 3, "failed").die().restart(3)),
     "one that is committed after a later save": ("latest", Snapshots().save(1, 3).restart(2)),
-    "one that is committed after a newer launch's": (
-        "order",
-        Snapshots().writer().snapshot(2, 1).restart(1).restart(2),
+    "one that is taken and committed after a newer launch's": (
+        "fence",
+        Snapshots().writer().snapshot(2, 1).begin_snapshot(3).restart(1).restart(3),
+    ),
+    "one that is committed after a newer launch's commit": ("latest", Snapshots().writer().save(2, 3).restart(2)),
+    "one that is held before a newer launch's": ("", Snapshots().writer().snapshot(2, 1).restart(1).restart(2)),
+    "one that is lost to a newer launch's failure": (
+        "rescue",
+        Snapshots().writer().snapshot(2, 1, "failed").die().restart(1),
     ),
     "one that is lost to a plain restore": ("rescue", Snapshots().roll_back().die().restart(1)),
     "one that outlives a rollback": ("", Snapshots().roll_back().die().restart(2)),

@@ -70,7 +70,7 @@ _SNAPSHOT_BUGS = {
         {"each.outcome and each not in kept)": "each.outcome and each not in kept[-1:])"},
     ),
     "snapshot-takes-a-kept-arena": Bug(
-        "fifth promise",
+        "arena taken|fifth promise",
         "worker/save/flights.py",
         {"all(each.slot != slot for each in self._flights)": "all(each.slot != slot for each in self.undecided())"},
     ),
@@ -120,7 +120,9 @@ _SNAPSHOT_BUGS = {
         "fifth promise", "coordinator/records/rules/pins.py", {"if pin.is_rewind and not pin.is_fruitless:": "if True:"}
     ),
     "save-skipped-for-snapshots": Bug(
-        "save skipped", "worker/save/flights.py", {"else free or for_a_save": "else free[1:]"}
+        "save skipped",
+        "worker/save/flights.py",
+        {":= self.free_slots()": ":= self.free_slots()[not flight.attempt.is_snapshot :]"},
     ),
 }
 """These are hunted only among seeds that have snapshots and end with drills."""
@@ -132,12 +134,12 @@ _BUGS_FROM_MEMORY = {
         {"is_tentative=held is not None": 'is_tentative=held is not None and pin.want == "held"'},
     ),
     "nothing-adopted": Bug(
-        "assert", "coordinator/records/rules/saves.py", {"parent.adopted, parent.failures = sequence, []": "pass"}
+        "assert", "coordinator/records/rules/saves.py", {"old.adopted, old.failures = 1, []": "pass"}
     ),
     "adopted-outlasts-a-newer-commit": Bug(
         "stale restore|memory given back|fifth promise",
         "coordinator/records/rules/saves.py",
-        {"if seniority(each) < seniority(launch) or (each is launch": "if (each is launch"},
+        {"if seniority(each) < seniority(launch):": "if False:"},
     ),
 }
 _CASES = {

@@ -57,16 +57,30 @@ def bytes_held_on(cluster: Cluster, host: str, run: str) -> int:
 
 
 def check_skip(
-    cluster: Cluster, calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_mirrored: bool, has_heir: bool
+    cluster: Cluster,
+    calls: Sequence[SaveCall],
+    in_flight: Sequence[SaveCall],
+    is_mirrored: bool,
+    has_heir: bool,
+    unreleased: int,
 ) -> None:
-    """The rank has skipped the last of its `calls` at once, while the others `in_flight` had no outcome."""
+    """The rank has skipped the last of its `calls` at once, while the others `in_flight` had no outcome.
+
+    `unreleased` is the number of its arenas that no agent had given back.
+    """
     if not calls[-1].is_snapshot:
         # One arena has the newest held snapshot, so it takes two more that have no outcome, or whose mirrors failed.
         whole = [each.status for each in calls if each.status in _WHOLE]
         is_crowded = len(in_flight) >= _ARENAS - 1 or (is_mirrored and whole[-1:] == ["staged"])
         is_crowded &= _count_needed(calls[:-1], in_flight, is_mirrored) >= _ARENAS
         is_needless = all(each.is_snapshot for each in in_flight) and not is_crowded
-        if is_needless and not cluster.excuses(_KEPT_FOR_AN_HEIR, has_heir):
+        # Or the leader keeps a replaced snapshot in the third, as it does for an upload or a reader.
+        needed = _count_needed(calls[:-1], in_flight, is_mirrored)
+        is_kept = needed < _ARENAS == unreleased and bool(in_flight or (is_mirrored and whole[-1:] == ["staged"]))
+        if is_needless and not (
+            cluster.excuses(_KEPT_FOR_AN_HEIR, has_heir)
+            or cluster.excuses("a replaced snapshot is still kept", is_kept)
+        ):
             cluster.violate("safety", "save skipped for a snapshot", f"rank {calls[-1].rank} had an arena for it")
     elif not in_flight:
         # One arena has the newest held snapshot, and one is being uploaded. Only a failed mirror needs the third.
@@ -122,7 +136,8 @@ class SnapshotChecks:
         self.catalog_lost_at = -math.inf
         self._cluster, self._history = cluster, history
         self._fenced: dict[Launch, float] = {}
-        self._ended: dict[Launch, float] = {}
+        self._replaced: dict[Launch, float] = {}
+        """When a newer launch or an import first committed or rewound, or an operator took the run over."""
         self._took_over: dict[Launch, float] = {}
         self._adopted: dict[Launch, Version] = {}
         """For a fenced launch, its snapshot that the job has restored from memory, and so has not moved on from."""
@@ -151,14 +166,10 @@ class SnapshotChecks:
             for record in (each for each in kept.launches if each.token in launches):
                 launches[record.token].epoch = record.epoch
                 self._history.pinned_until |= {(launches[record.token], pin.number): until for pin in record.pins}
-        imports = {record.epoch for record in run.launches if record.token not in launches}
-        if run.writer_epoch != before.writer_epoch and run.writer_epoch in imports:  # it has restored nothing
-            self._adopted = {old: each for old, each in self._adopted.items() if old.run != run.name}
+        self._note_replaced(before, run, launches)
         for record in run.launches:
             if (launch := launches.get(record.token)) is None:
                 continue
-            if record.has_ended and launch.failed < now:
-                self._ended.setdefault(launch, now)
             if before.writer_epoch == record.epoch != run.writer_epoch:
                 self._fenced.setdefault(launch, now)
             if record.epoch == run.writer_epoch != before.writer_epoch:
@@ -185,8 +196,18 @@ class SnapshotChecks:
                 if len(rescued) > most + 1:  # a rewind may rank the latest below the others
                     self._violate("retention", f"{run.name} keeps {len(rescued)} rescued commits")
 
+    def _note_replaced(self, before: Run, run: Run, launches: dict[str, Launch]) -> None:
+        seniorities = {each.epoch: (each.job or each.epoch, each.epoch) for each in run.launches}
+        is_operators = run.writer_epoch != before.writer_epoch and run.writer_epoch not in seniorities
+        known = {each.serial for each in before.checkpoints}
+        committers = [seniorities.get(each.epoch, (0, 0)) for each in run.checkpoints[-1:] if each.serial not in known]
+        rewound = {each.epoch: each.rewound for each in before.launches}
+        rewinders = [seniorities[each.epoch] for each in run.launches if each.rewound > rewound.get(each.epoch, 0)]
+        for record in (each for each in run.launches if each.token in launches):
+            if is_operators or any(each > seniorities[record.epoch] for each in (*committers, *rewinders)):
+                self._replaced.setdefault(launches[record.token], self._cluster.loop.now)
+
     def _note_adoption(self, heir: Launch) -> None:
-        """A launch that takes the run over without a snapshot from memory moves on from all that were adopted."""
         returned = [each for each in self._history.restores if each.launch.job is heir.job and each.ended < math.inf]
         if heir.elder:  # A process remembers only its last restore.
             returned = sorted(returned, key=lambda each: each.number)[-1:]
@@ -199,21 +220,12 @@ class SnapshotChecks:
         ]
         versions = [each for each in versions if each.launch is not heir.job]
         parent = max(versions, key=lambda each: each.number, default=None)
-        for old in [each for each in self._adopted if each.run == heir.run]:
-            if parent is None or old.seniority > parent.launch.seniority:
-                del self._adopted[old]
         if parent:
             self._adopted[parent.launch] = parent
 
-    def _is_adopted(self, commit: Commit, own: list[SaveCall]) -> bool:
-        """The snapshot itself may commit behind a fence, and so may an earlier one if that has never been held."""
-        for version in (each for each in _from_memory(self._history.restores) if each.launch is commit.launch):
-            is_held = all(call.status == "held" for call in version.calls)
-            if any(call.attempt == commit.attempt for call in version.calls) or (
-                not is_held and min(call.began for call in own) < version.calls[0].began
-            ):
-                return True
-        return False
+    def _is_adopted(self, commit: Commit, own: list[SaveCall], fenced: float) -> bool:
+        """A snapshot may commit behind a fence if every rank took it in time, and nothing newer has been committed."""
+        return max(call.began for call in own) <= fenced and commit.time <= self._replaced.get(commit.launch, math.inf)
 
     def _check_cause(self, launch: Launch, attempt: Attempt, is_rescue: bool) -> None:
         """No timer may commit a snapshot from before the launch's last restore, so it needs another cause."""
@@ -236,7 +248,8 @@ class SnapshotChecks:
         is_flushed = self._flushed.get(launch.run, -math.inf) >= min(began, last_saved)
         is_awaited = is_flushed or any(each.stopped >= since for each in others)
         self.checked["committed after a restore"] += 1
-        if min(launch.failed, launch.leaving) == math.inf and not (harmed & launch.hosts or is_awaited):
+        ended = min(launch.failed, launch.leaving, self._fenced.get(launch, math.inf))
+        if ended == math.inf and not (harmed & launch.hosts or is_awaited):
             self._violate("timer", f"{attempt} of {launch} commits after a restore, while its job is well")
 
     def _note_flush(self, _: Process, __: str, message: Message) -> None:
@@ -297,7 +310,7 @@ class SnapshotChecks:
             for version, call in calls[newer]:
                 is_after = call.status in _WHOLE and call.heard < commit.time
                 if is_after and not (
-                    self._is_adopted(commit, own) or self._was_catalog_lost(newer.started, commit.time)
+                    self._is_adopted(commit, own, call.heard) or self._was_catalog_lost(newer.started, commit.time)
                 ):
                     self._violate("fence", f"{what} after {version} was {call.status}")
 
@@ -314,9 +327,11 @@ class SnapshotChecks:
     def _check_resumption(self, restore: Restore, old: Launch, calls: list[tuple[Version, SaveCall]]) -> None:
         """The fifth promise. A snapshot that is only staged must be resumed from too, as long as no host is lost."""
         if self._fenced.get(old, math.inf) < restore.ended:
-            if (adopted := self._still_adopted(old, restore)) is None:
-                return
-            calls = [each for each in calls if each[0] is adopted]
+            adopted = self._adoptions.get((old, restore.launch, restore.number))
+            adopted = None if self._has_moved_on(old, restore, _WHOLE) else adopted
+            owed = None if self._has_moved_on(old, restore, ("held",)) else "held"
+            calls = [each for each in calls if each[0] is adopted or (owed and each[1].status == owed)]
+            self.checked["restored after an adoption"] += bool(calls)
         rewinds = [each.number for each in self._history.rewinds if each.launch is old and each.began < restore.ended]
         heard = [
             each for each in calls if each[1].heard < restore.began and each[0].restores > max(rewinds, default=-1)
@@ -334,21 +349,20 @@ class SnapshotChecks:
                 )
                 self._violate("fifth promise", detail)
 
-    def _still_adopted(self, old: Launch, restore: Restore) -> Version | None:
-        """The snapshot must be found again until a newer launch has one of its own, or somebody rewinds."""
-        since, adopted = self._fenced[old], self._adoptions.get((old, restore.launch, restore.number))
+    def _has_moved_on(self, old: Launch, restore: Restore, as_good: Sequence[str]) -> bool:
+        """A fenced launch's snapshot must be found until a newer launch has one as good, or somebody rewinds."""
+        since = self._fenced[old]
         newer = (each for each in self._history.versions.values() if each.launch.run == old.run)
         newer = [each for each in newer if each.launch.seniority > old.seniority]
         has_moved_on = restore.version in newer or any(
-            call.status in (*_WHOLE, "committed") and call.heard < restore.ended and call.heard > since
+            call.status in (*as_good, "committed") and call.heard < restore.ended and call.heard > since
             for each in newer
             for call in each.calls
         )
         is_rewound = any(
             each.run == old.run and each.began < restore.ended and each.ended > since for each in self._history.rewinds
         )
-        self.checked["restored after an adoption"] += bool(adopted and not (has_moved_on or is_rewound))
-        return None if has_moved_on or is_rewound else adopted
+        return has_moved_on or is_rewound or self._replaced.get(old, math.inf) < restore.ended
 
     def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
@@ -362,7 +376,6 @@ class SnapshotChecks:
         return (
             cluster.excuses("staged snapshot needs a slow host that is left out", needs_slow_host)
             or cluster.excuses("a live job took its snapshot back from a reader", is_taken_back)
-            or cluster.excuses("adopted snapshot had been replaced", self._was_replaced_before_adoption(version))
             or cluster.excuses("every copy of a part lost or out of reach", self._is_lost(restore, version, call))
             or cluster.excuses("snapshot would replace a kept step", is_kept)
             or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
@@ -388,20 +401,6 @@ class SnapshotChecks:
                 if any(self._count_racks(lost & each, launch) >= copies for each in holders):
                     return True
         return False
-
-    def _was_replaced_before_adoption(self, version: Version) -> bool:
-        """A job keeps a snapshot for a launch that may save, but not for one whose processes save with another."""
-        old = version.launch
-        if not any(each is version for each in self._adoptions.values()):
-            return False
-        best = ("held",) if any(call.status == "held" for call in version.calls) else _WHOLE
-        calls = (call for each in self._history.versions.values() if each.launch is old for call in each.calls)
-        own = {call.rank: call.began for call in version.calls}
-        later = (call for call in calls if call.began > own.get(call.rank, math.inf))
-        is_replaced = any(call.status in best and call.heard < self._fenced[old] for call in later)
-        takers = (each.launch for each in self._history.restores if each.version is version)
-        writers = (each for each in takers if each.seniority > old.seniority and not each.read_only)
-        return is_replaced and all(self._ended.get(each, math.inf) < self._fenced[old] for each in writers)
 
     def _was_taken_back(self, restore: Restore) -> bool:
         said = (text for time, _, text in self._cluster.trace if restore.began <= time <= restore.ended)

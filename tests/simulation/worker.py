@@ -101,6 +101,8 @@ class Worker:
         self._answers: asyncio.Queue[tuple[api.Answer, SharedMemory | None, _AgentEnd]] = asyncio.Queue()
         self._calls = 0
         self.away_seconds = 0.0
+        self.unreleased: dict[Attempt, int] = {}
+        """The slots that the rank has handed to an agent and not got back, going by the messages alone."""
         self._question: api.Ask | None = None
         self._news = Notifier()
         process.on_death.append(self._die)
@@ -122,6 +124,8 @@ class Worker:
         started = clock.now()
         if isinstance(flight := self.protocol.begin_save(save, is_snapshot, generation), SaveOutcome):
             return flight.attempt
+        if flight.slot in self.unreleased.values():
+            self._cluster.violate("safety", "arena taken", f"{flight.attempt} overwrites one of {self.unreleased}")
         copy = self._stager.plan(state, save.step, slot=flight.slot)
         samples = copy.make(math.inf)
         assert samples is not None
@@ -130,6 +134,7 @@ class Worker:
             self.protocol.give_up(SaveOutcome(flight.attempt, "failed", "The copy overran.", is_invalid=True))
         else:
             copied = started, clock.now()
+            self.unreleased[flight.attempt] = flight.slot
             self.protocol.stage(flight, copy.layout, samples, copy.arena, started + deadline_seconds, copied)
         return flight.attempt
 
@@ -246,6 +251,8 @@ class Worker:
                 elif isinstance(message, api.SignOfLife | api.BlankFile):
                     self._stager.files.hear(message, packet[1])
                 elif not isinstance(message, api.Greeting | api.Proof):
+                    if isinstance(message, api.Decided):
+                        self.unreleased.pop(message.outcome.attempt, None)
                     self.protocol.hear(message, clock.calendar_time())
                     self.on_news()
                     self._news.fire()

@@ -123,7 +123,7 @@ class HostLaunch:
         is_busy = any(
             not each.member.epoch or not each.calls.is_idle or each.channel.is_backed_up for each in self.present()
         )
-        return not (self.saves.parts() or is_busy or is_departure_untold)
+        return not (self.saves.has_work() or is_busy or is_departure_untold)
 
     async def run(self) -> None:
         """Return once the workers have gone, their saves and snapshots are over, and the coordinator knows."""
@@ -405,5 +405,5 @@ class HostLaunch:
         if self.workers and self.archiver and self.archiver.keeps_the_launch(left):
             return False
         last_hope = max([left, *(part.deadline for part in parts if not part.attempt.is_snapshot)])
-        is_settled = not parts and not self._has_news.is_set() and not self._is_reporting
+        is_settled = not (self.saves.has_work() or self._has_news.is_set() or self._is_reporting)
         return is_settled or clock.now() > last_hope + _ABANDON_SECONDS

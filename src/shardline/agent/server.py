@@ -138,7 +138,9 @@ class Agent:
             self._background.keep_running(lambda: self._serve_peers(peer_listener))
         while stays or self._is_needed() or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._news_for_a_stop().until(self._may_stop, 1):
-                break
+                self._find_parts()
+                if self._may_stop():
+                    break
             await self._tidy(idle_seconds)
         await self._background.close()
         await self._groups.close()
@@ -170,13 +172,19 @@ class Agent:
         yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
         yield Metric("agent_warm_bytes_total", "Read from a save kept in memory.", traffic.bytes_warm, "run")
 
-    async def _tidy(self, idle_seconds: float) -> None:
-        """This looks for parts each time, since another agent of this host may have died with its job."""
-        context = self._context
+    def _find_parts(self) -> None:
+        """Another agent of this host may die with its job at any time."""
         try:
-            for folder in filter(None, context.room.folders):
+            for folder in filter(None, self._context.room.folders):
                 for found in find_parts(folder):
                     self._launch(found.description.standing.launch).add_found(found)
+        except Exception as error:  # this process may hold the only copy of a snapshot
+            log.warning("The agent could not look through its folders: %r", error)
+
+    async def _tidy(self, idle_seconds: float) -> None:
+        context = self._context
+        self._find_parts()
+        try:
             for each in self._leaders.contexts():
                 each.peer_server.forget_idle()
                 each.client.close_unused()
@@ -250,7 +258,7 @@ class Agent:
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
         if isinstance(request, HasWork):
             if (asked := self._launches.get(request.launch)) and connection.token in _roster_tokens(asked):
-                return Work(bool(asked.saves.parts() or asked.saves.keeper.found), asked.agent_id)
+                return Work(asked.saves.has_work(), asked.agent_id)
             return Work()
         if is_guest_token(connection.token):
             raise AuthenticationError("The caller has not joined that run.")

@@ -181,9 +181,11 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     fingerprints: Fingerprints | Tally | None = None
     """A snapshot's. They come with its `layout_digest`, until the host hears that the snapshot is whole."""
     sealed_for: bytes = b""
-    """The digest of the plan, once this host has the whole part sealed, and in its files if it keeps any."""
+    """The digest of the plan, once this host has the whole part sealed."""
     seal: RandomId = 0
     """The id under which it is sealed."""
+    lacks_files: bool = False
+    """The agent has a memory folder, and could not keep the sealed part there. So the part would end with the agent."""
 
 
 class SlowHost(msgspec.Struct):

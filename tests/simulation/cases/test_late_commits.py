@@ -69,7 +69,7 @@ def test_only_the_adopted_snapshot_commits_though_an_earlier_one_was_being_opene
 
 
 @pytest.mark.parametrize("pause", [0, 2])
-def test_an_adopted_snapshot_outlasts_a_later_one_of_the_fenced_job(monkeypatch, pause):
+def test_a_later_snapshot_than_the_restored_one_outlasts_the_fence(monkeypatch, pause):
     """The heir restores step 3, and the old job holds step 4. With a pause, the fence comes in the leader's round."""
 
     async def script(cluster, history):
@@ -91,7 +91,7 @@ def test_an_adopted_snapshot_outlasts_a_later_one_of_the_fenced_job(monkeypatch,
         delays[4] = 1000
         await asyncio.sleep(10)
         last = start(cluster, history, ["host2"], [HELD], read_only=True)
-        assert await step_of(last, history, 130) == 3
+        assert await step_of(last, history, 130) == 4
 
     plan = Planner.plan_or_catch_up
     play(script, SHAPE)

@@ -1,4 +1,4 @@
-"""A save that finds no free arena takes that of a replaced snapshot. A restart may still need that snapshot."""
+"""A save takes no arena that the leader keeps, since a restart may need a snapshot that looks replaced."""
 
 import asyncio
 
@@ -13,9 +13,9 @@ from simulation.cases.test_snapshots import FOR_GOOD, outcomes, restored_step
 from simulation.cluster import Shape
 from simulation.programs import Action
 from simulation.scenario import play
+from simulation.snapshot_checks import launches_on
 
 SHAPE = Shape(domains=3, hosts=3)
-OVERWRITES = pytest.mark.xfail(strict=True, reason="A worker does not know why the leader keeps a replaced snapshot.")
 
 
 def three_snapshots(then_saves):
@@ -24,7 +24,7 @@ def three_snapshots(then_saves):
     return [*snapshots, *[Action("save")] * then_saves, FOR_GOOD]
 
 
-@pytest.mark.parametrize("then_saves", [False, pytest.param(True, marks=OVERWRITES)])
+@pytest.mark.parametrize("then_saves", [False, True])
 def test_a_save_spares_the_snapshot_that_a_newer_writer_has_restored(monkeypatch, then_saves):
     async def seal_slowly(self, part, digest):
         await asyncio.sleep(0.3)
@@ -38,9 +38,12 @@ def test_a_save_spares_the_snapshot_that_a_newer_writer_has_restored(monkeypatch
         await outcomes(old := start(cluster, history, ["host0"], three_snapshots(then_saves), mirror=False), 1)
         heir = start(cluster, history, ["host1"], [HELD, Action("save", 8), FOR_GOOD])
         assert await restored(heir, history, 1) == [1]
-        await asyncio.sleep(15)
+        await asyncio.sleep(7)
+        kept = [part for launch in launches_on(cluster, "host0") for part in launch.saves.parts()]
+        assert [part.is_overwritten for part in kept if part.attempt.step == 1] == [False]
+        await asyncio.sleep(8)
         cluster.power_off("host1"), heir.kill(), old.kill()
-        assert await restored_step(cluster, history) == 1
+        assert await restored_step(cluster, history) == 3
 
     seal, upload = Uploader.seal, Uploader.upload
     monkeypatch.setattr(Uploader, "seal", seal_slowly)
@@ -48,7 +51,7 @@ def test_a_save_spares_the_snapshot_that_a_newer_writer_has_restored(monkeypatch
     play(script, SHAPE)
 
 
-@pytest.mark.parametrize("then_saves", [False, pytest.param(True, marks=OVERWRITES)])
+@pytest.mark.parametrize("then_saves", [False, True])
 def test_a_save_spares_the_only_snapshot_that_all_hosts_have_sealed(monkeypatch, then_saves):
     async def script(cluster, history):
         async def fall_silent_with_a_damaged_part(self, part, digest):

@@ -39,7 +39,7 @@ def test_a_live_job_keeps_the_snapshot_that_a_second_writer_will_adopt(upload_se
         cluster.power_off("host5"), new.kill(), old.kill()
         if changes_leader:
             change_leader(cluster)
-        assert await restored(start(cluster, history, OLD, [HELD]), history, 30) == [2] * 4
+        assert await restored(start(cluster, history, OLD, [HELD]), history, 30) == [4] * 4
 
     play(script, SHAPE)
 

@@ -13,7 +13,7 @@ from shardline.agent.save.folder import HostFolder, PartFolder
 from shardline.agent.save.sealed import InMemory, SealedPart
 from shardline.agent.save.state import HostSaveState
 from shardline.errors import ShardlineError
-from shardline.protocol.coordinator_api import LaunchId, LaunchMember
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
 from shardline.runtime.tasks import cancel_all
 
 log = logging.getLogger(__name__)
@@ -22,6 +22,10 @@ log = logging.getLogger(__name__)
 class FoundPart(NamedTuple):
     home: PartFolder
     description: Description
+
+    @property
+    def status(self) -> SnapshotStatus:
+        return self.description.standing.status
 
 
 def find_parts(folder: HostFolder) -> list[FoundPart]:
@@ -67,7 +71,7 @@ class Keeper:
     def take_found(self, roster: int | None) -> list[FoundPart]:
         """Return the found parts that are of the launch with this roster, oldest first, and remove the others."""
         found, self.found, self._roster, ours = self.found, [], roster, []
-        for each in sorted(found, key=lambda each: each.description.standing.status.sequence):
+        for each in sorted(found, key=lambda each: each.status.sequence):
             if (standing := each.description.standing).roster == roster:
                 self._inherited |= {member.nonce: member for member in standing.members}
                 ours.append(each)
@@ -102,8 +106,9 @@ class Keeper:
                     part.home = files.link_arenas(self._folder, part.sealed.content)
                 assert part.home
                 files.write_description(part.home, part.sealed, standing)
-                part.last_standing = packed
+                part.last_standing, part.lacks_files = packed, False
             except OSError as error:
+                part.lacks_files = True
                 if not self._has_warned:
                     log.warning("Snapshots of run %r may not outlive this agent: %s", self._launch.run, error)
                 self._has_warned = True

@@ -85,11 +85,15 @@ class HostSaves:
     def parts(self) -> list[HostSaveState]:
         return [*self.own.values(), *self.mirrors.parts]
 
+    def has_work(self, after: int = 0) -> bool:
+        """Whether this host has a part, or has found one. Snapshots up to that sequence do not count."""
+        statuses = [*(part.status for part in self.parts()), *(each.status for each in self.keeper.found)]
+        return any(status is None or status.sequence > after for status in statuses)
+
     def may_yet_commit(self) -> bool:
         """Whether this host holds a part that the store may commit without an operator's help."""
         view = self._view
-        barred = view.barred_sequence if view and not view.upload else 0
-        return any(not (barred and part.status and part.status.sequence <= barred) for part in self.parts())
+        return self.has_work(after=view.barred_sequence if view and not view.upload else 0)
 
     def bytes_uploaded(self, upload: UploadGrant) -> int:
         parts = (part for part in self.parts() if part.upload == upload)
@@ -243,8 +247,9 @@ class HostSaves:
 
     def _conclude_decided(self, view: LaunchView, snapshots: bool) -> None:
         outcomes = {outcome.attempt: outcome for outcome in reversed(view.outcomes)}
+        whole = {status.attempt for status in view.snapshots}
         for part in self.parts():
-            is_fenced = view.fenced and not (part.status and part.status.sequence <= view.adopted)
+            is_fenced = view.fenced and not (view.adopted and (part.status or part.attempt in whole))
             if part.attempt.is_snapshot == snapshots and (part.attempt in outcomes or is_fenced):
                 self._conclude(part, outcomes.get(part.attempt) or SaveOutcome(part.attempt, "failed", view.fenced))
 

@@ -87,6 +87,8 @@ class HostSaveState:
         """Where its files are. They go when the part does."""
         self.last_standing = b""
         """What those files say besides the seal."""
+        self.lacks_files = False
+        """Whether the agent has a memory folder, and could not keep the part there."""
         self.spilling: asyncio.Task[None] | None = None
         self.partner = ""
         self.mirroring: asyncio.Task[None] | None = None
@@ -132,7 +134,7 @@ class HostSaveState:
 
     @property
     def is_overwritten(self) -> bool:
-        """A `save` that finds no free arena takes that of a snapshot which a newer one has replaced."""
+        """A worker writes only to an arena that it has been given back, which an earlier agent may have done."""
         return any(each.arena and each.arena.generation != each.staged.generation for each in self.stagings.values())
 
     @property
@@ -261,5 +263,6 @@ class HostSaveState:
             is_urgent=is_urgent,
             fingerprints=None if self.status else self.fingerprints,
             sealed_for=self.sealed_for,
+            lacks_files=self.lacks_files,
             seal=self.sealed.seal.id if self.sealed and self.sealed_for else 0,
         )

@@ -48,6 +48,8 @@ class Part:
     fingerprints: Fingerprints | Tally | None = None
     sealed_for: dict[PartHolder, bytes] = field(default_factory=dict)
     seals: dict[PartHolder, int] = field(default_factory=dict)
+    lacks_files: bool = False
+    """Whether its own host has last said that it is not in the memory folder."""
     failed_partners: dict[int, list[str]] = field(default_factory=dict)
     """By agent, the addresses to which it could not mirror the part."""
 
@@ -133,6 +135,8 @@ class SaveBarrier:
             (self._unmirrored if save.is_mirror else self._unowned).discard(save.layout_digest)
             part.fingerprints, part.sealed_for[holder] = save.fingerprints, save.sealed_for
             part.seals[holder] = save.seal
+            if save.sealed_for and not save.is_mirror:
+                part.lacks_files = save.lacks_files
             if save.failed_partners:
                 part.failed_partners[agent] = save.failed_partners
             if save.report:

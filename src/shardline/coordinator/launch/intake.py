@@ -112,8 +112,6 @@ class Intake:
     def _add(self, host_save: HostSave, agent: int, now: float) -> None:
         save = self._ledger.enter(host_save.attempt, now, host_save.seconds_left)
         save.barrier.add(host_save, agent, now)
-        if save.is_snapshot and host_save.failure and host_save.failure.serial is None:
-            self._missing.part_lost_at = now
         if host_save.is_urgent:
             save.stopping_agents.add(agent)
         if host_save.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete

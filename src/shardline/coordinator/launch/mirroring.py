@@ -144,7 +144,8 @@ class Mirroring:
         if not snapshot.is_reported:
             return "staged" if barrier.seconds_awaited(now) > LOST_HOST_SECONDS else None
         if barrier.is_sealed(self._has_mirrors(snapshot)):
-            return "held" if membership.wants_mirror else "staged"
+            is_safe = self._has_mirrors(snapshot) or not any(part.lacks_files for part in barrier.parts.values())
+            return "held" if membership.wants_mirror and is_safe else "staged"
         if not self._has_mirrors(snapshot):
             is_stuck = bool(barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
         elif is_stuck := snapshot.attempt == self.attempt:

@@ -22,23 +22,20 @@ from shardline.protocol.coordinator_api import (
 class Missing:
     def __init__(self, ledger: Ledger, membership: Membership, wake: Callable[[], None]) -> None:
         self.summons = 0
-        self.part_lost_at = -math.inf
-        """When a host last said that its copy of a snapshot is overwritten or damaged."""
         self._ledger = ledger
         self._membership = membership
         self._wake = wake
         self._unsaved: Unsaved | None = None
         self._hosts_due: float | None = None
         """None unless the launch began under another leader. With snapshots, it is infinite until a host calls."""
-        self._are_hosts_given_up = False
+        self._are_hosts_given_up = self._has_warned_a_restart = False
         self._given_up_by: set[str] = set()
         """The read-only launches that have waited in vain since a host last called."""
 
     def resume(self, now: float) -> None:
         run, record = self._ledger.run, self._ledger.record
         self._unsaved = record.unsaved
-        may_return = self._unsaved and not self._unsaved.reason and rules.has_left_unsaved(run, record)
-        if may_return or rules.may_have_staged_work(run, record):
+        if rules.may_return_with_a_snapshot(run, record) or rules.may_have_staged_work(run, record):
             self._hosts_due = math.inf if record.takes_snapshots else now + LOST_HOST_SECONDS
 
     def note_status(self, host_status: HostStatus, now: float) -> None:
@@ -132,7 +129,13 @@ class Missing:
             return lost.reason
         return failures[-1].reason if failures else ""
 
-    def note_warning(self, warning: str) -> None:
+    def is_nothing_left(self, now: float) -> bool:
+        """Whether the launch has no snapshot to commit, and has lost none that a restart has yet to be warned of."""
+        owes_a_warning = self.lost_snapshot() and not self._has_warned_a_restart
+        return not (self._ledger.uncommitted_snapshots() or self.may_hide_work(now) or owes_a_warning)
+
+    def note_warning(self, warning: str, is_for_a_restart: bool) -> None:
+        self._has_warned_a_restart |= is_for_a_restart
         self._ledger.figures.given_up = warning
 
     def _what_silent_hosts_have(self) -> Unsaved:

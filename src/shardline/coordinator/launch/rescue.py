@@ -17,7 +17,7 @@ from shardline.coordinator.launch.snapshots import is_lost
 from shardline.coordinator.records import rules
 from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import Run, Unsaved
-from shardline.limits import CONTROL_SECONDS, FALLBACK_SECONDS, LOST_HOST_SECONDS, RETRY_SECONDS
+from shardline.limits import CONTROL_SECONDS, FALLBACK_SECONDS, RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
 from shardline.protocol.operator_api import Flush, Flushed
 from shardline.runtime import clock
@@ -87,7 +87,7 @@ class Rescue:
                 del self._waits[token]
                 if warning := wait.warning():
                     log.warning("%s", warning)
-                    wait.saves.missing.note_warning(warning)
+                    wait.saves.missing.note_warning(warning, is_for_a_restart=not wait.is_read_only)
                     self.warnings[token] = warning
         return not self._waits
 
@@ -301,17 +301,15 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
         return Flushed(True, target, run.checkpoints[-1].step if run.checkpoints else None)
     if (owner := launches.get(target[0])) is None:
         raise _not_saved(run, rules.why_fenced(run, record))
-    # A later save will do too, and it may have taken the snapshot's arena. It has no sequence until it is staged.
+    # A later save will do too. It has no sequence until it is staged.
     later = [each for each in owner.ledger.live.values() if not each.is_snapshot]
     candidates = [*owner.ledger.uncommitted_snapshots(), *later]
     wanted = [each for each in candidates if each.sequence >= target[1] or each.state is StateOnLeader.COLLECTING]
-    # If a host has only just lost its part, that save may still be copying, and so be unknown to us.
-    may_be_copying = now - owner.missing.part_lost_at < LOST_HOST_SECONDS
     is_out_of_reach = all(is_lost(each, now) for each in wanted)
     is_in_doubt = all(each.lost_ranks(now, DOUBT_SECONDS) for each in wanted)
     has_waited = is_in_doubt and owner.search.is_over(waits[target[0]], now)
     may_return = (wanted or owner.missing.may_hide_work(now)) and not has_waited
-    if is_out_of_reach and not (may_be_copying or may_return):
+    if is_out_of_reach and not may_return:
         cause = f"{_SILENT} {_IF_GONE}" if wanted else owner.missing.why_last_failed()
         raise _not_saved(run, cause if record and record.adopted else rules.why_fenced(run, record) or cause)
     if not later and (why := owner.timekeeper.why_hopeless("flush")):

@@ -115,7 +115,7 @@ class Saves:
     async def advance(self, fenced: str) -> None:
         for save in list(self.ledger.live.values()):
             self._advancing = save
-            if not ((adopted := self.ledger.record.adopted) and save.is_snapshot and save.sequence <= adopted):
+            if not (self.ledger.record.adopted and save.is_snapshot):
                 await self._step(save, fenced)
             elif save.state is not StateOnLeader.COLLECTING:  # otherwise the hosts have yet to say which one it is
                 await self._step(save)
@@ -235,8 +235,6 @@ class Saves:
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         self._keeps_all_snapshots = self.missing.awaits_hosts(now)
         committed = self.ledger.record.committed_sequence
-        if adopted := self.ledger.record.adopted:  # A fence may have come in this round, and later ones cannot commit.
-            whole = [each for each in whole if each.sequence <= adopted]
         needless = [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, now)
         # A commit gets one arena, also while it waits for the record to turn from one snapshot to another.
         due = self._advancing if self._advancing and self._advancing.is_snapshot else opened

@@ -227,7 +227,7 @@ class LaunchState:
             await self._settle_pins()
             if self._has_workers():
                 await self._set_ended(False)
-            await self._disown_if_passed_by()
+            await self._disown_if_needless()
             await self.saves.advance(self._why_fenced())
             await self._publish()
             if is_end_recorded := self._is_idle():
@@ -303,8 +303,10 @@ class LaunchState:
             if launch.follower and (are_gone or self._membership.have_stopped_following(launch)):
                 await self.saves.ledger.update(lambda run: rules.stop_following(run, token))
 
-    async def _disown_if_passed_by(self) -> None:
-        if self.saves.ledger.record.adopted and is_passed_by(self.saves, self._launches().values()):
+    async def _disown_if_needless(self) -> None:
+        if self.saves.ledger.record.adopted and (
+            self.saves.missing.is_nothing_left(clock.now()) or is_passed_by(self.saves, self._launches().values())
+        ):
             await self.saves.ledger.update(lambda run: rules.disown(run, self._id.token))
 
     def _absent(self, launch: Launch) -> str:

@@ -140,7 +140,8 @@ class ArenaSlot:
 
     def _will_do(self, arena: Arena, size: int) -> bool:
         """An arena that would end with the agent is replaced as soon as some agent offers a file."""
-        return arena.capacity >= size and (arena.is_file or not self._files.blanks)
+        has_name = arena.is_file and os.fstat(arena.fd).st_nlink > 0
+        return arena.capacity >= size and (has_name or not self._files.blanks)
 
     def _reserve_the_rest(self, arena: Arena) -> None:
         arena.reserve(self._touched_bytes, arena.capacity - self._touched_bytes)

@@ -119,7 +119,7 @@ def pinned_snapshots(run: Run, lender: Launch) -> list[Held]:
 
 
 def adoptable_snapshots(run: Run, lender: Launch) -> list[Held]:
-    """Those that a newer launch which may save has asked for as "held". Its fence would void all the others."""
+    """Those that a newer launch which may save has asked for as "held"."""
     heirs = [each for each in run.launches if seniority(each) > seniority(lender) and may_have_staged_work(run, each)]
     restored = (each.restored for each in heirs if each.restored and each.restored.epoch == lender.epoch)
     being_read = _in_memory([pin for heir in heirs for pin in heir.pins if pin.want == "held"], lender)

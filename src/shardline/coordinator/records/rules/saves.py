@@ -12,8 +12,9 @@ from shardline.coordinator.records.rules.launches import (
     disown,
     fence,
     find_launch,
-    is_void,
     job_of,
+    may_have_staged_work,
+    may_return_with_a_snapshot,
     outcomes,
     seniority,
     unfenced,
@@ -90,7 +91,7 @@ def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
             return False
     require_continuation(run, launch, attempt.step, intent)
     if not launch.is_accepted:
-        _adopt(run, launch, [each for points in intent.resumed for each in points])
+        _adopt(run, launch)
     launch.is_accepted, launch.marks, launch.restored = True, b"", None
     launch.takes_snapshots |= attempt.is_snapshot
     fence(run, launch.job, launch.epoch)
@@ -110,7 +111,7 @@ def open_save(
 
     A launch has one open save at a time, so this aborts any other.
     """
-    if not (launch := _with_adopted(run, token, attempt, sequence)):
+    if not (launch := _with_adopted(run, token, attempt)):
         if not accept(run, token, attempt, intent):
             return None
         launch = unfenced(run, token)
@@ -148,7 +149,7 @@ def commit_save(
     launch.committed_sequence, launch.open = launch.open.sequence, None
     for each in run.launches:
         each.pins = [with_commit(pin, checkpoint, launch.committed_sequence, plan_digest) for pin in each.pins]
-        if seniority(each) < seniority(launch) or (each is launch and launch.committed_sequence >= launch.adopted):
+        if seniority(each) < seniority(launch):
             disown(run, each.token)
 
 
@@ -196,27 +197,16 @@ def require_replaceable(run: Run, step: int, intent: Intent) -> None:
         )
 
 
-def _adopt(run: Run, heir: Launch, points: list[ResumePoint]) -> None:
-    """Spare the snapshot that the heir has restored from its fence, and what that snapshot's launch had adopted."""
-    lenders = [each for each in run.launches if seniority(each) < seniority(heir) and not is_void(run, each)]
-    restored = [
-        (lender, point.sequence)
-        for lender in lenders
-        for point in points
-        if point.epoch == lender.epoch
-        and lender.committed_sequence < point.sequence <= (lender.adopted or point.sequence)
-    ]
-    parent, sequence = max(restored, key=lambda each: (seniority(each[0]), each[1]), default=(None, 0))
-    for launch in run.launches:
-        if parent is None or seniority(launch) > seniority(parent):
-            disown(run, launch.token)
-    if parent:
-        parent.adopted, parent.failures = sequence, []
-        if parent.open and (parent.open.sequence, parent.open.attempt.is_snapshot) != (sequence, True):
-            parent.open = None
+def _adopt(run: Run, heir: Launch) -> None:
+    """A fence stops the new work of older launches, and ends none of their snapshots: the heir may never have one."""
+    for old in (each for each in run.launches if each.takes_snapshots and seniority(each) < seniority(heir)):
+        if may_return_with_a_snapshot(run, old) or may_have_staged_work(run, old):
+            old.adopted, old.failures = 1, []
+            if old.open and not old.open.is_rescue:  # it is a save, or may not be the newest snapshot
+                old.open = None
 
 
-def _with_adopted(run: Run, token: str, attempt: Attempt, sequence: int) -> Launch | None:
-    """Return the launch if this is its adopted snapshot, or the one that stands in for that."""
+def _with_adopted(run: Run, token: str, attempt: Attempt) -> Launch | None:
+    """Return the launch if this is one of its adopted snapshots."""
     launch = find_launch(run, token)
-    return launch if launch and attempt.is_snapshot and 0 < sequence <= launch.adopted else None
+    return launch if launch and attempt.is_snapshot and launch.adopted else None
