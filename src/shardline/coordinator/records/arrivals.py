@@ -99,3 +99,5 @@ def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
             f"In the target, run {run.name!r} is being written by launch {writers[-1]!r}, and step {step} would become "
             "its latest. Stop that job first. If its hosts are gone, try again in a minute."
         )
+    if offer.purpose == "copy" and becomes_latest(run, offer):
+        rules.require_no_later_snapshot(run, step)
