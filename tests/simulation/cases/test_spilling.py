@@ -11,6 +11,7 @@ import pytest
 
 from shardline.agent.save import memory
 from shardline.agent.save.upload import Uploader
+from shardline.coordinator.launch.planner import Planner
 from shardline.limits import MIB, RESERVED_BYTES
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Drain
@@ -268,3 +269,31 @@ def test_damage_on_the_disk_costs_it_only_if_both_copies_are_hit(harm, hosts, mo
         await require_empty_folders(cluster)
 
     play(script, SHAPE)
+
+
+UNSEALED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a sealed part can be moved to disk.")
+
+
+@pytest.mark.parametrize("needs_memory", [False, pytest.param(True, marks=UNSEALED)])
+def test_a_host_keeps_a_part_which_the_leader_may_have_found_whole(needs_memory: bool) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        def cut_off_host0(self: Planner, *arguments: Any) -> bool:
+            if arguments[0].is_snapshot and arguments[0].barrier.is_complete and not cluster.network.cuts:
+                cut_off(cluster, ["host0"])
+            return passes(self, *arguments)
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Planner, "passes_by_earlier_plan", cut_off_host0)
+            program = Program([Action("save"), Action("snapshot"), FOR_GOOD], 2, uses_all_hosts=True)
+            job = Job(cluster, history, MODEL, program)
+            assert await job.changed.until(lambda: "staged" in job.outcomes, 30)
+        job.kill()
+        await asyncio.sleep(1)
+        assert [part.status for part in launches_on(cluster, "host0")[0].saves.own.values()] == [None]
+        if needs_memory:
+            cluster.need_memory("host0")
+        await asyncio.sleep(1)
+        await require_the_snapshot(cluster, history)
+
+    passes = Planner.passes_by_earlier_plan
+    play(script, replace(SHAPE, hosts=2))
