@@ -6,7 +6,7 @@
 |---|---|---|
 | `test_ended_adoptions.py`, three tests | The last commit, after a failed import or second Checkpointer | The newest held step |
 | `test_late_commits.py`, the last test | The restored step 3, though step 4 was held | Step 4 |
-| `test_two_writers.py`, the first test | The restored step 2, though step 4 was held | Step 4 |
+| `test_two_writers.py`, the first test, and the test of adoption in `tests/integration/restore/test_held.py` | The restored step 2, though step 4 was held | Step 4 |
 | `tests/unit/test_flights.py` | A save takes a replaced snapshot's arena | It is skipped until one is released |
 | `test_taken_arenas.py`, the first test | The restored step 1 | Step 3, and the arena of step 1 is untouched |
 | `test_snapshots_mended.py`, two tests of `flush` | A save takes the flushed snapshot's arena | One test: the save is skipped, and the flushed step commits |
