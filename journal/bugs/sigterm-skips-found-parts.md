@@ -11,3 +11,5 @@
 **Test.** `tests/simulation/cases/test_memory_folders.py`.
 
 **Cost.** Such an agent waits up to ten minutes for the store, as any other with a snapshot does.
+
+The tester's control once seemed to lose the snapshot too. Runs that share a log folder read each other's events there, which gives that very result. With a folder each, the control passes on 2221d449 and the case fails.
