@@ -80,8 +80,8 @@ simulate-coverage: .venv/installed
 	PYTHONPATH=tests $(BIN)/python -m simulation coverage $(SEEDS) --first $(FIRST)
 
 # OPTIONS="--faults N --saves N" and SEEDS change the lengths. Much shorter runs miss their floors, and do not level off.
-# FIRST moves the seeds of the simulator and of the history checker alike.
-faults: .venv/installed-dev
+# FIRST moves the seeds of the simulator and of the history checker alike, and those of the trainers' differential tests.
+faults: .venv/installed-dev .venv-trainers/installed
 	$(GET_ETCD)
 	$(GET_MINIO)
 	$(BIN)/python tests/support/long_checks.py --first $(FIRST) $(OPTIONS)

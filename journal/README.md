@@ -29,6 +29,8 @@ Each page records one design decision: the problem, the options that were tried 
 - [Hosting the coordinator in the job's agents](hosting-the-coordinator.md)
 - [A run's leader outlasts its storage](outlasting-the-storage.md)
 - [Copies and archives](copies-and-archives.md)
+- [How an archive knows that a step descends from its latest](descent.md)
+- [What deletes or replaces bytes in a folder or a bucket](deleting-in-folders-and-buckets.md)
 
 ## Bytes on the nodes
 
@@ -49,6 +51,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Repair, scrub and garbage at the real size](upkeep.md)
 - [One reconciler for `ls`, repair, collection and drain: tried, and not taken](one-reconciler.md)
 - [Dead connections after a power cut](power-cuts.md)
+- [Every place on servers that deletes or replaces stored bytes](deleting-on-servers.md)
 
 ## Saves and snapshots
 
@@ -77,6 +80,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Snapshots are held at the slowest host's pace](slow-hosts.md)
 - [A term outlasts an outage of the catalog](training-through-outages.md)
 - [The leader asks the hosts that do not call](asking-late-hosts.md)
+- [A fence ends no snapshot](fences-end-no-snapshot.md)
 
 ## Restores
 
@@ -125,6 +129,8 @@ Each page records one design decision: the problem, the options that were tried 
 - [Large segments for an import, and the scrub of a large disk](import-segments.md)
 - [Exports to Hugging Face](exports-to-hugging-face.md)
 - [Adapters for Lightning, DeepSpeed and Transformers](three-more-trainers.md)
+- [Sparing a trainer's steps](sparing-a-trainers-steps.md)
+- [Keeping Lightning's contract](keeping-lightning-s-contract.md)
 
 ## Speed
 

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 _ROOT = Path(__file__).resolve().parents[2]
 _SUMMARY_CHARACTERS_MAX = 100
+_DIFFERENTIAL = ".venv-trainers/bin/pytest", "--numprocesses", "6", "tests/trainers", "-k", "differential"
 
 
 class Check(NamedTuple):
@@ -58,6 +59,7 @@ def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[list[Check
             history("history-seed-3", "--seed", str(first + 3), "--outages", "3"),
             history("history-domains", "--seed", str(first + 1), "--catalogs", with_domains, "--low-limits"),
             history("history-serverless", "--seed", str(first + 1), "--catalogs", ",".join(["folder", "bucket"] * 3)),
+            Check("trainers", ["env", f"SHARDLINE_DIFFERENTIAL_SEEDS={first}:96", *_DIFFERENTIAL]),
         ],
         [soak("soak-sqlite")],
         [soak("soak-warm", "--warm")],
