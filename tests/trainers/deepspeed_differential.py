@@ -4,8 +4,10 @@ A job dies by an exception, after which Shardline waits for nothing, as after a 
 """
 
 import contextlib
+import gc
 import random
 import sys
+from pathlib import Path
 
 import torch
 import torch.distributed as dist
@@ -162,7 +164,27 @@ def check_a_restore_after_a_forward_pass():
     assert step(second) == step(first)
 
 
-if SEEDS == "scripted":
+def check_a_second_name_for_the_module():
+    step(first := build(0, {"stage": 2}, "bf16"))
+    with Checkpointer(STORE, "deepspeed-twice") as ckpt:
+        ckpt.commit(1, {"engine": first, "model": first.module})
+        ckpt.restore({"engine": (second := build(1, {"stage": 2}, "bf16")), "model": second.module})
+    assert masters(second.module) == masters(first.module)
+
+
+def note_masters_behind_a_freeze():
+    first, second = (build(seed, {"stage": 2}, "bf16") for seed in (0, 1))
+    gc.freeze()
+    with Checkpointer(STORE, "deepspeed-frozen") as ckpt:
+        ckpt.commit(1, {"model": first.module})
+        ckpt.restore({"model": second.module})
+    Path(f"follow-{dist.get_rank()}").write_text(str(masters(second.module) == masters(first.module)))
+
+
+if SEEDS == "frozen":
+    note_masters_behind_a_freeze()
+elif SEEDS == "scripted":
+    check_a_second_name_for_the_module()
     check_a_restore_after_a_forward_pass()
     check_a_restore_of_only_the_weights()
     for each in (2, 3):

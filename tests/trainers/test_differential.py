@@ -34,3 +34,9 @@ def test_deepspeed_ends_as_with_its_own_checkpoints(run_job, seeds):
 
 def test_deepspeed_trains_on_what_was_restored(run_job):
     run_job("deepspeed_differential.py", "scripted")
+
+
+def test_masters_follow_their_weights_after_gc_freeze(run_job, request):
+    run_job("deepspeed_differential.py", "frozen")
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="No frozen engine is found."))
+    assert Path("follow-0").read_text() == "True"

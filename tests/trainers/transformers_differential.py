@@ -194,6 +194,9 @@ if SEEDS == "scripted":
     assert 4 in compare("only-best", None, **BEST, save_strategy="best", save_total_limit=1, snapshot_every=1).steps()
     by_epoch = BEST | {"eval_strategy": "epoch", "save_strategy": "epoch", "load_best_model_at_end": True}
     compare("epoch", ("on_prediction_step", 4), **by_epoch, snapshot_every=4)
+    assert 4 in compare("late-best", None, **BEST | {"eval_strategy": "epoch"}, save_total_limit=2).steps()
+    Job("lowered", True, max_steps=6, save_steps=1).train()
+    assert len(Job("lowered", True, ("on_step_begin", 6), max_steps=9, save_total_limit=1).train().steps()) == 6
     check_the_best_outlives_a_slip_and_its_folder()
     check_going_back()
 else:

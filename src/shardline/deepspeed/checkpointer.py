@@ -11,6 +11,7 @@ from shardline import InvalidInputError, Pinned, RestoreOptions, State
 from shardline.adapter import items_of
 from shardline.deepspeed.engine import EngineState
 from shardline.torch.masters import refresh_masters
+from shardline.torch.tensors import identity_of
 
 
 class Checkpointer(shardline.torch.Checkpointer):
@@ -44,7 +45,9 @@ class Checkpointer(shardline.torch.Checkpointer):
         engines, contents = _engines_in(state), pinned.contents(**options)
         filled = {**state, **{key: engine.to_fill(contents) for key, engine in engines.items()}}
         restored, of_engines = self._fill(pinned, filled, options), tuple(f"{key}." for key in engines)
-        refresh_masters([each for name, each in restored.items() if not name.startswith(of_engines)])
+        others = (each for name, each in restored.items() if not name.startswith(of_engines))
+        with_masters = {identity_of(each) for key in engines for each in state[key].module.parameters()}
+        refresh_masters([each for each in others if identity_of(each) not in with_masters])
         cast(dict[str, Any], state).update({key: value for key, value in filled.items() if key not in engines})
         for key, engine in engines.items():
             engine.load(filled[key])

@@ -99,18 +99,17 @@ class Trainer(transformers.Trainer):
 
     def _restore_trainer_state(self, rewind: bool) -> None:
         def fill(pinned: Pinned) -> None:
-            state: dict[str, Any] = {"trainer_state": ""}
-            if "best_steps" in pinned.values:
-                state["best_steps"] = ()
+            nonlocal state
+            state = dict.fromkeys({"best_steps", "save_limit"} & pinned.values | {"trainer_state"}, "")
             self._ckpt.fill(pinned, state)
-            self._resumed_state = state["trainer_state"]
-            best = json.loads(self._resumed_state)["best_global_step"]
-            best_steps[:] = state.get("best_steps", [best] if best else [])
 
-        best_steps = list[int]()
+        state: dict[str, Any] = {}
         self._resumed = self._saved = self._ckpt.restore_with(fill, self._asked, rewind=rewind)
         if self._resumed is not None:
-            self._rotation.resume(self._resumed, tuple(best_steps))
+            self._resumed_state = state["trainer_state"]
+            best = json.loads(self._resumed_state)["best_global_step"]
+            best_steps = state.get("best_steps", (best,) if best else ())
+            self._rotation.resume(self._resumed, best_steps, state.get("save_limit"))
 
     def _open(self) -> Checkpointer:
         store, run = self._place
@@ -137,7 +136,7 @@ class Trainer(transformers.Trainer):
             fields = {field.name: getattr(self.state, field.name) for field in dataclasses.fields(self.state)}
             state["trainer_state"] = json.dumps(fields | {"stateful_callbacks": fresh.stateful_callbacks})
             state["batch_size"] = self.get_total_train_batch_size(self.args)
-            state["best_steps"] = self._rotation.best_steps
+            state["best_steps"], state["save_limit"] = self._rotation.best_steps, self._limit
         return state
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
@@ -180,6 +179,11 @@ class Trainer(transformers.Trainer):
         """Call this once the step's evaluation and save are done, and its epoch's. A resumed job makes up for none."""
         self._rotation.rotate()
         step = self.state.global_step
+        if self.state.best_global_step == self._saved == step and step not in (
+            self._resumed,
+            *self._rotation.best_steps,
+        ):
+            self._rotation.best_steps += (step,)  # Its epoch's evaluation has come after its save.
         if self._snapshot_every and step % self._snapshot_every == 0 and step not in (self._saved, self._snapped):
             self._ckpt.snapshot(step, self._to_save())
             self._snapped = step

@@ -21,13 +21,14 @@ class Rotation:
         """Each save that was the best so far. If the last one has failed, the one before it stays."""
         ckpt.spare_saves()
 
-    def resume(self, step: int, best_steps: tuple[int, ...]) -> None:
+    def resume(self, step: int, best_steps: tuple[int, ...], limit: int | None) -> None:
+        """The arguments are those of the save. A lower limit takes effect only once this job has saved."""
         self.best_steps = best_steps
         if self._ckpt.rank == 0:
             steps = self._ckpt.steps()
             if (best := self._best_among(steps)) is not None:
                 self._ckpt.spare(best)  # Nothing is spared yet in a copied run, or in one of an earlier release.
-            if steps[-1:] == [step]:  # The job that committed it may have died before it released anything.
+            if steps[-1:] == [step] and limit == self._limit:  # Its job may have died before it released anything.
                 self.release_oldest()
 
     def follow(self, save: Save) -> None:
