@@ -1,0 +1,88 @@
+"""Readers whose step or launch is taken from them. These are open bugs."""
+
+import asyncio
+
+import pytest
+from open_bugs import OpenBugError, beside_a_control, demand
+
+from shardline.errors import LaunchError
+from shardline.format.following import Cursor
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember
+from simulation.cases.test_from_memory import HELD, restored, start, upload_seconds  # noqa: F401 (a fixture)
+from simulation.cases.test_slow_hosts import newest
+from simulation.cases.test_snapshots import outcomes
+from simulation.cluster import Shape
+from simulation.programs import Action
+from simulation.scenario import play
+from simulation.serverless.cluster import READ_ONLY_HOST
+from simulation.serverless.story import RUN, tell
+from simulation.worker import Worker
+
+
+@pytest.mark.parametrize("first", ["save", "snapshot"])
+@beside_a_control("delay", 0, 0.5, reason="A live job takes its snapshot back from a reader.")
+@pytest.mark.usefixtures("upload_seconds")
+def test_a_reader_that_is_slower_than_a_step_gets_a_step_as_new_as_the_held_one(delay, first):
+    """An older snapshot is being committed meanwhile, so the job has no arena to spare."""
+
+    async def script(cluster, history):
+        actions = [Action(first), *[Action("snapshot", 0.5)] * 200]
+        await outcomes(job := start(cluster, history, ["host0", "host1"], actions, commit_every=2), 8)
+        cluster.network.delays["host2"] = delay
+        held = newest(history, job, "held")
+        (step,) = await restored(reader := start(cluster, history, ["host2"], [HELD], read_only=True), history, 120)
+        assert not reader.errors
+        demand(step and step >= held, f"step {held} was held, and the reader got {step}")
+
+    play(script, Shape(domains=3, hosts=3))
+
+
+@beside_a_control("trouble", "none", "read-only key", "full storage", "long pause", reason="The reader has no pin.")
+def test_retention_spares_a_step_that_is_being_read(trouble):
+    async def script(story):
+        def pause_at_the_first_read(process, verb, _):
+            if process.machine == host and verb == "read" and not paused:
+                paused.extend(story.processes_on(host))
+                for each in paused:
+                    each.pause()
+
+        cluster, paused = story.cluster, []
+        host = READ_ONLY_HOST if trouble == "read-only key" else "host1"
+        await story.commit(hosts=["host0"], keep_last=1)
+        await asyncio.sleep(30)
+        cluster.quota_objects = 1 if trouble == "full storage" else None
+        cluster.storage_taps.append(pause_at_the_first_read)
+        reader = story.job(Action("restore"), hosts=[host], read_only=True, timeout=3600)
+        await story.until(lambda: paused, 60, "the first read")
+        cluster.quota_objects = None
+        saves = [Action("save", 200 if trouble == "long pause" else 10) for _ in range(5)]
+        job = story.job(Action("restore"), *saves, hosts=["host0"], keep_last=1)
+        assert set(await story.finish(job, 1100)) == {"committed"}
+        for each in paused:
+            each.resume()
+        assert await reader.changed.until(lambda: reader.is_over, 120)
+        demand(story.restored(reader) == [1], f"the reader of step 1 ends with {reader.errors}")
+
+    tell(script)
+
+
+@beside_a_control("host", "host1", READ_ONLY_HOST, reason="Only the dead agent knew of a launch that cannot write.")
+def test_a_follower_outlasts_its_agent(host):
+    async def script(story):
+        async def read_first():
+            worker = Worker(story.cluster, process, LaunchId(RUN, "follower"), LaunchMember(1, 0, 1, True), 120)
+            await worker.join()
+            return worker, (await worker.follow(state, Cursor(1))).checkpoint
+
+        await story.commit(hosts=["host0"])
+        process, state = story.cluster.new_process("follower", host), story.model.state(0, 0, 1, 0)
+        worker, read = await process.spawn(read_first())
+        story.cluster.kill(f"agent@{host}")
+        await story.commit(hosts=["host0"])
+        try:
+            pin = await process.spawn(worker.follow(state, Cursor(1, read.number, read.step)))
+        except LaunchError as error:
+            raise OpenBugError(f"the follower ends with {error!r}") from error
+        assert pin.checkpoint.step == 2
+
+    tell(script)

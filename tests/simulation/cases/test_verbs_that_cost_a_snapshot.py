@@ -1,0 +1,76 @@
+"""A verb may be refused, but must not cost a held snapshot that it cannot see. These are open bugs."""
+
+import asyncio
+import contextlib
+
+from open_bugs import beside_a_control, demand
+
+from shardline.admin.access import Storage, open_access
+from shardline.admin.transfer.copying import copy
+from shardline.errors import RefusedError
+from shardline.objects.patient import Patient
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Keep, Remove
+from simulation import stories
+from simulation.cases.test_outages import change_leader, cut_off, restart, step_of
+from simulation.cases.test_serving import heal
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes
+from simulation.cluster import TOKEN, Shape
+from simulation.objects import FakeBucket
+from simulation.programs import Action
+from simulation.serverless.cluster import FAR_DESK, NEAR_DESK
+from simulation.serverless.story import RUN, tell
+
+
+@beside_a_control("desk", NEAR_DESK, FAR_DESK, reason="The record does not show that the job has gone back.")
+def test_keep_from_a_machine_that_cannot_reach_the_job_costs_no_held_snapshot(desk):
+    async def script(story):
+        again = Action("restore older", step=1), Action("snapshot"), Action("snapshot"), FOR_GOOD
+        job = story.job(*[Action("save")] * 3, *again, ranks=2, keep_last=5)
+        assert (await outcomes(job, 5))[-1] == "held"
+        held = story.history.version(job.launch, 1, 3)
+        await asyncio.sleep(5)
+        with contextlib.suppress(RefusedError):
+            await story.operator.run(lambda router: router.call(Keep(RUN, 3, True), Done), desk)
+        job.kill()
+        await story.finish(story.job(Action("restore")), 120)
+        got = story.history.restores[-1].version
+        demand(got is held, f"{held} was held, and the restart got {got}")
+
+    tell(script)
+
+
+async def copy_step_2(cluster, bucket, is_back):
+    async def command():
+        ends = open_access(cluster.store, TOKEN, 120), Storage(Patient(bucket.client()), 120)
+        source, target = reversed(ends) if is_back else ends
+        async with source.connect() as leader:
+            await copy(leader, target, RUN, 2, lambda *_: None)
+
+    await cluster.new_process(f"copy{cluster.loop.now}", "desk").spawn(command())
+
+
+@beside_a_control("hosts", "heard", "unheard", "one answers", reason="The run's record does not know of the snapshot.")
+def test_a_copy_of_an_earlier_step_does_not_end_a_dead_job_s_snapshot(hosts):
+    async def script(story):
+        cluster, history = story.cluster, story.history
+        await story.begin()
+        await story.commit()
+        await copy_step_2(cluster, bucket := FakeBucket(cluster.random, "s3://simulated/other"), is_back=False)
+        job = story.job(Action("rewind", step=1), *[Action("snapshot")] * 4, FOR_GOOD, ranks=3)
+        assert await outcomes(job, 4) == ["held"] * 4
+        await story.call(Remove(RUN, [2], False), Done)
+        assert await story.steps() == [1]
+        cut_off(cluster, cluster.hosts[1:] if hosts == "one answers" else cluster.hosts)
+        job.kill()
+        if hosts == "unheard":
+            change_leader(cluster)
+        await asyncio.sleep(90)
+        with contextlib.suppress(RefusedError):
+            await copy_step_2(cluster, bucket, is_back=True)
+        heal(cluster)
+        await asyncio.sleep(20)
+        step = await step_of(restart(cluster, history), history, 120)
+        demand(step == 5, f"step 5 was held, and the restart got {step}")
+
+    stories.tell(script, Shape(domains=3, hosts=3), is_audited=False)

@@ -1,0 +1,67 @@
+"""A trainer's save waits for the one before it, so an outage of the store stops the training. This is an open bug."""
+
+import os
+import threading
+
+import pytest
+import torch
+import transformers
+from lightning.pytorch.callbacks import LambdaCallback, ModelCheckpoint
+from open_bugs import demand, open_bug
+
+from shardline.transformers import Trainer
+from trainers import lightning_parts
+from trainers.lightning_parts import BATCHES, Net, data, make_trainer
+
+job, parent_of_jobs = lightning_parts.job, lightning_parts.parent_of_jobs
+
+OUTAGE_SECONDS = 5
+
+
+class Outage(transformers.TrainerCallback):
+    """The store's folder goes away as the second step begins. It returns at the last step, or else in due time."""
+
+    def __init__(self):
+        self.steps, self.steps_meanwhile = 0, 0
+        self._store, self._is_at_the_end = os.environ["STORE"], threading.Event()
+
+    def on_step_begin(self, *_, **__):
+        self.steps += 1
+        if self.steps == 2:
+            os.rename(self._store, f"{self._store}-away")
+            threading.Thread(target=self._end).start()
+        if self.steps == BATCHES:
+            self._is_at_the_end.set()
+
+    def _end(self):
+        self._is_at_the_end.wait(OUTAGE_SECONDS)
+        self.steps_meanwhile = self.steps
+        os.rename(f"{self._store}-away", self._store)
+
+
+def with_lightning():
+    outage, saving = Outage(), ModelCheckpoint("out", every_n_train_steps=1, save_top_k=-1)
+    make_trainer(saving, LambdaCallback(on_train_batch_start=outage.on_step_begin), max_epochs=1).fit(Net(), data())
+    return outage.steps_meanwhile, outage.steps
+
+
+class Model(torch.nn.Linear):
+    def forward(self, rows):
+        return {"loss": super().forward(rows).sum()}
+
+
+def with_transformers():
+    del os.environ["LOCAL_RANK"]
+    quiet = {"report_to": [], "disable_tqdm": True, "use_cpu": True}
+    args = transformers.TrainingArguments("out", max_steps=BATCHES, save_steps=1, **quiet)
+    usual = {"train_dataset": [{"rows": torch.ones(2)}] * 64, "callbacks": [outage := Outage()]}
+    Trainer(Model(2, 1), args, **usual, store=os.environ["STORE"], run="run").train()
+    return outage.steps_meanwhile, outage.steps
+
+
+@open_bug("Neither trainer can be told that a save was skipped.")
+@pytest.mark.parametrize("train", [with_lightning, with_transformers])
+def test_the_training_goes_on_while_the_store_is_out(job, train):
+    steps_meanwhile, steps = job(train)
+    assert steps == BATCHES and steps_meanwhile >= 2
+    demand(steps_meanwhile == BATCHES, f"the training stood still in step {steps_meanwhile}")
