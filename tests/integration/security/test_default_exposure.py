@@ -1,6 +1,5 @@
 """What others on the network can see under the default settings. These are open bugs."""
 
-
 import pytest
 from harness import Cluster, tensor_of
 from open_bugs import demand, open_bug

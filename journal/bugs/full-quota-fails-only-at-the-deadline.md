@@ -1,0 +1,11 @@
+# Calls under a full quota fail only at their deadline
+
+This is open. Under a full quota, the `save` or `restore` of a job that takes snapshots fails only at its deadline.
+
+**Who found it.** A reader of the documents, which admitted it.
+
+**How it showed.** Neither call had ended after two minutes. With a deadline of 30 s, both failed and named the quota.
+
+**Cause.** Such a job waits out full storage as it does an outage.
+
+**Test.** `test_a_call_under_a_full_quota_soon_fails` in `tests/simulation/cases/test_needless_waits.py`, as a strict expected failure.

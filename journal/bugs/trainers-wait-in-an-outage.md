@@ -1,0 +1,11 @@
+# Transformers and Lightning stand still while the store is out
+
+This is open. While the store is out, a save of the Transformers or the Lightning adapter waits for the one before it, and the training stands still.
+
+**Who found it.** An independent tester.
+
+**How it showed.** The store's folder went away for 5 s. Both trainers stayed in their second save until it was back, as their stacks showed.
+
+**Cause.** Neither trainer asks whether a save was skipped, so the adapters call `wait` before each.
+
+**Test.** `test_the_training_goes_on_while_the_store_is_out` in `tests/trainers/test_saving_in_an_outage.py`, as a strict expected failure.
