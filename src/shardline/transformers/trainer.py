@@ -98,12 +98,13 @@ class Trainer(transformers.Trainer):
         return self._options.get("keep_last") or max(self.args.save_total_limit or 0, 0) or None
 
     def _restore_trainer_state(self, rewind: bool) -> None:
+        state: dict[str, Any] = {}
+
         def fill(pinned: Pinned) -> None:
             nonlocal state
             state = dict.fromkeys({"best_steps", "save_limit"} & pinned.values | {"trainer_state"}, "")
             self._ckpt.fill(pinned, state)
 
-        state: dict[str, Any] = {}
         self._resumed = self._saved = self._ckpt.restore_with(fill, self._asked, rewind=rewind)
         if self._resumed is not None:
             self._resumed_state = state["trainer_state"]
