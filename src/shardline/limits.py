@@ -66,6 +66,9 @@ LOST_HOST_SECONDS = 10.0
 """A host that says nothing for this long is taken to be lost, so that nobody waits longer for its upload."""
 assert FALLBACK_SECONDS < SILENT_MIRROR_SECONDS < LOST_HOST_SECONDS
 
+VANISHED_SECONDS = 60.0
+"""A launch whose hosts have all been silent for this long has vanished."""
+
 # These two count only while the store is serving (coordinator/launch/patience.py).
 RESCUE_PATIENCE_SECONDS = 300.0
 """A restart goes on without a snapshot whose commit has got no further for this long."""

@@ -15,7 +15,7 @@ from shardline.objects.address import has_servers, is_folder
 from shardline.objects.interface import Objects
 from shardline.objects.opening import find_store, make_store, open_objects
 from shardline.protocol.operator_api import GetStatus, Problem, Status
-from shardline.protocol.query_api import CheckpointInfo, Checkpoints, ListCheckpoints
+from shardline.protocol.query_api import CheckpointInfo, Checkpoints, ListCheckpoints, ListSteps, Steps
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import token_from_environment
 from shardline.runtime.tasks import in_thread
@@ -57,6 +57,8 @@ class _Servers:
 
     async def checkpoints(self, run: str | None) -> list[CheckpointInfo]:
         async with self.connect() as leader:
+            if run is not None:  # A token that does not open it is refused here. The listing would only leave it out.
+                await leader.call(ListSteps(run), Steps)
             listing = await leader.call(ListCheckpoints(), Checkpoints)
         return [each for each in listing.checkpoints if run in (None, each.run)]
 

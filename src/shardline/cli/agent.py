@@ -28,7 +28,7 @@ from shardline.objects.opening import open_objects
 from shardline.protocol.agent_api import ArchiveSettings
 from shardline.rpc.config import check_store
 from shardline.rpc.host_address import folder_name
-from shardline.rpc.host_token import host_token
+from shardline.rpc.host_token import host_token, take_access_variables
 from shardline.rpc.racks import named_rack
 from shardline.rpc.server import listen
 
@@ -91,8 +91,9 @@ def agent(
             peer_listener = listen_for_peers(store, peer_ports, former)
         except UnavailableError as error:  # saves and restores work without peers
             logging.warning("This host cannot mirror snapshots or share blocks yet, and will keep trying. %s", error)
+    offices = _offices(store, host, peer_ports, take_access_variables(store))
     freeing.start()
-    role = Agent(store, token, peer_listener, warm, host, folders, _offices(store, host, peer_ports), _open_archive)
+    role = Agent(store, token, peer_listener, warm, host, folders, offices, _open_archive)
     role.rack = rack
 
     async def run() -> None:
@@ -105,7 +106,7 @@ def agent(
     run_server(run, metrics, role.metrics)
 
 
-def _offices(store: str, host: str, peer_ports: str) -> Offices | None:
+def _offices(store: str, host: str, peer_ports: str, variables: dict[str, str]) -> Offices | None:
     if has_servers(store):
         return None
     from shardline.coordinator.run.coordinator import RunCoordinator  # an agent of servers starts sooner without it
@@ -113,7 +114,7 @@ def _offices(store: str, host: str, peer_ports: str) -> Offices | None:
     def listen_for(is_private: bool) -> socket.socket:
         return listen(f"{LOOPBACK}:0") if is_private or peer_ports == "off" else listen_for_peers(store, peer_ports)
 
-    return Offices(open_objects(store), host, listen_for, RunCoordinator)
+    return Offices(open_objects(store, variables=variables), host, listen_for, RunCoordinator)
 
 
 def _open_archive(settings: ArchiveSettings) -> Archive:

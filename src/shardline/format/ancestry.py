@@ -51,6 +51,10 @@ def inherit(run: Run, lines: Lines) -> None:
     run.lines = _newest(_joined(run.lines, lines))
 
 
+def note_copy(run: Run, lines: Lines) -> None:
+    run.inherited = _newest(_joined(run.inherited, lines))
+
+
 def _mark(checkpoint: Checkpoint) -> tuple[int, int]:
     return checkpoint.line or (checkpoint.identity if checkpoint.manifest else 0, 0)
 

@@ -50,7 +50,21 @@ def lasting_identity(store: str, token: str) -> object:
 
 
 def access_variables(store: str) -> dict[str, str]:
-    return dict(_variables(store, _ACCESS + _PLACE))
+    """They keep their order, since the last of two names for one setting counts."""
+    found = dict(_variables(store, _ACCESS + _PLACE))
+    return {name: found[name] for name in os.environ if name in found}
+
+
+def take_access_variables(store: str) -> dict[str, str]:
+    """Return the store's, and remove every provider's from the environment. Call this before any thread starts.
+
+    obstore reads from there whatever it is not given, and would mix an agent's endpoint or key with a job's.
+    """
+    own = access_variables(store)
+    for provider in _PROVIDERS:
+        for name in access_variables(provider):
+            del os.environ[name]
+    return own
 
 
 def _folder_access(folder: str) -> object:

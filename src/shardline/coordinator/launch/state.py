@@ -19,6 +19,7 @@ from shardline.coordinator.launch.snapshots import parts_for_partners
 from shardline.coordinator.records import rules
 from shardline.errors import LaunchError
 from shardline.format.records import Launch, Pin
+from shardline.limits import VANISHED_SECONDS
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -36,8 +37,7 @@ from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 
 _TICK_SECONDS = 0.1
-IDLE_SECONDS = 60.0
-"""A launch whose hosts have all been silent for this long has vanished."""
+IDLE_SECONDS = VANISHED_SECONDS
 _HOLD_SECONDS_MAX = 30.0
 _RANKS_LISTED_PER_SECOND = 10_000
 
