@@ -16,4 +16,21 @@ The first version released steps only after a commit of its own job. The differe
 
 The limit stays the run's `keep_last`, which bounds the committed snapshots. So a run may have one step more than Transformers would, which counts its best step towards the limit.
 
-The list does not travel with a copy or into an archive. A Trainer that resumes there spares its best step again, if that store has it.
+The list does not travel with the verb `copy`. A Trainer that resumes there spares its best step again, if that store has it.
+
+## In an archive
+
+At first the list did not reach an archive either, which [retired the best step](bugs/an-archive-retires-the-best-step.md).
+
+| Option | Verdict |
+|---|---|
+| Do as for kept steps. | Those did not reach it either, which was the same bug. |
+| Each copy carries its own flag, and releases are sent on. | A release that is missed in an outage leaves a step for ever. Not built. |
+| Each copy carries the identities of all spared and kept steps, which replace the archive's list. | Chosen. The archive then spares no more than its source does. |
+
+Two cases would still have lost a best step.
+
+- The trainer may release it between the pin of the step that names it and the reading of the list. So the archivist also reads the list before it pins.
+- A store that was lost is begun again from a copy of the archive's latest, and lacks the best step. `Run.inherited` has the lines that came with a `copy`, and the archive releases none of their steps. So each copy back may leave as many steps as were spared at that time.
+
+An archive still takes only the latest commit, so it never gets a best step that falls between two copies. And it cannot tell a release from `rm`, with or without `--lost`.

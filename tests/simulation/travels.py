@@ -16,8 +16,10 @@ from shardline.admin.transfer.copying import copy
 from shardline.admin.verification import reading_from, verify
 from shardline.agent.server import Agent
 from shardline.catalog.run_log import RunLog
+from shardline.coordinator.records import rules
 from shardline.errors import RefusedError
 from shardline.format.run_log import unpack_entry
+from shardline.limits import VANISHED_SECONDS
 from shardline.objects.patient import Patient
 from shardline.protocol.agent_api import ArchiveSettings
 from shardline.worker.link.protocol import WorkerProtocol
@@ -43,8 +45,11 @@ class _Store:
     def access(self):
         return Storage(Patient(self.bucket.client()), 30)
 
+    async def record(self):
+        return (await RunLog(Patient(self.bucket.client()), RUN).newest()).run
+
     async def checkpoints(self):
-        return (await RunLog(Patient(self.bucket.client()), RUN).newest()).run.checkpoints
+        return (await self.record()).checkpoints
 
     async def latest(self):
         return {each.identity for each in (await self.checkpoints())[-1:]}
@@ -90,7 +95,8 @@ class _Travels:
         def open_archive(settings):
             return StoreAsArchive(settings, Patient(there.bucket.client(), 10))
 
-        before, is_welcome = await there.checkpoints(), await there.latest() <= here.had
+        record, is_welcome = await there.record(), await there.latest() <= here.had
+        before, roll_call_seconds = record.checkpoints, VANISHED_SECONDS if rules.writers(record, ()) else 0
         had_before, listed = set(there.had), {each.identity for each in await here.checkpoints()}
         self.seen["its store has retired the archive's latest"] += is_welcome and not await there.latest() <= listed
         settings = ArchiveSettings(there.bucket.address, self.random.choice([0, 3600]))
@@ -107,7 +113,7 @@ class _Travels:
             mock.patch.object(here.bucket, "on_change", note_ancestors),
         ):
             if has_ended := await self.train(here, there):
-                await asyncio.sleep(30)
+                await asyncio.sleep(max(30, 15 + roll_call_seconds))
         await self._stop_all()
         there.bucket.weather = Weather()
         there.had.update(*(ancestors[each] for each in there.had - had_before))

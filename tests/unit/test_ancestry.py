@@ -113,3 +113,12 @@ def test_the_record_remembers_a_bounded_number_of_launches(store):
     for step in range(11, 20 + LINES_MAX):
         job(store, step)
     assert len(store.lines) == LINES_MAX
+
+
+def test_an_archive_spares_a_kept_step_for_as_long_as_its_store_keeps_it(store, archive):
+    rules.set_kept(store, 10, True)
+    job(store, *range(11, 20), archive=archive)
+    assert steps_of(archive) == steps_of(store) and 10 in steps_of(archive)
+    rules.set_kept(store, 10, False)
+    job(store, 20, archive=archive)
+    assert steps_of(archive) == steps_of(store) and 10 not in steps_of(archive)

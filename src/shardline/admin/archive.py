@@ -26,10 +26,10 @@ class StoreAsArchive:
         )
         self.tier = open_tier(self._client, objects)
 
-    async def prepare(self) -> None:
+    async def prepare(self, run: str) -> None:
         if self._objects:
             await make_store(self._objects)
-            await require_conditional_creation(self._objects)
+            await require_conditional_creation(self._objects, run)
 
     def connect(self) -> AbstractAsyncContextManager[LeaderClient]:
         return self._access.connect()

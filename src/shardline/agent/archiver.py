@@ -18,6 +18,7 @@ from shardline.copying.checkpoint import CheckpointCopy, End
 from shardline.copying.segments import SegmentCopier
 from shardline.errors import InvalidInputError, ShardlineError
 from shardline.format.records import Checkpoint
+from shardline.limits import VANISHED_SECONDS
 from shardline.protocol import archive_api as api
 from shardline.protocol.agent_api import ArchiveSettings
 from shardline.protocol.coordinator_api import ArchiveView, LaunchId, NodeSet
@@ -95,14 +96,14 @@ class Archiver:
             task.cancel()
 
     async def _check(self) -> None:
-        request = GetHistory(run := self._launch.run)
+        run = self._launch.run
         with contextlib.closing(self._open()) as archive:
             await self._prepare(archive)
             async with archive.connect() as leader:
-                theirs = await leader.call(request, History)
+                theirs = await leader.call(GetHistory(run, will_write=True), History)
         if self.settings.overwrite or not theirs.latest:
             return
-        ours, step = await self._leader.call(request, History), theirs.latest.step
+        ours, step = await self._leader.call(GetHistory(run), History), theirs.latest.step
         if not (ours.continues(theirs) or ours.is_ahead_of_older(theirs)):
             raise InvalidInputError(
                 f"It has run {run!r} at step {step}, which this store's run does not continue. To resume from "
@@ -113,7 +114,7 @@ class Archiver:
     async def _prepare(self, archive: Archive) -> None:
         """Only once, since a folder that goes missing later is more likely unmounted than meant to be made anew."""
         if not self._is_prepared:
-            await archive.prepare()
+            await archive.prepare(self._launch.run)
             self._is_prepared = True
 
     def _take_outcome(self, archived: int, settled: int) -> None:
@@ -151,10 +152,12 @@ class Archiver:
         if self._trying and not (await asyncio.wait([self._trying], timeout=_LOOK_SECONDS))[0]:
             return latest, silent
         self._job = None
-        self._trying = trying = asyncio.create_task(while_pinned(self._leader, self._launch.run, None, self._copy))
+        self._trying = trying = asyncio.create_task(self._copy_latest())
         while not (await asyncio.wait([trying], timeout=_LOOK_SECONDS))[0]:
             self._busy_at, job = clock.now(), self._job
-            if not self._is_archivist() or clock.now() - (job.answered_at if job else began) > _SILENCE_SECONDS:
+            # An archive opens a copy only once it has waited for any job that was killed in it.
+            patience = _SILENCE_SECONDS + (VANISHED_SECONDS if job and not job.state.serial else 0)
+            if not self._is_archivist() or clock.now() - (job.answered_at if job else began) > patience:
                 trying.cancel()
                 return latest, silent
             if not is_slow and clock.now() - began > (seconds := max(self.settings.every, _SLOW_SECONDS_MIN)):
@@ -172,14 +175,19 @@ class Archiver:
         with contextlib.suppress(ShardlineError):  # the next try reports again
             await self._leader.call(api.ReportArchive(self._launch, self._agent, serial, trouble), Done)
 
-    async def _copy(self, checkpoint: Checkpoint) -> int:
+    async def _copy_latest(self) -> int:
+        """The trainer's next commit may release the step that the pinned one names as its best, so this asks first."""
+        before = await self._leader.call(GetHistory(self._launch.run), History)
+        return await while_pinned(self._leader, self._launch.run, None, partial(self._copy, before.spared))
+
+    async def _copy(self, spared: tuple[int, ...], checkpoint: Checkpoint) -> int:
         with contextlib.closing(self._open()) as archive:
             await self._prepare(archive)
             async with archive.connect() as target:
                 ends = End(self._leader, self._tier), End(target, archive.tier)
                 self._job = job = CheckpointCopy(*ends, self._launch.run, checkpoint)
                 purpose: Purpose = "overwrite" if self.settings.overwrite else "archive"
-                await job.run(purpose, partial(self._share_out, job), _NOTE_SECONDS)
+                await job.run(purpose, partial(self._share_out, job), _NOTE_SECONDS, spared)
         log.info("Run %r has step %d in its archive", self._launch.run, checkpoint.step)
         return checkpoint.serial
 

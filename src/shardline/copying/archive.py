@@ -18,8 +18,8 @@ class Archive(Protocol):
     @property
     def tier(self) -> Tier: ...
 
-    async def prepare(self) -> None:
-        """Make the store if it is missing, and raise unless this host may write to it."""
+    async def prepare(self, run: str) -> None:
+        """In a folder or a bucket, make the store if it is missing, and raise unless this host may write the run."""
 
     def connect(self) -> AbstractAsyncContextManager[LeaderClient]: ...
 

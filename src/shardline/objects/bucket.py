@@ -277,14 +277,16 @@ def _last_part(path: str) -> str:
 
 
 def _as_config(url: str, variables: Mapping[str, str]) -> Any:
-    """obstore passes over a variable that it does not know, or that repeats another, but refuses it as an argument."""
-    config: Any = {}
-    for name, value in variables.items():
-        if os.environ.get(name) != value:
-            try:
-                from_url(url, config=config | {name.lower(): value})
-            except exceptions.BaseError as error:
-                if isinstance(error, exceptions.UnknownConfigurationKeyError) or "Duplicate key" in str(error):
-                    continue
-            config[name.lower()] = value
+    """obstore passes over a variable that it does not know, or that repeats another, but refuses it as an argument.
+
+    `from_url` also refuses the endpoint that is for S3 alone, which goes before the general one.
+    """
+    config: Any = {"endpoint": endpoint} if (endpoint := variables.get("AWS_ENDPOINT_URL_S3")) else {}
+    for name, value in reversed(list(variables.items())):
+        try:
+            from_url(url, config=config | {name.lower(): value})
+        except exceptions.BaseError as error:
+            if isinstance(error, exceptions.UnknownConfigurationKeyError) or "Duplicate key" in str(error):
+                continue
+        config[name.lower()] = value
     return config

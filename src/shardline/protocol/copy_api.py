@@ -28,6 +28,8 @@ class GetHistory(Message):
     """Answered by `History`."""
 
     run: str
+    will_write: bool = False
+    """A token that may only read the run is then refused."""
 
 
 class History(Message):
@@ -37,11 +39,16 @@ class History(Message):
     id: Natural
     is_archive: bool
     """These two are `Run.history` and `Run.is_archive`."""
+    spared: tuple[int, ...]
+    """The identities of the checkpoints that a trainer spares, or that somebody has kept."""
+    inherited: ancestry.Lines
 
     @classmethod
     def of(cls, run: Run) -> Self:
         latest = run.checkpoints[-1] if run.checkpoints else None
-        return cls(latest, ancestry.lines_of(run), run.retention, run.history, run.is_archive)
+        steps = set(run.kept_steps).difference(run.periodic_steps).union(run.spared_steps)
+        spared = tuple(each.identity for each in run.checkpoints if each.step in steps)
+        return cls(latest, ancestry.lines_of(run), run.retention, run.history, run.is_archive, spared, run.inherited)
 
     def up_to(self, checkpoint: Checkpoint) -> Self:
         """The latest also stands for the steps that a rewind to it went past."""

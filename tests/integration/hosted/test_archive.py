@@ -10,6 +10,8 @@ from hosted import Hosted
 from integration.save.test_snapshots import snapshot
 from shardline import Admin
 from shardline.errors import AuthenticationError, InvalidInputError, NotSavedError
+from shardline.protocol.scope import Scope
+from shardline.rpc.auth.run_tokens import run_token
 
 
 def steps_in(store, run="run"):
@@ -94,3 +96,51 @@ def test_a_job_starts_while_its_archive_is_silent(folder, bucket, s3_server, mon
         job.commit(1)
     job.close()
     assert "does not answer" in caplog.text and steps_in(bucket) == [1]
+
+
+def test_an_archive_spares_what_the_trainer_spares_until_that_is_released(folder, tmp_path):
+    def commit(*steps):
+        for step in steps:
+            job.commit(step)
+            eventually(lambda step=step: step in steps_in(archive))
+        return steps_in(archive)
+
+    options = {"hosts": 1, "archive": (archive := tmp_path / "archive"), "archive_every": 0, "keep_last": 1}
+    with folder.launch("run", 1, **options) as job:
+        job.ranks[0].spare_saves()
+        commit(1, 2)
+        job.ranks[0].release(2)
+        assert commit(3) == [1, 3]
+        job.ranks[0].release(1)
+        assert commit(4) == [3, 4]
+    folder.stop_agents()
+    shutil.rmtree(folder.store)
+    Admin(archive).copy("run", to=folder.store)
+    with folder.launch("run", 1, **options) as job:
+        job.restore_tensor(tensor_of(0))
+        job.save_tensor(5)
+        assert commit(6, 7) == [3, 4, 7]  # The new store never had step 3, so nobody has released it.
+
+
+@pytest.mark.parametrize("name", ["AWS_ENDPOINT_URL_S3", "AWS_SESSION_TOKEN"])
+def test_a_variable_that_only_the_agent_has_is_not_used_for_the_archive(healthy, bucket, s3_server, monkeypatch, name):
+    with monkeypatch.context() as patch:
+        patch.setenv(name, f"{s3_server.endpoint}/elsewhere")
+        earlier = healthy.launch(f"before-{name}", 1, hosts=1, site=(site := name[-2:].lower()))
+    with earlier, healthy.launch(name, 1, hosts=1, site=site, archive=bucket) as job:
+        job.commit(1)
+    assert steps_in(bucket, name) == [1]
+
+
+def test_the_endpoint_for_s3_alone_goes_before_the_general_one(bucket, s3_server, tmp_path):
+    endpoints = {"AWS_ENDPOINT_URL_S3": s3_server.endpoint, "AWS_ENDPOINT_URL": f"{s3_server.endpoint}/elsewhere"}
+    with Hosted(f"{bucket}-first", tmp_path, **endpoints) as store, store.launch("run", 1, archive=bucket) as job:
+        job.commit(1)
+    assert steps_in(bucket) == steps_in(store.store) == [1]
+
+
+@pytest.mark.parametrize("writes", [(), ("another",)])
+def test_an_archive_whose_token_may_only_read_the_run_is_refused(folder, healthy, monkeypatch, writes):
+    monkeypatch.setenv("SHARDLINE_TARGET_TOKEN", run_token(healthy.token, Scope(writes, reads=("unwritable",))))
+    with pytest.raises(AuthenticationError, match=r"The archive at .* may only read run"):
+        folder.launch("unwritable", 1, hosts=1, archive=healthy.store)

@@ -55,6 +55,7 @@ def test_a_team_works_in_its_own_runs_and_in_no_others(healthy, holding, tmp_pat
         assert [each.step for each in Admin(tmp_path / "archive").checkpoints(ours)] == [2]
         assert [each["run"] for each in shardline_json(healthy, "ls")] == [base, ours]
         assert "does not open run" in shardline(healthy, "show", theirs, exits=4)
+        assert "does not open run" in shardline(healthy, "ls", theirs, exits=4)
         for run, options in [(theirs, {"read_only": True}), (base, {}), (f"{ours}-2", {"start_from": (theirs, 1)})]:
             with pytest.raises(AuthenticationError, match=r"does not open run|may only read run"):
                 healthy.launch(run, 1, **options)

@@ -3,11 +3,13 @@
 import asyncio
 from collections import Counter
 from functools import partial
+from unittest import mock
 
 import pytest
 
 from shardline.admin.access import Storage
 from shardline.admin.archive import StoreAsArchive
+from shardline.admin.transfer.copying import copy
 from shardline.admin.verification import reading_from, verify
 from shardline.agent.server import Agent
 from shardline.catalog.run_log import RunLog
@@ -16,15 +18,19 @@ from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.status import copies
 from shardline.format.records import Checkpoint
 from shardline.format.segments import Segment
+from shardline.objects.opening import make_store
 from shardline.objects.patient import Patient
 from shardline.protocol.agent_api import ArchiveSettings
 from shardline.runtime import clock
 from shardline.worker.link.protocol import WorkerProtocol
 from simulation import stories
 from simulation.cluster import Shape
+from simulation.loop import Loop
 from simulation.objects import STORM, FakeBucket, FakeObjects, Weather
-from simulation.programs import Action
+from simulation.programs import Action, Job, Model, Program
 from simulation.serverless import story as on_a_bucket
+from simulation.serverless.cluster import BucketCluster
+from simulation.travels import _Travels
 
 RUN = "main"
 DEAD = Weather(refused=1)
@@ -99,6 +105,18 @@ def test_all_hosts_write_it_at_most_so_often_and_it_gets_the_last_commit(monkeyp
         assert not any(each.pins for each in story.entry.run.launches)
 
     on_a_bucket.tell(script, hosts=3, seed=seed)
+
+
+def test_in_one_that_exists_a_job_writes_only_within_its_run(monkeypatch):
+    async def script(story):
+        archive, tops = Archive(story, monkeypatch).make(every=100), set()
+        await make_store(archive.bucket.client())
+        archive.bucket.on_change = lambda name, _: tops.add(name.partition("/")[0])
+        await story.commit()
+        await archive.until_has(1, 100)
+        assert tops == {RUN}
+
+    on_a_bucket.tell(script)
 
 
 def test_a_job_whose_hosts_have_combiners_writes_it_too(monkeypatch):
@@ -219,3 +237,32 @@ def test_a_restart_does_not_wait_for_the_dead_job_s_copy(monkeypatch, last):
         assert not (await archive.run()).arrivals and not any(each.pins for each in story.entry.run.launches)
 
     on_a_bucket.tell(script)
+
+
+def test_it_takes_copies_again_after_a_job_was_killed_in_it():
+    async def script():
+        first, archive, _ = (travels := _Travels(cluster)).stores
+        cluster.bucket, cluster.store = archive.bucket, archive.bucket.address
+        job = Job(cluster, travels.history, Model(RUN), Program([*saves(1, 0), Action("save", 9999)], 2))
+        assert await job.changed.until(lambda: job.outcomes, 30)
+        await travels._stop_all()
+
+        async def copy_back():
+            async with archive.access().connect() as router:
+                await copy(router, first.access(), RUN, None, lambda *_: None)
+
+        def open_archive(settings):
+            return StoreAsArchive(settings, Patient(archive.bucket.client(), 10))
+
+        await travels._command(copy_back)
+        cluster.bucket, cluster.store = first.bucket, first.bucket.address
+        settings = ArchiveSettings(archive.bucket.address, 0)
+        with (
+            mock.patch("simulation.serverless.cluster.Agent", partial(Agent, open_archive=open_archive)),
+            mock.patch("simulation.worker.WorkerProtocol", partial(WorkerProtocol, archive=settings)),
+        ):
+            Job(cluster, travels.history, Model(RUN), Program([*saves(1, 0), Action("save", 9999)], 2))
+            await asyncio.sleep(300)
+        assert [each.step for each in await archive.checkpoints()] == [1, 2]
+
+    (cluster := BucketCluster(Loop(0), 2)).loop.run(script())

@@ -51,6 +51,8 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
         return
     _require_welcome(run, offer, vanished)
     run.arrivals = [each for each in run.arrivals if each.step != checkpoint.step]
+    if offer.purpose == "copy":
+        ancestry.note_copy(run, offer.history.lines)
     if not becomes_latest(run, offer):
         place = sum(each.step < checkpoint.step for each in run.checkpoints[:-1])
         run.checkpoints.insert(place, msgspec.structs.replace(checkpoint, is_redone=True, number=0))
@@ -65,6 +67,7 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
         intent = rules.Intent(is_import=True)
     else:
         run.abandoned += [each.serial for each in run.checkpoints if each.step > checkpoint.step]
+        run.spared_steps = _spared_after(run, offer)
         intent = rules.Intent(retention=RetentionChange(**msgspec.structs.asdict(offer.history.retention)))
     rules.add_checkpoint(run, checkpoint, intent)
     ancestry.inherit(run, offer.history.lines)
@@ -85,6 +88,17 @@ def require_open(run: Run, serial: int) -> Arrival | None:
 
 def becomes_latest(run: Run, offer: Offer) -> bool:
     return offer.purpose != "copy" or not run.checkpoints or offer.checkpoint.step > run.checkpoints[-1].step
+
+
+def _spared_after(run: Run, offer: Offer) -> list[int]:
+    """An archive spares what its source spares now, so no release can miss it.
+
+    A source that has gone on from a copy lacks the steps before that, though nobody has released them.
+    """
+    others = [each for each in run.checkpoints if each.step != offer.checkpoint.step]
+    spared, so_far, inherited = set(offer.history.spared), set(run.spared_steps), offer.history.inherited
+    spared.update(each.identity for each in others if each.step in so_far and ancestry.includes(inherited, each))
+    return [each.step for each in (*others, offer.checkpoint) if each.identity in spared]
 
 
 def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:

@@ -30,14 +30,7 @@ _OF_NO_RUN = (
     election_api.WhichStore | election_api.Heartbeat | election_api.Relay | query_api.ListCheckpoints | node_api.Ping
 )
 """The coordinator checks what a `Relay` carries, and filters the answer to `ListCheckpoints`."""
-_LISTINGS = (
-    query_api.ListSteps
-    | query_api.ListHeld
-    | query_api.Find
-    | query_api.GetTrace
-    | operator_api.AwaitRescue
-    | copy_api.GetHistory
-)
+_LISTINGS = query_api.ListSteps | query_api.ListHeld | query_api.Find | query_api.GetTrace | operator_api.AwaitRescue
 _OF_MANIFESTS = (
     restore_api.GetManifestHeader
     | restore_api.GetPages
@@ -87,6 +80,8 @@ def _only_reads(request: Message) -> bool:
     if isinstance(request, api.HostStatus):
         writes = request.saves or request.refusals or request.past or request.rewinds or request.has_archive
         return not writes and all(each.read_only for each in request.members)
+    if isinstance(request, copy_api.GetHistory):
+        return not request.will_write
     return isinstance(request, _READS)
 
 
