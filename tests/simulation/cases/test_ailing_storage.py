@@ -1,0 +1,84 @@
+"""Disks that stay full, rot in etcd, and disks from a backup. Each bug here is open, and has its control."""
+
+import asyncio
+import re
+from base64 import b64decode
+
+import pytest
+
+from shardline.catalog.gateway import encode
+from simulation import etcd
+from simulation.cases.test_refused_writes import open_bug
+from simulation.cluster import Shape
+from simulation.faults import commits_serial
+from simulation.programs import Action
+from simulation.stories import tell
+
+
+@pytest.mark.parametrize("goes_on", [False, open_bug(True, "The other writer takes what the reserve frees.")])
+def test_restores_work_on_disks_that_another_writer_keeps_full(goes_on):
+    async def script(story):
+        await story.begin()
+        story.set_disks(story.cluster.nodes, is_full=True)
+        for _ in range(50):
+            assert await story.restore() == 1
+            for drive in story.cluster.drives.values() if goes_on else ():
+                drive._size_when_filled = drive.root.room_taken()
+
+    tell(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize(
+    "part",
+    [None, open_bug("value", "No other member is asked."), open_bug("key", "A key that is no text ends the leader.")],
+)
+def test_a_flipped_bit_in_one_etcd_member_does_not_stop_the_store(monkeypatch, part):
+    def read_with_rot(http):
+        for entry in http._reply.get("kvs", ()) if part and http._member == etcd.MEMBERS[0] else ():
+            if re.search(b"/records/.*main$", b64decode(entry["key"])):
+                *others, last = b64decode(entry[part])
+                entry[part] = encode(bytes([*others, last ^ 0x80]))
+        return read(http)
+
+    async def script(story):
+        await story.begin()
+        monkeypatch.setattr(etcd._Http, "read", read_with_rot)
+        story.restart("coordinator0")
+        await asyncio.sleep(60)
+        assert await story.steps() == [1]
+
+    read = etcd._Http.read
+    tell(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "an earlier backup under a new leader",
+        open_bug("only the last change is lacking", "That looks like a leader's crash."),
+        open_bug("the leader runs on", "Only a new leader checks the voters."),
+    ],
+)
+def test_a_current_catalog_deletes_nothing_on_disks_from_a_backup(case):
+    async def script(story):
+        def back_up():
+            images.update({name: story.image(name) for name in story.cluster.nodes})
+
+        images = {}
+        story.start(*story.servers)
+        job = story.job(Action("save"), Action("save", 20), Action("save", 9999), keep_last=1)
+        await asyncio.sleep(15)
+        back_up()
+        if case == "only the last change is lacking":
+            await story.until_sent(lambda _, message: commits_serial(message, 2), back_up)
+        await job.changed.until(lambda: job.outcomes == ["committed"] * 2, 30)
+        if case != "the leader runs on":
+            story.kill("coordinator0")
+        job.kill()
+        for name, image in images.items():
+            story.replace_disk(name, image)
+        story.start(*story.servers)
+        await asyncio.sleep(120)
+        assert 1 in story.serials_on(*images)
+
+    tell(script, Shape(domains=3), is_audited=False)
