@@ -24,7 +24,7 @@ All are in `records/arrivals.py`, but the last.
 
 | Place | What goes | The evidence that it needs |
 |---|---|---|
-| `commit`, for a job | What `add_checkpoint` replaces or retires. Higher steps become abandoned. | [The source has had the archive's latest](descent.md), or the job has `overwrite`. No job writes in the archive. Its source [neither keeps nor spares](sparing-a-trainers-steps.md#in-an-archive) what is retired. The storage has confirmed the new segments. |
+| `commit`, for a job | What `add_checkpoint` replaces or retires. Higher steps become abandoned. | [The source has gone on from the archive's latest, or a user has left that](descent.md), or the job has `overwrite`. No job writes in the archive. Its source [neither keeps nor spares](sparing-a-trainers-steps.md#in-an-archive) what is retired. The storage has confirmed the new segments. |
 | `commit`, for the verb | No checkpoint | Another checkpoint of the step is a refusal. |
 | `open_copy`, `commit`, `abort` | Unfinished copies: a replaced job's, the oldest of five, a rival of the same step, or one with missing segments | The same change makes their commit impossible. Nobody has been told that they succeeded. |
 | `_commit` in `coordinator/arrivals.py` | Segments that earlier tries left | This very manifest is committed, and does not name them. |

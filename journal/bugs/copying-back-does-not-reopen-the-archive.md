@@ -4,8 +4,8 @@
 
 **Cause.** The target took the source's id only if the copy became its latest.
 
-**Fix.** [A run remembers which checkpoints it has had](../descent.md), and every copy adds to them.
+**Fix.** The refusal also asks for a rewind to the copy, [which lets the job in](../descent.md). The first fix let it in on the copy alone, and [lost data](a-copy-back-costs-the-archives-work.md).
 
-**Test.** `test_work_in_the_archive_after_a_plain_copy_bars_the_store_until_it_is_copied_back` in `tests/unit/test_ancestry.py`.
+**Test.** `test_work_in_the_archive_after_a_plain_copy_bars_the_store_until_it_turns_to_that_work` in `tests/unit/test_ancestry.py`.
 
-**Cost.** The job goes on from its own store's latest, here 30, and retention then treats the archive's 20 as any older step.
+**Cost.** The operator runs one more command.

@@ -1,7 +1,7 @@
 """One seed: a run travels between three buckets, by jobs with archives, by `copy`, and by backups that are put back.
 
-The checker has its own account of the checkpoints that each store has had. A job must get into an archive if its store
-has had that one's latest, and must otherwise change nothing there.
+The checker has its own account of the checkpoints that have led to each store's latest, or that a rewind has left. A
+job must get into an archive if that one's latest is among them, and must otherwise change nothing there.
 """
 
 import asyncio
@@ -56,7 +56,7 @@ class _Store:
 
     def _note(self, name, data):
         if data and "/records/" in name and not name.endswith("/origin"):
-            self.had.update(each.identity for each in unpack_entry(data, name).run.checkpoints)
+            self.had.update(each.identity for each in unpack_entry(data, name).run.checkpoints[-1:])
 
 
 class _Travels:
@@ -97,7 +97,7 @@ class _Travels:
 
         record, is_welcome = await there.record(), await there.latest() <= here.had
         before, roll_call_seconds = record.checkpoints, VANISHED_SECONDS if rules.writers(record, ()) else 0
-        had_before, listed = set(there.had), {each.identity for each in await here.checkpoints()}
+        latest_before, listed = await there.latest(), {each.identity for each in await here.checkpoints()}
         self.seen["its store has retired the archive's latest"] += is_welcome and not await there.latest() <= listed
         settings = ArchiveSettings(there.bucket.address, self.random.choice([0, 3600]))
         is_calm, ancestors, note = self.random.random() < 0.7, {}, here.bucket.on_change
@@ -116,7 +116,8 @@ class _Travels:
                 await asyncio.sleep(max(30, 15 + roll_call_seconds))
         await self._stop_all()
         there.bucket.weather = Weather()
-        there.had.update(*(ancestors[each] for each in there.had - had_before))
+        for each in await there.latest() - latest_before:
+            there.had = set(ancestors[each])
         if not is_welcome:
             self.seen["refused"] += 1
             assert await there.checkpoints() == before, "an archive has taken a step that does not descend from its own"
@@ -141,7 +142,8 @@ class _Travels:
             assert after >= before, "`copy` has retired a step"
             if after != before:
                 self.seen["copied"] += 1
-                there.had |= here.had
+                if await there.latest() == await here.latest():
+                    there.had = set(here.had)
 
     async def put_back(self, here, _):
         objects, had = here.backup

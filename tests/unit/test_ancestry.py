@@ -70,11 +70,13 @@ def test_a_backup_is_refused_even_once_it_has_overtaken_the_archive(store, archi
     assert steps_of(send(backup, archive, "overwrite"))[-1] == 40
 
 
-def test_work_in_the_archive_after_a_plain_copy_bars_the_store_until_it_is_copied_back(store, archive):
+def test_work_in_the_archive_after_a_plain_copy_bars_the_store_until_it_turns_to_that_work(store, archive):
     send(job(store, 20), archive, "copy")
     job(archive, 25)
     assert_is_refused(job(store, 30), archive)
-    send(archive, store, "copy")
+    assert_is_refused(send(archive, store, "copy"), archive)
+    assert_is_refused(job(copy_of(store), 31), archive)
+    rules.rewind(store, 25, overwrite=False)
     assert steps_of(send(job(store, 40, 50, 60), archive)) == [20, 25, 60]
 
 
@@ -122,3 +124,52 @@ def test_an_archive_spares_a_kept_step_for_as_long_as_its_store_keeps_it(store, 
     rules.set_kept(store, 10, False)
     job(store, 20, archive=archive)
     assert steps_of(archive) == steps_of(store) and 10 not in steps_of(archive)
+
+
+def test_an_old_step_that_is_added_to_an_archive_does_not_descend_from_its_later_ones():
+    store, archive = job(Run("run"), 10), Run("run")
+    job(store, 100, 200, archive=archive)
+    send(store, archive, "copy", 10)
+    assert_is_refused(job(send(archive, Run("run"), "copy", 10), 11), archive)
+
+
+def test_a_copy_that_becomes_the_latest_does_not_descend_from_the_fork_that_it_overtakes(store, archive):
+    other = job(copy_of(store), 50)
+    job(store, 20, archive=archive)
+    assert_is_refused(send(other, store, "copy"), archive)
+
+
+def test_a_rewind_that_is_undone_does_not_put_an_old_step_after_later_ones(store, archive):
+    job(store, 20, archive=archive)
+    rules.rewind(store, 10, overwrite=False)
+    rules.rewind(store, 20, overwrite=False)
+    assert_is_refused(send(store, Run("run"), "copy", 10), archive)
+
+
+@pytest.fixture
+def upgraded(store, archive):
+    """Both records are of format 6, and the store has retired the archive's latest."""
+    rules.set_kept(store, 10, True)
+    job(job(store, 20, archive=archive), 30, 40, 50)
+    for run in store, archive:
+        run.lines, run.history = {}, 7
+        run.checkpoints = [msgspec.structs.replace(each, line=None) for each in run.checkpoints]
+    archive.is_archive = True
+    return store
+
+
+def test_an_older_archive_takes_a_run_that_has_been_rewound_and_retires_nothing_of_its_own(upgraded, archive):
+    rules.rewind(upgraded, 10, overwrite=False)
+    job(upgraded, *range(11, 17), archive=archive)
+    assert steps_of(archive) == [10, 20, 14, 15, 16]
+
+
+def test_an_older_archive_s_steps_do_not_bar_a_job_after_a_later_rewind(upgraded, archive):
+    rules.rewind(job(upgraded, 60, archive=archive), 10, overwrite=False)
+    job(upgraded, 20, archive=archive)
+    assert archive.checkpoints[-1].identity == upgraded.checkpoints[-1].identity
+
+
+def test_an_older_archive_refuses_a_store_that_has_lost_its_later_steps(upgraded, archive):
+    rules.remove_checkpoints(upgraded, [3, 4, 5], gives_up=True)
+    assert_is_refused(upgraded, archive)

@@ -16,7 +16,7 @@ from shardline.agent.context import AgentContext
 from shardline.copying.archive import Archive, Insisting
 from shardline.copying.checkpoint import CheckpointCopy, End
 from shardline.copying.segments import SegmentCopier
-from shardline.errors import InvalidInputError, ShardlineError
+from shardline.errors import InvalidInputError, RefusedError, ShardlineError, UnavailableError
 from shardline.format.records import Checkpoint
 from shardline.limits import VANISHED_SECONDS
 from shardline.protocol import archive_api as api
@@ -37,7 +37,7 @@ _LOOK_SECONDS = 1.0
 _NOTE_SECONDS = 5.0
 _SILENCE_SECONDS = 45.0
 """A try ends if the archive has not answered for this long. A mount that hangs raises nothing."""
-_PAUSE_SECONDS = 30.0
+_PAUSE_SECONDS, _AWAITED_PAUSE_SECONDS = 30.0, 3.0
 _SLOW_SECONDS_MIN = 600.0
 _STAY_SECONDS = 120.0
 """How long a host whose workers have gone waits for the copy of their last commit to begin, or to go on."""
@@ -54,7 +54,7 @@ class Archiver:
         self._view: ArchiveView | None = None
         self._is_fenced = self._is_prepared = False
         self._archived = self._settled = self._helped_round = 0
-        self._due_at = self._busy_at = -math.inf
+        self._due_at = self._busy_at = self._failed_at = -math.inf
         self._job: CheckpointCopy | None = None
         self._trying: asyncio.Task[int] | None = None
         self._helping: asyncio.Task[Any] | None = None
@@ -70,6 +70,14 @@ class Archiver:
     @property
     def is_settled(self) -> bool:
         return self.has_latest or (self._view is not None and self._view.latest == self._settled)
+
+    @property
+    def is_refused(self) -> bool:
+        return self.is_settled and self._view is not None and self._view.is_refused
+
+    @property
+    def trouble(self) -> str:
+        return self._view.trouble if self._view else ""
 
     def keeps_the_launch(self, workers_left_at: float) -> bool:
         return not self.is_settled and clock.now() - max(workers_left_at, self._busy_at) < _STAY_SECONDS
@@ -106,9 +114,7 @@ class Archiver:
         ours, step = await self._leader.call(GetHistory(run), History), theirs.latest.step
         if not (ours.continues(theirs) or ours.is_ahead_of_older(theirs)):
             raise InvalidInputError(
-                f"It has run {run!r} at step {step}, which this store's run does not continue. To resume from "
-                "there, bring that step here with `shardline copy`. Or choose another archive, or pass "
-                "`overwrite=True`, with which this job's checkpoints replace the archive's."
+                f"It has run {run!r} at step {step}, which this store's run does not continue. {ours.advice(step)}"
             )
 
     async def _prepare(self, archive: Archive) -> None:
@@ -129,7 +135,8 @@ class Archiver:
     def _is_due(self) -> bool:
         if not ((view := self._view) and view.latest and view.archivist == self._agent and not self._is_fenced):
             return False
-        return not self.has_latest and (clock.now() >= self._due_at or (view.is_awaited and not self.is_settled))
+        has_paused = not self.is_settled or clock.now() >= self._failed_at + _AWAITED_PAUSE_SECONDS
+        return not self.has_latest and (clock.now() >= self._due_at or (view.is_awaited and has_paused))
 
     async def _lead(self) -> None:
         while True:
@@ -137,18 +144,19 @@ class Archiver:
                 assert self._view
                 serial, cause = await self._try(self._view.latest)
                 if cause:
-                    self._due_at = clock.now() + _PAUSE_SECONDS
+                    self._failed_at, self._due_at = clock.now(), clock.now() + _PAUSE_SECONDS
                 if self._is_archivist():
-                    before = self._view
-                    await self._report(serial, cause and f"fails, and is tried again. {cause}")
+                    before, news = self._view, f"fails, and is tried again. {cause}" if cause else ""
+                    await self._report(serial, news, isinstance(cause, RefusedError))
                     await self._changed.until(partial(self._has_moved_on, before), _LOOK_SECONDS)
 
     def _has_moved_on(self, before: ArchiveView | None) -> bool:
         return self._view != before and not (self._view and self._view.round)
 
-    async def _try(self, latest: int) -> tuple[int, str]:
+    async def _try(self, latest: int) -> tuple[int, Exception | None]:
         """Return the serial that was tried, and the cause if that has failed."""
-        silent, began, is_slow = f"It has not answered for {_SILENCE_SECONDS:g} s.", clock.now(), False
+        silent = UnavailableError(f"It has not answered for {_SILENCE_SECONDS:g} s.")
+        began, is_slow = clock.now(), False
         if self._trying and not (await asyncio.wait([self._trying], timeout=_LOOK_SECONDS))[0]:
             return latest, silent
         self._job = None
@@ -164,16 +172,16 @@ class Archiver:
                 is_slow = True
                 await self._report(0, f"is too slow. One checkpoint has been taking over {seconds:g} s.")
         try:
-            return trying.result(), ""
+            return trying.result(), None
         except Exception as error:
-            return latest, str(as_shardline_error(error, "agent"))
+            return latest, as_shardline_error(error, "agent")
 
-    async def _report(self, serial: int, news: str) -> None:
+    async def _report(self, serial: int, news: str, is_refusal: bool = False) -> None:
         trouble = news and f"The archive at {self.settings.store} {news}"
         if trouble:
             log.warning("Run %r: %s", self._launch.run, trouble)
         with contextlib.suppress(ShardlineError):  # the next try reports again
-            await self._leader.call(api.ReportArchive(self._launch, self._agent, serial, trouble), Done)
+            await self._leader.call(api.ReportArchive(self._launch, self._agent, serial, trouble, is_refusal), Done)
 
     async def _copy_latest(self) -> int:
         """The trainer's next commit may release the step that the pinned one names as its best, so this asks first."""

@@ -134,7 +134,8 @@ class CheckpointCopy:
         except DataLossError as error:
             raise DataLossError(
                 f"The target lists step {step} of run {save.run!r}, but cannot restore it. {error} Keep the source. "
-                f"Run `shardline rm {save.run} {step} --lost --yes` on the target, and then copy the step again."
+                f"On the target, run `shardline verify {save.run} --step {step}` and "
+                f"`shardline rm {save.run} {step} --lost --yes`. Then copy the step again."
             ) from None
 
     async def _drop_if_damaged(self, number: int) -> None:

@@ -1,4 +1,6 @@
-"""Which checkpoints a run has had, even those that it has long retired. Pure. journal/descent.md has the reasons.
+"""Which checkpoints a run has behind it, even long retired ones. Pure. journal/descent.md has the reasons.
+
+Those are the ones that have led to its latest, and the ones that a user has left by a rewind or an overwrite.
 
 The commits that one launch makes in a row are a line, which has a random id. So two numbers stand for all of them. A
 store that is put back or copied goes on with another launch, and cannot come by a line that it has missed.
@@ -16,9 +18,11 @@ LINES_MAX = 256
 
 
 def lines_of(run: Run) -> Lines:
-    """A run that has been removed has had nothing."""
-    listed = ({line: place} for line, place in map(_mark, run.checkpoints))
-    return _joined(*listed, run.lines) if run.checkpoints else {}
+    """A removed run has none. A record from before format 7 has only those that it lists, and that were its latest."""
+    if not run.checkpoints:
+        return {}
+    listed = (each for each in run.checkpoints if each.number or not each.original or each is run.checkpoints[-1])
+    return run.lines or dict(map(_mark, sorted(listed, key=lambda each: each.serial)))
 
 
 def includes(lines: Lines, checkpoint: Checkpoint) -> bool:
@@ -37,22 +41,31 @@ def placed(run: Run, checkpoint: Checkpoint) -> Checkpoint:
     if checkpoint.original or not run.checkpoints or (latest := run.checkpoints[-1]).epoch != checkpoint.epoch:
         return checkpoint
     line, place = _mark(latest)
-    is_last = run.lines.get(line) == place and not latest.original
-    return msgspec.structs.replace(checkpoint, line=(line, place + 1)) if is_last else checkpoint
+    is_last = list(run.lines.items())[-1:] == [(line, place)] and not latest.original
+    return msgspec.structs.replace(checkpoint, line=(line, place + _stride(run, checkpoint))) if is_last else checkpoint
 
 
 def note(run: Run, checkpoint: Checkpoint) -> None:
-    """Call this just before the run lists the checkpoint."""
-    run.lines = _newest(_joined(lines_of(run), dict([_mark(checkpoint)])))
+    """Call this just before the checkpoint becomes the latest. A known one keeps its place, which `up_to` needs."""
+    lines = lines_of(run)
+    run.lines = lines if includes(lines, checkpoint) else _newest(_joined(lines, dict([_mark(checkpoint)])))
 
 
 def inherit(run: Run, lines: Lines) -> None:
-    """Add what has led to a copy that the run has just got."""
-    run.lines = _newest(_joined(run.lines, lines))
+    """A copy has become the latest. What the run had before has not led to it, unless these lines say so."""
+    run.lines = _newest(lines)
 
 
 def note_copy(run: Run, lines: Lines) -> None:
     run.inherited = _newest(_joined(run.inherited, lines))
+
+
+def _stride(run: Run, checkpoint: Checkpoint) -> int:
+    """Count the job's calls since its last commit here. They include those that a store has lost by being put back."""
+    for launch in run.launches:
+        if launch.open and launch.open.serial == checkpoint.serial:
+            return max(1, launch.open.sequence - launch.committed_sequence)
+    return 1
 
 
 def _mark(checkpoint: Checkpoint) -> tuple[int, int]:

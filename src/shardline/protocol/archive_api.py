@@ -70,6 +70,7 @@ class ReportArchive(Message):
     serial: int
     """The checkpoint whose try has ended, or 0 if the try goes on."""
     trouble: str
+    is_refusal: bool = False
 
 
 Request = BeginRound | FollowRound | TakeShare | ReportArchive

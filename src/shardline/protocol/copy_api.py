@@ -42,13 +42,15 @@ class History(Message):
     spared: tuple[int, ...]
     """The identities of the checkpoints that a trainer spares, or that somebody has kept."""
     inherited: ancestry.Lines
+    highest_step: int | None
 
     @classmethod
     def of(cls, run: Run) -> Self:
         latest = run.checkpoints[-1] if run.checkpoints else None
         steps = set(run.kept_steps).difference(run.periodic_steps).union(run.spared_steps)
         spared = tuple(each.identity for each in run.checkpoints if each.step in steps)
-        return cls(latest, ancestry.lines_of(run), run.retention, run.history, run.is_archive, spared, run.inherited)
+        lines = ancestry.lines_of(run)
+        return cls(latest, lines, run.retention, run.history, run.is_archive, spared, run.inherited, run.highest_step)
 
     def up_to(self, checkpoint: Checkpoint) -> Self:
         """The latest also stands for the steps that a rewind to it went past."""
@@ -57,13 +59,28 @@ class History(Message):
         return msgspec.structs.replace(self, latest=checkpoint, lines=ancestry.up_to(self.lines, checkpoint))
 
     def continues(self, archive: Self) -> bool:
-        """Whether this run has had the archive's latest. It has then gone on from that, or a user has turned it."""
+        """Whether this run has gone on from the archive's latest, or a user has turned it away from that."""
         return archive.latest is None or ancestry.includes(self.lines, archive.latest)
 
     def is_ahead_of_older(self, archive: Self) -> bool:
         """An archive from before record format 7 shows only where its run began, so this is no proof of descent."""
-        is_ahead = bool(self.latest and archive.latest and self.latest.step > archive.latest.step)
-        return is_ahead and archive.is_archive and archive.id == self.id
+        if not (self.latest and archive.latest and archive.is_archive and archive.id == self.id):
+            return False
+        return max(self.latest.step, self.highest_step or self.latest.step) > archive.latest.step
+
+    def advice(self, step: int) -> str:
+        """What to do with this run if it does not continue an archive that is at that step."""
+        way = "bring that step here with `shardline copy`."
+        if self.latest and self.latest.step >= step:
+            way = (
+                f"`shardline rewind` this store from step {self.latest.step} to that one, once `shardline copy` has "
+                "brought it here. Retention then takes the later steps here. To spare them, or if this store has "
+                f"another step {step}, copy to a new store and go on there instead."
+            )
+        return (
+            f"To resume from there, {way} To go on with this store's run, choose another archive, or pass "
+            "`overwrite=True`, with which this job's checkpoints replace the archive's."
+        )
 
 
 class Offer(msgspec.Struct, frozen=True):

@@ -1,6 +1,8 @@
 """`archive=` on real processes. tests/simulation/cases/test_archives.py has the faults that take time."""
 
 import shutil
+import subprocess
+import threading
 from pathlib import Path
 
 import pytest
@@ -12,6 +14,8 @@ from shardline import Admin
 from shardline.errors import AuthenticationError, InvalidInputError, NotSavedError
 from shardline.protocol.scope import Scope
 from shardline.rpc.auth.run_tokens import run_token
+from shardline.worker import closing
+from shardline.worker.archiving import await_archive
 
 
 def steps_in(store, run="run"):
@@ -72,11 +76,12 @@ def test_an_older_agent_uses_the_worker_s_key(healthy, bucket, monkeypatch):
     assert steps_in(bucket, run) == [2, 3] and not Admin(bucket).verify(run).damaged
 
 
-def test_an_archive_that_has_gone_is_said_and_holds_nothing_up(folder, tmp_path, caplog):
+def test_an_archive_that_has_gone_is_said_and_holds_nothing_up(folder, tmp_path, caplog, monkeypatch):
     def close(ckpt):
         with pytest.raises(NotSavedError, match="before its last commit is in the archive"):
             ckpt.close()
 
+    monkeypatch.setattr(closing, "await_archive", lambda link, settings, _: await_archive(link, settings, 3))
     with pytest.raises(InvalidInputError, match="both the store and the archive"):
         folder.launch("run", 1, archive=Path(folder.store))
     with folder.launch("run", 2, archive=(archive := tmp_path / "archive")) as job:
@@ -144,3 +149,37 @@ def test_an_archive_whose_token_may_only_read_the_run_is_refused(folder, healthy
     monkeypatch.setenv("SHARDLINE_TARGET_TOKEN", run_token(healthy.token, Scope(writes, reads=("unwritable",))))
     with pytest.raises(AuthenticationError, match=r"The archive at .* may only read run"):
         folder.launch("unwritable", 1, hosts=1, archive=healthy.store)
+
+
+def test_close_outlasts_a_short_outage_of_the_archive(folder, tmp_path):
+    with folder.launch("run", 2, archive=(archive := tmp_path / "archive")) as job:
+        away = archive.rename(tmp_path / "away")
+        job.commit(1)
+        threading.Timer(2, away.rename, [archive]).start()
+        job.each(lambda ckpt: ckpt.close())
+    assert steps_in(archive) == [1]
+
+
+def test_close_does_not_wait_for_an_archive_that_refuses_the_step(folder, tmp_path):
+    with folder.launch("run", 1, hosts=1, archive=tmp_path / "archive", save_deadline=3600) as job:
+        with Hosted(tmp_path / "archive", tmp_path / "logs") as archive, archive.launch("run", 1, hosts=1) as rival:
+            rival.commit(5)
+        job.commit(1)
+        with pytest.raises(NotSavedError, match="does not descend"):
+            job.ranks[0].close()
+
+
+def test_a_job_whose_store_is_put_back_under_it_goes_on_archiving(folder, tmp_path):
+    store, archive, backup = Path(folder.store), tmp_path / "archive", tmp_path / "backup"
+    with folder.launch("run", 1, hosts=1, archive=archive, archive_every=0) as job:
+        job.commit(1)
+        eventually(lambda: steps_in(archive) == [1] and not any(each.pins for each in folder.entry("run").run.launches))
+        subprocess.run(["cp", "-a", store, backup], check=False)  # an old record may go meanwhile
+        for step in 2, 3, 4:
+            job.commit(step)
+        eventually(lambda: 4 in steps_in(archive))
+        eventually(lambda: not any(each.pins for each in folder.entry("run").run.launches))
+        store.rename(tmp_path / "gone")
+        backup.rename(store)
+        job.commit(5)
+    assert steps_in(archive)[-1] == 5

@@ -10,7 +10,7 @@ from unittest import mock
 import numpy as np
 import pytest
 from commands import shardline
-from harness import Cluster, split, tensor_of
+from harness import Cluster, eventually, split, tensor_of
 from hosted import Hosted
 from specimen import RUN
 
@@ -120,6 +120,22 @@ def test_a_job_s_token_is_enough_to_check_a_step_that_nodes_have(folder, cluster
         path.write_bytes(bytes(path.stat().st_size))
     with pytest.raises(DataLossError, match="cannot restore it"):
         copy()
+
+
+def test_a_step_that_has_rotted_on_nodes_can_be_given_up_and_copied_again(folder, cluster):
+    save(folder, 1)
+    copy = partial(Admin(folder.store).copy, "run", to=cluster.store, token=cluster.token)
+    copy()
+    cluster.until_full_width("run")
+    largest = max(each.stat().st_size for each in cluster.fragments("run"))
+    for path in cluster.fragments("run"):
+        if path.stat().st_size == largest:
+            path.write_bytes(b"x" * 20 + path.read_bytes()[20:])
+    shardline(cluster, "verify", "run", "--step", 1, exits=7)
+    eventually(lambda: cluster.listing("run")[-1].tolerates < 0)
+    shardline(cluster, "rm", "run", 1, "--lost", "--yes")
+    assert not copy().was_there
+    cluster.assert_restores("run", 1)
 
 
 def test_a_piece_that_has_rotted_since_an_interruption_is_copied_again(folder, other):

@@ -1,5 +1,7 @@
 """A kept step is the very checkpoint that was meant, for as long as it is kept."""
 
+import contextlib
+
 import pytest
 from harness import tensor_of
 
@@ -64,4 +66,15 @@ def test_a_follower_keeps_no_other_save_than_it_has_read(folder):
         follower.keep(1)
         job.ranks[0].keep(1)
         steps.close()
+    assert folder.entry("run").run.kept_steps == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="journal/bugs/a-repeated-commit-refuses-a-keep.md")
+def test_a_follower_keeps_a_step_that_was_saved_again_with_the_same_bytes(folder):
+    with folder.launch("run", 1, hosts=1) as job, folder.join("run", 0, 1, "eval", "eval", read_only=True) as follower:
+        job.ranks[0].commit(1, {"w": tensor_of(1)})
+        with contextlib.closing(follower.follow({"w": tensor_of(0)})) as steps:
+            assert next(steps) == 1
+            job.ranks[0].commit(1, {"w": tensor_of(1)})
+            follower.keep(1)
     assert folder.entry("run").run.kept_steps == [1]

@@ -5,29 +5,69 @@ import shutil
 import pytest
 from commands import shardline
 from harness import PATIENCE, Cluster
+from hosted import Hosted
 
+from shardline import Admin
 from shardline.errors import CatalogLostError
+from shardline.protocol.operator_api import Deletion
+
+
+def back_up(cluster, folder):
+    nodes = [each.name for each in cluster.processes("node")]
+    with cluster.frozen(*nodes):
+        for name in nodes:
+            shutil.copytree(cluster.folder(name), folder / name, ignore=shutil.ignore_patterns("*reserve*"))
+    return nodes
+
+
+def put_back(cluster, folder, nodes):
+    for name in "coordinator-0", *nodes:
+        cluster.local.kill(name)
+    for name in nodes:
+        shutil.rmtree(cluster.folder(name))
+        shutil.move(folder / name, cluster.folder(name))
+    for name in "coordinator-0", *nodes:
+        cluster.local.start(name)
 
 
 def test_the_store_waits_for_an_operator_and_the_backup_s_steps_stay(tmp_path):
     with Cluster(tmp_path / "store") as cluster:
-        nodes = [each.name for each in cluster.processes("node")]
         with cluster.launch("run", 1, keep_last=1) as job:
             job.commit(1)
-            with cluster.frozen(*nodes):
-                for name in nodes:
-                    shutil.copytree(cluster.folder(name), tmp_path / name, ignore=shutil.ignore_patterns("*reserve*"))
+            nodes = back_up(cluster, tmp_path)
             job.commit(2)
-        for name in "coordinator-0", *nodes:
-            cluster.local.kill(name)
-        for name in nodes:
-            shutil.rmtree(cluster.folder(name))
-            shutil.move(tmp_path / name, cluster.folder(name))
-        for name in "coordinator-0", *nodes:
-            cluster.local.start(name)
+        put_back(cluster, tmp_path, nodes)
         with pytest.raises(CatalogLostError):
             cluster.steps("run")
         assert cluster.stored_serials("run") == {1}
         cluster.restart("coordinator-0", emptied=True)
         shardline(cluster, "recover", "--timeout", PATIENCE)
         cluster.assert_restores("run", 1)
+
+
+def test_recover_asks_before_it_deletes_the_backup_of_a_removed_run(tmp_path):
+    with Cluster(tmp_path / "store") as cluster:
+        with cluster.launch("run", 1) as job:
+            job.commit(1)
+            nodes = back_up(cluster, tmp_path)
+            job.commit(2)
+        shardline(cluster, "rm", "run", "--all", "--yes")
+        put_back(cluster, tmp_path, nodes)
+        with pytest.raises(CatalogLostError):
+            cluster.steps("run")
+        plan = Admin(cluster.store, cluster.token, PATIENCE).recover()
+        assert (plan.is_done, plan.deletions) == (False, [Deletion("run", 1)])
+        assert cluster.stored_serials("run") == {1}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/a-backup-after-rm-is-deleted.md")
+def test_the_store_waits_for_an_operator_if_the_backup_lacks_only_the_removal(tmp_path):
+    with Cluster(tmp_path / "store") as cluster:
+        with Hosted(tmp_path / "folder", tmp_path / "logs") as folder, folder.launch("run", 1, hosts=1) as job:
+            job.commit(1)
+        Admin(folder.store).copy("run", to=cluster.store, token=cluster.token)  # no launch changes the record later
+        nodes = back_up(cluster, tmp_path)
+        shardline(cluster, "rm", "run", "--all", "--yes")
+        put_back(cluster, tmp_path, nodes)
+        with pytest.raises(CatalogLostError):
+            cluster.steps("run")

@@ -67,7 +67,7 @@ class Archiving:
         self._agents: dict[int, None] = {}
         """Those that have an archive, in the order in which they called."""
         self._archivist = self._archived = self._settled = 0
-        self._is_closing = False
+        self._is_closing = self._is_refused = False
         self._dealing: _Dealing | None = None
         self._changed = Notifier()
 
@@ -90,6 +90,7 @@ class Archiving:
             is_awaited=self._is_awaited,
             round=self._dealing.round.id if self._dealing else 0,
             trouble=self._ledger.record.archive_trouble,
+            is_refused=self._is_refused,
         )
 
     async def serve(self, request: api.Request) -> Message:
@@ -137,10 +138,10 @@ class Archiving:
                 launch.run, lambda run: rules.note_archive(run, launch.token, report.trouble), caller_repeats=True
             )
         if report.serial:
-            self._dealing = None
+            self._dealing, self._is_refused = None, report.is_refusal
             if not report.trouble:
                 self._archived = self._settled = report.serial
-            elif self._is_awaited:  # even if the try was of an older one, or `close` would wait for two failures
+            elif self._is_awaited:  # even if the try was of an older one, or the launch would stay for two failures
                 self._settled = self._latest
 
     def _take_back(self, dealing: _Dealing, now: float) -> None:

@@ -48,4 +48,5 @@ class NodeHandlers(handlers.Handlers):
         return await self._context.tolerances.describe_all()
 
     async def _require_lost(self, run: str, checkpoint: Checkpoint) -> None:
-        await require_lost(self._context.registry, self._context.manifest_store, run, checkpoint)
+        context = self._context
+        await require_lost(context.registry, context.manifest_store, context.keeper, run, checkpoint)

@@ -11,10 +11,11 @@ import msgspec
 from shardline.coordinator.records import rules
 from shardline.errors import NotSavedError, RefusedError
 from shardline.format import ancestry
-from shardline.format.records import Arrival, Checkpoint, RetentionChange, Run
+from shardline.format.records import Arrival, Checkpoint, Retention, RetentionChange, Run
 from shardline.protocol.copy_api import Copied, History, Offer
 
 _ARRIVALS_MAX = 4
+_KEEP_ALL = Retention(keep_last=1 << 30)
 _NOTED_SEGMENTS_MAX = 8192
 """They take 300 kB of the run's record, and are up to 16 TiB. A later try copies any others again."""
 
@@ -57,11 +58,10 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
         place = sum(each.step < checkpoint.step for each in run.checkpoints[:-1])
         run.checkpoints.insert(place, msgspec.structs.replace(checkpoint, is_redone=True, number=0))
         run.abandoned.append(checkpoint.serial)  # or retention would take it for the newest, by its serial
-        ancestry.inherit(run, offer.history.lines)
         return
     if offer.purpose == "archive" and not offer.history.continues(History.of(run)):
-        for each in run.checkpoints:  # its record is too old to tell, and these may be the only copies
-            rules.set_kept(run, each.step, True)
+        # Its record is too old to tell, and its steps may be the only copies. So their retention never lets them go.
+        run.retention, run.earlier_retentions = _KEEP_ALL, []
     rules.take_over_for_operator(run)
     if offer.purpose == "copy":
         intent = rules.Intent(is_import=True)
@@ -111,8 +111,7 @@ def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
     if offer.purpose == "archive" and not (theirs.continues(ours) or theirs.is_ahead_of_older(ours)):
         raise RefusedError(
             f"Step {step} does not descend from the archive's step {run.checkpoints[-1].step}, which is of another run "
-            f"named {run.name!r}, or of work that this store has missed. Bring that step here with `shardline copy`, "
-            "choose another archive, or pass `overwrite=True`."
+            f"named {run.name!r}, or of work that this store has missed. {theirs.advice(run.checkpoints[-1].step)}"
         )
     rules.require_replaceable(run, step, rules.Intent(overwrite=offer.purpose == "overwrite"))
     if becomes_latest(run, offer) and (writers := rules.writers(run, vanished)):

@@ -10,6 +10,7 @@ from shardline.coordinator.records.rules.launches import (
 )
 from shardline.coordinator.records.rules.steps import find_step, require_step
 from shardline.errors import LaunchError, RefusedError
+from shardline.format import ancestry
 from shardline.format.records import (
     Attempt,
     Checkpoint,
@@ -79,6 +80,7 @@ def make_latest(run: Run, checkpoint: Checkpoint, job: int, overwrite: bool) -> 
             "if you do want to go back again, pass `overwrite=True` (to `shardline rewind`, --overwrite)."
         )
     note_turn(run, Turn(checkpoint.serial, job))
+    ancestry.note(run, checkpoint)
     run.checkpoints = [*(each for each in run.checkpoints if each != checkpoint), checkpoint]
     # A rewind to an abandoned checkpoint undoes an earlier one, so the steps that led up to it count again.
     # Those that had been abandoned before it was saved have not led up to it.
