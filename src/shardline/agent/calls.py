@@ -36,6 +36,7 @@ _LOOK_SECONDS = 0.25
 _BATCH_SECONDS, _BATCH_SECONDS_MAX = 0.5, 5.0
 _ASIDE_SECONDS = 0.05
 """A rank may be alone in reading aside, so it waits only this long for the others of its host."""
+_ARCHIVE_NEWS_SECONDS = 1.0
 
 
 async def join(launch: HostLaunch, worker: Worker, call: Call, timeout: float) -> None:
@@ -200,10 +201,12 @@ async def await_archive(launch: HostLaunch, call: Call) -> None:
     assert archiver
     archiver.is_awaited = True
     launch.report_status(urgently=True)
-    call.still_waiting(UnavailableError("The hosts go on copying it for as long as their agents live."))
-    await launch.changed.until(lambda: archiver.is_settled, None)
-    if not archiver.has_latest:
-        raise UnavailableError(launch.view.archive.trouble if launch.view and launch.view.archive else "")
+    while not archiver.has_latest:
+        error = UnavailableError(archiver.trouble or "The hosts go on copying it for as long as their agents live.")
+        if archiver.is_refused:
+            raise error
+        call.still_waiting(error)
+        await launch.changed.until(lambda: archiver.has_latest or archiver.is_refused, _ARCHIVE_NEWS_SECONDS)
     call.answer(Done())
 
 

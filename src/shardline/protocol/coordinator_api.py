@@ -350,6 +350,8 @@ class ArchiveView(msgspec.Struct, frozen=True):
     round: int
     """The one in which hosts may take segments, or 0."""
     trouble: str
+    is_refused: bool
+    """Whether the archive's rules have refused the last try, so that waiting does not help."""
 
 
 class LaunchView(msgspec.Struct):

@@ -32,7 +32,8 @@ class Retirement(NamedTuple):
     """
 
     run: str
-    latest: Checkpoint
+    latest: Checkpoint | None
+    """It is None if the run has been removed."""
     deletions: list[Deletion]
 
 
@@ -156,8 +157,8 @@ def _retirements(new: RecordCopy, believed: Sequence[Copies]) -> Iterator[Retire
     for old, count in copies.items():
         listed.update(dict.fromkeys(_checkpoints_beyond(old, new), count) if old != new else {})
     deletions = [each for each, count in listed.items() if count >= majority.majority_of(copies.total())]
-    if deletions and (checkpoints := run_in(new).checkpoints):
-        yield Retirement(new.run, checkpoints[-1], deletions)
+    if deletions:
+        yield Retirement(new.run, next(reversed(run_in(new).checkpoints), None), deletions)
 
 
 def _checkpoints_beyond(old: RecordCopy, new: RecordCopy | None) -> list[Deletion]:

@@ -47,7 +47,7 @@ class Recovering:
         self._require_enough(plan, replicas)
         deletions = set(plan.deletions)
         for run, latest, retired in plan.retirements:
-            if not await self._context.manifest_store.is_readable(SaveId(run, latest.serial), latest):
+            if not (latest and await self._context.manifest_store.is_readable(SaveId(run, latest.serial), latest)):
                 deletions.update(retired)
         used = {each.node for each in replicas if each.node.name not in plan.left_out}
         left_out = [f"{node.name} at {node.address}" for node in self._registry.up() if node not in used]

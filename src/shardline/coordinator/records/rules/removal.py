@@ -107,6 +107,7 @@ def _give_up_latest(run: Run, remaining: list[Checkpoint], vanished: Collection[
     if remaining:
         history = [each for each in remaining if each.serial not in run.abandoned]
         newest = max(history, key=lambda each: each.serial, default=remaining[-1])  # rewinds reorder the list
+        # An archive may have the only copy of a step that is lost here.
+        run.lines, run.history = ancestry.up_to(ancestry.lines_of(run), newest), 0
         make_latest(run, newest, run.next_epoch, overwrite=True)
-        run.lines = ancestry.up_to(run.lines, newest)  # an archive may have the only copy of a step that is lost here
     take_over_for_operator(run)
