@@ -17,7 +17,7 @@ def left_with(unsaved: Unsaved) -> Run:
 
 def open_copy(run: Run, step: int) -> None:
     checkpoint = Checkpoint(7, step, 1, 1, 1, (), 0, original=5)
-    arrivals.open_copy(run, Offer(checkpoint, History(1, run.retention, step), "copy"), ())
+    arrivals.open_copy(run, Offer(checkpoint, History.of(Run("run", checkpoints=[checkpoint])), "copy"), ())
     assert [each.step for each in run.arrivals] == [step]
 
 
