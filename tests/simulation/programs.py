@@ -196,6 +196,7 @@ class Job:
         cluster, program = self._cluster, self._program
         await asyncio.sleep(cluster.random.expovariate(20))
         member = LaunchMember(clock.new_id(), rank.number, program.world_size, program.read_only, program.keep_last)
+        member.timeout = program.timeout
         member.overwrite, member.keep_every = program.overwrite, program.keep_every
         member.keep_hourly, member.save_deadline = program.keep_hourly, program.save_deadline
         member.commit_every, member.mirror = program.commit_every, program.mirror

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from copy import copy
 from dataclasses import dataclass, field
 
@@ -80,6 +81,8 @@ class HostLaunch:
         self.view: LaunchView | None = None
         self.trouble: ShardlineError | None = None
         """Why the coordinator did not answer last time."""
+        self.is_displaced: Callable[[], bool] = lambda: False
+        """Whether another store serves at the address of this launch's."""
         self.absent = ""
         self.run_has_checkpoints = False
         self.changed = Notifier()
@@ -307,6 +310,7 @@ class HostLaunch:
                 self._note_trouble(error)
                 time_counts = isinstance(error, AuthenticationError | VersionError)  # it serves, but never this agent
                 await asyncio.sleep(self._pause(RETRY_SECONDS))
+            time_counts |= self.is_displaced()  # as when the store was deleted, and made anew
             self._seconds_counted += min(clock.now() - asked_at, 2 * hold) if time_counts else 0
             self.changed.fire()
 

@@ -61,7 +61,7 @@ class LeaderContext:
         """What lets an agent tell this leader from that of a copy of the store."""
         return None
 
-    async def why_apart(self, wants_held: bool, step: int | None) -> str:
+    async def why_apart(self, wants_held: bool, step: int | None, timeout: float) -> str:
         """Call this as a restore begins. Say so if some launch may hold a snapshot that this coordinator cannot see."""
         return ""
 

@@ -61,6 +61,7 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """An import has its own check in `require_continuation`. It retires nothing and leaves retention alone."""
     commit_every: Seconds = 1200
     save_deadline: Seconds = 600
+    timeout: float = 600
     mirror: bool = True
     is_closing: bool = False
     """The worker waits for the newest snapshot to be committed, and will then leave."""

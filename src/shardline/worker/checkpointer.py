@@ -155,6 +155,7 @@ class Checkpointer:
         member = LaunchMember(
             secrets.randbits(63), self.rank, self.world_size, bool(read_only), overwrite=bool(overwrite)
         )
+        member.timeout = timeout
         member.keep_last = check_if_named("keep_last", keep_last, range(1, INT64.stop))
         member.keep_every = check_if_named("keep_every", keep_every, range(INT64.stop))
         member.keep_hourly = check_if_named("keep_hourly", keep_hourly, _PERIODS)

@@ -6,6 +6,7 @@ two ranks can return different steps, whoever leads.
 """
 
 import contextlib
+import math
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
@@ -142,7 +143,8 @@ class Restores:
 
     async def _look(self, number: int, want: Want, step: int | None) -> Offer | Otherwise:
         if number not in self._choices:
-            why_apart = await self._context.why_apart(want == "held", step)
+            timeout = min((each.timeout for each in self._membership.members.values()), default=math.inf)
+            why_apart = await self._context.why_apart(want == "held", step, timeout)
             self._choices[number] = Choice(self._launches, self._saves, want, step, clock.now())
             if why_apart:
                 self._choices[number].warn(why_apart)
