@@ -10,4 +10,4 @@ Found by a reviewer of the documented limits.
 
 **Test.** `tests/simulation/cases/test_roll_calls.py`.
 
-**Cost.** The first reader after a job was killed with its agents waits 70 s in place of 10. A reader that cannot reach a live job waits up to about 3 s more for each restore of the latest step, which costs two records.
+**Cost.** The first reader after a job was killed with its agents waits 70 s in place of 10, [unless its `timeout` is short](a-roll-call-outlasted-the-reader.md). A reader that cannot reach a live job waits up to about 3 s more for each restore of the latest step, which costs two records.

@@ -54,6 +54,8 @@ class RunLog:
         self.run = check_run_name(run)
         self.attempt: Attempt = lambda step: step()
         """Carries out each step that asks the storage. Any of them may be repeated, however it has failed."""
+        self.is_displaced = False
+        """Whether the last look has found another store."""
         self._folder = layout.records(run)
         self._known = Entry(Run(run))
         self._offered: tuple[int, ...] = ()
@@ -88,6 +90,25 @@ class RunLog:
         if seen.origin and (newest.origin != seen.origin or newest.number < seen.number or has_forked):
             raise UnavailableError(f"{self.objects.address}/{self.run} was deleted, or put back to an older state.")
 
+    async def require_store(self) -> str:
+        """Return the id of the store, unless it is absent or another is in its place."""
+        self.is_displaced = False
+        if self.store_id not in ("", found := await require_store(self.objects)):
+            self.is_displaced = True
+            raise UnavailableError(
+                f"Another store has taken the place of the one at {self.objects.address}. "
+                "Check that it is mounted, and was not moved or deleted."
+            )
+        return found
+
+    async def require_in_sight(self) -> None:
+        """Raise unless the storage that answers now has this very run. Another may be in its place for a while."""
+        if await self.objects.get(f"{self._folder}/{_ORIGIN}") != b"%d\n" % self._known.origin:
+            raise UnavailableError(
+                f"The storage at {self.objects.address} no longer has run {self.run!r}. "
+                "Check that it is mounted, and that the run was not moved or deleted."
+            )
+
     async def compact(self) -> None:
         if len(self._listed) >= 2 * _RECORDS_KEPT:
             await self._delete_all_but(_RECORDS_KEPT)
@@ -121,7 +142,7 @@ class RunLog:
 
     async def _begin(self) -> Entry:
         """Whatever is left of an earlier run with this name, even a paused process, shares no name with the new one."""
-        await require_store(self.objects, self.store_id)
+        await self.require_store()
         origin = clock.random().randrange(1, _ORIGINS) * _SERIALS_OF_AN_ORIGIN
         await self.objects.create(f"{self._folder}/{_ORIGIN}", b"%d\n" % origin)
         return await self.newest()
@@ -168,7 +189,9 @@ class RunLog:
     async def _blank(self, origin: int) -> tuple[Entry, str]:
         """Return the run before its first record, and why that cannot be its state."""
         entry = Entry(Run(self.run, next_serial=max(origin, 1)), origin)
-        if not (origin and (await self.objects.list(layout.saves(self.run))).folders):
+        saves = (await self.objects.list(layout.saves(self.run))).folders if origin else []
+        # An upload of an earlier run with this name may have landed after that was deleted.
+        if not any(each.isdecimal() and 0 <= int(each) - origin < _SERIALS_OF_AN_ORIGIN for each in saves):
             return entry, ""
         return entry, (
             f"Run {self.run!r} has saves, but its records in {self.objects.address}/{self._folder} are missing. "
@@ -189,15 +212,14 @@ class RunLog:
         return entry
 
     async def _list(self) -> tuple[int, list[int]]:
-        place = f"{self._folder}/{_ORIGIN}"
+        place, self.is_displaced = f"{self._folder}/{_ORIGIN}", False
         listing, text = await _both(lambda: self.objects.list(self._folder), lambda: self.objects.get(place))
         names = listing.sizes
         found = [(int(each[1]), int(each[2])) for each in map(_RECORD.fullmatch, names) if each]
         if text is None and names:  # the run may have been made between the two
             text = await self.objects.get(place)
-        is_gone = text != b"%d\n" % self._known.origin if self._known.origin else text is None
-        if is_gone and self.store_id:
-            await require_store(self.objects, self.store_id)
+        if self.store_id and text != b"%d\n" % self._known.origin:
+            await self.require_store()
         if text is None and len(found) <= 1:  # a writer that has yet to notice a deletion leaves one stray
             return 0, []
         if text is None or not re.fullmatch(rb"[1-9]\d*000000000\n", text):

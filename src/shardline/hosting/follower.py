@@ -32,7 +32,7 @@ from shardline.hosting.network import ADDRESS_VARIABLE
 from shardline.hosting.offices import Offices
 from shardline.hosting.seats import Post, ReadersPost, Seat, unpack_seat
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
-from shardline.objects.opening import find_store, make_store, require_store
+from shardline.objects.opening import find_store, is_vacant, make_store, require_store
 from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.door_api import Hailed
@@ -130,6 +130,11 @@ class Follower(LeaderClient):
 
     def doubt(self) -> None:
         self._doubt.set()
+
+    @property
+    def is_displaced(self) -> bool:
+        """Whether another store was in the place of the launch's own at the last look."""
+        return self._run_log.is_displaced and (not self._seat or self._party().is_hindered)
 
     async def note_if_of_a_copy(self, asker: Asker) -> None:
         """A copy of the store names this launch and its hosts too, but its leaders are not in our records.
@@ -263,7 +268,10 @@ class Follower(LeaderClient):
             self._run_log.store_id = await self._store_to_join()
             return
         try:
-            self._run_log.store_id = await require_store(self._objects, self._run_log.store_id)
+            found = await self._run_log.require_store()
+            # An agent that has replaced another knows the launch's store only by its records.
+            if not self._run_log.store_id and self._record_in((await self._run_log.newest()).run):
+                self._run_log.store_id = found if found == await require_store(self._objects) else ""
         except StorageError as absence:
             raise UnavailableError(str(absence)) from absence
 
@@ -273,6 +281,8 @@ class Follower(LeaderClient):
             return await find_store(self._objects)
         except NotFoundError as absence:
             if self._party().read_only:
+                if not await is_vacant(self._objects):
+                    return await require_store(self._objects)
                 raise UnavailableError(f"{absence} Check its path, and that it is mounted.") from absence
         except StorageError:
             if self._party().read_only:

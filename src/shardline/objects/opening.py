@@ -40,11 +40,12 @@ async def find_store(objects: Objects) -> str:
     return found
 
 
-async def require_store(objects: Objects, store_id: str = "") -> str:
-    """Like `find_store`, for a store that has been there. Its absence, or another in its place, is an outage."""
-    if (found := await _read_marker(objects)) is None or store_id not in ("", found):
-        what = "Another store has taken the place of the one" if found else "There is no store"
-        raise UnavailableError(f"{what} at {objects.address}. Check that it is mounted, and was not moved or deleted.")
+async def require_store(objects: Objects) -> str:
+    """Like `find_store`, for a store that has been there. Its absence is an outage."""
+    if (found := await _read_marker(objects)) is None:
+        raise UnavailableError(
+            f"There is no store at {objects.address}. Check that it is mounted, and was not moved or deleted."
+        )
     return found
 
 
@@ -53,17 +54,22 @@ async def make_store(objects: Objects) -> str:
     await objects.make()
     if (found := await _read_marker(objects)) is not None:
         return found
-    listing = await objects.list()
-    others = [name for name in (*listing.sizes, *listing.folders) if not name.startswith(_NOBODYS)]
-    if not others:
+    if await is_vacant(objects):
         await require_conditional_creation(objects)
         await objects.create(layout.MARKER, msgspec.json.encode(_Marker(_LAYOUT, clock.new_name(16))) + b"\n")
-    if (found := await _read_marker(objects)) is None:
+    return await require_store(objects)
+
+
+async def is_vacant(objects: Objects) -> bool:
+    """Say whether the place is empty. Raise if it holds files, but is no store."""
+    listing = await objects.list()
+    others = [name for name in (*listing.sizes, *listing.folders) if not name.startswith(_NOBODYS)]
+    if others and await _read_marker(objects) is None:
         raise InvalidInputError(
             f"{objects.address} is not a Shardline store, and holds other files ({', '.join(others[:3])}). "
             "Nothing was changed. Choose a new or an empty folder."
         )
-    return found
+    return not others
 
 
 async def require_conditional_creation(objects: Objects, run: str = "") -> None:

@@ -5,6 +5,7 @@ import contextlib
 
 import pytest
 
+from shardline.coordinator.run.roll_call import silent_in
 from shardline.errors import RefusedError
 from simulation.programs import Action
 from simulation.serverless.cluster import FAR_HOSTS, NEAR_DESK
@@ -83,5 +84,19 @@ def test_only_the_first_reader_waits_for_hosts_that_are_lost_and_it_warns():
             reader = story.job(Action("restore"), hosts=["host2"], read_only=True, timeout=120)
             await story.finish(reader, seconds)
             assert story.restored(reader) == [1] and is_warned(story)
+
+    tell(script, hosts=3)
+
+
+@pytest.mark.parametrize("timeout", [30, 60])
+def test_a_reader_with_a_short_timeout_gets_the_commit_and_gives_nobody_up(timeout):
+    async def script(story):
+        story.job(*HOLD_STEP_2, ranks=2, hosts=JOB_HOSTS)
+        await asyncio.sleep(5)
+        for host in JOB_HOSTS:
+            story.cluster.power_off(host)
+        await story.finish(reader := story.job(Action("restore"), hosts=["host2"], read_only=True, timeout=timeout), 90)
+        assert story.restored(reader) == [1] and is_warned(story)
+        assert story.entry.leader not in silent_in(story.entry)
 
     tell(script, hosts=3)

@@ -26,7 +26,7 @@ from shardline.format.store import RecordCopy
 from shardline.hosting import cards
 from shardline.hosting.offices import GiveWay
 from shardline.hosting.seats import unpack_seat
-from shardline.objects.interface import Objects
+from shardline.objects.interface import Listing, Objects
 from shardline.objects.opening import require_conditional_creation, require_store
 from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, LaunchId, Watch
@@ -39,7 +39,7 @@ from shardline.rpc.connection import Connection
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope, wait_for_event
 from shardline.tiers.objects.keeper import ObjectKeeper
-from shardline.tiers.objects.sweeper import Verdict
+from shardline.tiers.objects.sweeper import Look, Verdict
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +47,23 @@ _LOOK_SECONDS = 2.0
 """Between looks at the records. No promise needs them: they bring the others' changes sooner than the next write."""
 _KEEPALIVE_SECONDS = 2.0
 _IDLE_LOOK_SECONDS = 0.02
+
+
+class _Keeper(ObjectKeeper):
+    def __init__(self, run_log: RunLog, background: TaskScope, look: Look) -> None:
+        super().__init__(run_log.objects, background, look)
+        self._log = run_log
+
+    async def _list_save(self, folder: str) -> Listing:
+        """Files count only in the storage that has the run. Uploads also succeed in one that stands in its place."""
+
+        async def list_beside_the_run() -> Listing:
+            await self._log.require_in_sight()
+            listing = await self._objects.list(folder)
+            await self._log.require_in_sight()
+            return listing
+
+        return await self._tier.for_saves.repeat(list_beside_the_run)
 
 
 class _Context(LeaderContext):
@@ -68,21 +85,24 @@ class _Context(LeaderContext):
     async def addresses_left(self, launch: LaunchId) -> set[str]:
         return await cards.addresses_left(self._objects, launch)
 
-    async def why_apart(self, wants_held: bool, step: int | None) -> str:
+    async def why_apart(self, wants_held: bool, step: int | None, timeout: float) -> str:
         """A guest answers its readers only if the leader is out of their reach, or has no work that they must see.
 
         A leader that does not answer may only be paused, with a rescue to make. Roll calls wait for both.
+        Silence gets at most half of the reader's `timeout`, so that a commit can always be restored.
         """
         if (records := self.records).is_leader:
             return ""
         await records.confirm()
         await self._give_way_if_reached()
         is_due = self._give_way and step is None and any(each.takes_snapshots or each.open for each in self._led())
-        while is_due and records.entry.leader not in silent_in(records.entry):
-            await call_roll(records, [records.entry.leader])
+        is_silent = False
+        while is_due and not (is_silent or records.entry.leader in silent_in(records.entry)):
+            seconds = min(IDLE_SECONDS, timeout / 2)
+            is_silent = await call_roll(records, [records.entry.leader], seconds, is_binding=seconds == IDLE_SECONDS)
             await self._give_way_if_reached()
             is_due = any(each.open and each.open.is_rescue for each in self._led())
-        is_known_to_live = self._give_way and records.entry.leader not in silent_in(records.entry)
+        is_known_to_live = self._give_way and not (is_silent or records.entry.leader in silent_in(records.entry))
         if wants_held or (step is None and not is_known_to_live):
             for launch in (each for each in reversed(records.unseen()) if each.takes_snapshots):
                 return (
@@ -111,7 +131,7 @@ class RunCoordinator:
         self._records = LogRecords(run_log, entry, coordinator, self._background)
         self._keepers_log = RunLog(run_log.objects, run_log.run, run_log.store_id)
         """A deletion must not wait for its turn behind a change, which may be waiting for room."""
-        self._keeper = ObjectKeeper(run_log.objects, self._background, self._read_verdict)
+        self._keeper = _Keeper(run_log, self._background, self._read_verdict)
         self._handlers: RunHandlers | None = None
         self._guest_watches: dict[int, asyncio.Task[None]] = {}
         self._called_at = clock.now()

@@ -20,9 +20,16 @@ _LOOK_SECONDS = 0.5
 
 
 async def call_roll(
-    records: LogRecords, coordinators: Collection[int], seconds: float = IDLE_SECONDS, verdict: int = SILENT
-) -> None:
-    """Return when each has answered, or the records have that verdict on it. One that is `GONE` is `SILENT` too."""
+    records: LogRecords,
+    coordinators: Collection[int],
+    seconds: float = IDLE_SECONDS,
+    verdict: int = SILENT,
+    is_binding: bool = True,
+) -> bool:
+    """Wait until each has answered, or the records have that verdict on it. One that is `GONE` is `SILENT` too.
+
+    Say whether the time ran out. Unless the call `is_binding`, that records no verdict.
+    """
 
     def call(entry: Entry) -> dict[int, int]:
         return {each: entry.called.setdefault(each, entry.number + 1) for each in sorted(coordinators)}
@@ -33,12 +40,17 @@ async def call_roll(
     def unanswered(entry: Entry) -> list[int]:
         return [each for each, number in calls.items() if number > verdict and is_open(entry.called.get(each), number)]
 
+    def conclude(entry: Entry) -> bool:
+        if (silent := unanswered(entry)) and is_binding:
+            entry.called.update(dict.fromkeys(silent, verdict))
+        return bool(silent)
+
     calls = await records.change(call)
     deadline = clock.now() + seconds
     while unanswered(records.entry) and clock.now() < deadline:
         await asyncio.sleep(max(_LOOK_SECONDS, seconds / 300))
         await records.confirm()
-    await records.change(lambda entry: entry.called.update(dict.fromkeys(unanswered(entry), verdict)))
+    return await records.change(conclude)
 
 
 def silent_in(entry: Entry, verdict: int = SILENT) -> set[int]:

@@ -11,7 +11,7 @@ from shardline.format.store import RecordCopy, Serials
 from shardline.format.timeline import Timeline
 from shardline.limits import CONTROL_SECONDS
 from shardline.objects import layout
-from shardline.objects.interface import Objects
+from shardline.objects.interface import Listing, Objects
 from shardline.objects.patient import Patient
 from shardline.protocol.coordinator_api import NodeSet
 from shardline.protocol.restore_api import Placement
@@ -47,7 +47,7 @@ class ObjectKeeper:
     async def confirm(self, save: SaveId, segments: Sequence[Segment], is_rushed: Callable[[], bool] = bool) -> None:
         """This also catches hosts that have written elsewhere, as to local folders with the same path."""
         folder = layout.save(save.run, save.serial)
-        sizes = {f"{folder}/{name}": size for name, size in (await self._tier.for_saves.list(folder)).sizes.items()}
+        sizes = {f"{folder}/{name}": size for name, size in (await self._list_save(folder)).sizes.items()}
         for segment in segments:
             if sizes.get(name := layout.segment(save.run, save.serial, segment.id)) != segment.fragment_size:
                 raise DataLossError(
@@ -106,6 +106,9 @@ class ObjectKeeper:
 
     def learn_from(self, timeline: Timeline, began: float) -> None:
         """There are no nodes to choose among."""
+
+    async def _list_save(self, folder: str) -> Listing:
+        return await self._tier.for_saves.list(folder)
 
     async def _ask(self, run: str) -> None:
         try:

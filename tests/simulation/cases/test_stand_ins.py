@@ -1,0 +1,102 @@
+"""Other storage answers at a store's address, for a while or for good."""
+
+import asyncio
+
+import pytest
+
+from shardline.catalog.run_log import RunLog
+from shardline.limits import SNAPSHOT_KEPT_SECONDS
+from shardline.objects import layout
+from simulation.cases.test_numbered_records import grow, on_a_bucket
+from simulation.programs import Action
+from simulation.serverless.backups import require_whole
+from simulation.serverless.faults import next_request
+from simulation.serverless.story import RUN, tell
+
+ANOTHER_STORE = {layout.MARKER: b'{"layout": 1, "id": "another"}'}
+
+
+async def stand_in(story, objects, seconds):
+    bucket = story.cluster.bucket
+    hidden, bucket.objects = bucket.objects, dict(objects)
+    await asyncio.sleep(seconds)
+    bucket.objects = hidden
+
+
+@pytest.mark.parametrize("objects", [{}, ANOTHER_STORE], ids=["empty", "another store"])
+def test_a_save_that_was_uploaded_to_a_stand_in_does_not_commit(objects):
+    async def script(story):
+        await story.commit(keep_last=1)
+        job = story.job(Action("restore"), Action("save"), keep_last=1)
+        assert await next_request(story.cluster, "put", "/saves/", 30)
+        await stand_in(story, objects, 20)
+        await story.until(lambda: job.is_over, 60, "the save")
+        assert "committed" not in job.outcomes and story.steps() == [1]
+        await require_whole(story)
+
+    tell(script)
+
+
+@pytest.mark.parametrize(
+    "pause",
+    [
+        60,
+        pytest.param(
+            15, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the dead agent knew the store")
+        ),
+    ],
+)
+def test_an_agent_that_restarts_beside_a_stand_in_commits_to_the_real_store(pause):
+    async def script(story):
+        job = story.job(Action("save"), Action("save", pause), hosts=["host0"])
+        await asyncio.sleep(5)
+        story.cluster.kill("agent@host0")
+        await stand_in(story, ANOTHER_STORE, 30)
+        assert await story.finish(job, 90) == ["committed"] * 2
+
+    tell(script)
+
+
+def test_agents_give_up_a_dead_job_s_snapshot_once_its_store_is_made_anew():
+    async def script(story):
+        job = story.job(Action("save"), Action("snapshot"), Action("save", 9999), ranks=2)
+        await asyncio.sleep(10)
+        story.cluster.bucket.objects = dict(ANOTHER_STORE)
+        job.kill()
+        agents = story.cluster.living_agents().values()
+        await asyncio.sleep(SNAPSHOT_KEPT_SECONDS - 10)
+        assert [len(each._launches) for each in agents] == [1, 1]
+        await story.until(lambda: not any(each._launches for each in agents), 120, "giving up")
+
+    tell(script)
+
+
+def test_a_late_upload_of_a_deleted_run_does_not_keep_it_from_being_made_anew():
+    async def script(bucket):
+        old = await grow(RunLog(bucket.client(), RUN), 2)
+        bucket.remove(bucket.under(RUN))
+        bucket.write(f"{RUN}/saves/{old.origin}/segment", b"bytes")
+        assert (await grow(RunLog(bucket.client(), RUN), 2)).origin != old.origin
+
+    on_a_bucket(script)
+
+
+def test_a_reader_of_a_place_with_other_files_is_refused_at_once():
+    async def script(story):
+        story.cluster.bucket.objects = {"model.pt": b"bytes"}
+        reader = story.job(Action("restore"), read_only=True, timeout=60)
+        await story.until(lambda: reader.is_over, 10, "the refusal")
+        assert "holds other files" in reader.errors[0]
+
+    tell(script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run that is absent from its store counts as deleted")
+def test_a_save_waits_for_a_run_that_is_being_put_back():
+    async def script(story):
+        job = story.job(Action("save"), Action("save", 10))
+        await asyncio.sleep(5)
+        await stand_in(story, {layout.MARKER: story.cluster.bucket.objects[layout.MARKER]}, 10)
+        assert await story.finish(job, 90) == ["committed"] * 2
+
+    tell(script)
