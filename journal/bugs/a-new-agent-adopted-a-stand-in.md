@@ -10,6 +10,6 @@ Found by an independent tester.
 
 **Test.** `test_an_agent_that_restarts_beside_a_stand_in_commits_to_the_real_store` in `tests/simulation/cases/test_stand_ins.py`.
 
-**Cost.** One more look at the records when an agent restarts.
+**Cost.** One more small read when an agent restarts. A reader's restarted agent keeps no id.
 
 **Open.** Until the real store is back, the new agent says that the launch is forgotten, so a save fails where it should wait. The test has that as an expected failure. The id would have to be kept with the worker and with each held part.

@@ -218,7 +218,8 @@ class RunLog:
         found = [(int(each[1]), int(each[2])) for each in map(_RECORD.fullmatch, names) if each]
         if text is None and names:  # the run may have been made between the two
             text = await self.objects.get(place)
-        if self.store_id and text != b"%d\n" % self._known.origin:
+        is_gone = text != b"%d\n" % self._known.origin if self._known.origin else text is None
+        if is_gone and self.store_id:
             await self.require_store()
         if text is None and len(found) <= 1:  # a writer that has yet to notice a deletion leaves one stray
             return 0, []

@@ -249,10 +249,10 @@ class Follower(LeaderClient):
         return party.takes_snapshots and not (party.is_fenced or party.is_joining)
 
     async def _find(self) -> Seat:
-        await self._open_store()
+        store_id = await self._open_store()
         if address := self._party().new_address:
             await self.card.leave(address)
-        if not self._party().read_only and (seat := await self._find_leader()):
+        if not self._party().read_only and (seat := await self._find_leader(store_id)):
             self._offices.note_leader(self._launch.run, seat)
             return seat
         try:
@@ -262,16 +262,13 @@ class Follower(LeaderClient):
                 raise
         return await self._host_privately()
 
-    async def _open_store(self) -> None:
+    async def _open_store(self) -> str:
         """A launch belongs to the store that it has joined. To find none there, or another, is an outage."""
         if self._party().is_joining:
             self._run_log.store_id = await self._store_to_join()
-            return
+            return self._run_log.store_id
         try:
-            found = await self._run_log.require_store()
-            # An agent that has replaced another knows the launch's store only by its records.
-            if not self._run_log.store_id and self._record_in((await self._run_log.newest()).run):
-                self._run_log.store_id = found if found == await require_store(self._objects) else ""
+            return await self._run_log.require_store()
         except StorageError as absence:
             raise UnavailableError(str(absence)) from absence
 
@@ -290,12 +287,14 @@ class Follower(LeaderClient):
         await self._let_others_go_first()
         return await make_store(self._objects)
 
-    async def _find_leader(self) -> Seat | None:
+    async def _find_leader(self, store_id: str) -> Seat | None:
         """Return None if the launch can only read from now on."""
         last_tries: dict[Seat | None, float] = dict.fromkeys([None, self._last_reached], clock.now())
         while True:
             entry = await self._run_log.newest()
             post, record = Post(entry.term, unpack_seat(entry.seat)), self._record_in(entry.run)
+            if record and not self._run_log.store_id and store_id == await self._open_store():
+                self._run_log.store_id = store_id  # an agent that has replaced another knows the store by its records
             if record and self._offices.coordinators.is_void(entry.run, record):
                 return None
             if post.seat and await self._reach(post.seat):
