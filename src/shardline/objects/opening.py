@@ -77,7 +77,7 @@ async def require_conditional_creation(objects: Objects, run: str = "") -> None:
 
     It does so within its `run`, which may be all that it can write.
     """
-    name = f"{layout.proofs(run)}/{clock.new_name(8)}" if run else layout.probe(clock.new_name(8))
+    name = f"{run}/{layout.probe(clock.new_name(8))}".removeprefix("/")
     await objects.create(name, b"first")
     is_overwritten = await objects.create(name, b"second")
     await objects.delete([name])

@@ -25,6 +25,7 @@ def is_warned(story):
 @pytest.mark.parametrize("hosts", [["host0"], ["host2"], ["host2", "host3"]])
 def test_a_reader_that_has_joined_before_the_job_gets_its_held_snapshot(hosts, job_begins_at):
     async def script(story):
+        await make_store(story.cluster.bucket.client())
         reader = story.job(HELD, HELD_LATER, ranks=len(hosts), hosts=hosts, read_only=True)
         await asyncio.sleep(job_begins_at)
         story.job(*HOLD_STEP_2, ranks=2, hosts=["host0", "host1"])
@@ -36,6 +37,7 @@ def test_a_reader_that_has_joined_before_the_job_gets_its_held_snapshot(hosts, j
 
 def test_it_waits_for_that_job_s_rescue():
     async def script(story):
+        await make_store(story.cluster.bucket.client())
         reader = story.job(Action("restore"), Action("restore", 15), hosts=["host2"], read_only=True)
         await asyncio.sleep(5)
         job = story.job(*HOLD_STEP_2, ranks=2, hosts=["host0", "host1"])
