@@ -3,7 +3,7 @@
 [A reader now makes no store](../bugs/a-lost-mount-looked-empty.md), and nor does `RunLog`. So these make an empty store first. Their steps, limits and assertions are unchanged.
 
 - The cases in a bucket of `tests/simulation/cases/test_followers_and_branches.py`. In one, a follower joined 70 s before any job, with a `timeout` of 60 s.
-- `test_a_reader_that_has_joined_before_the_job_gets_its_held_snapshot`. With no store, its reader could join only beside the job, and raced it.
+- `test_a_reader_that_has_joined_before_the_job_gets_its_held_snapshot` and `test_it_waits_for_that_job_s_rescue`. With no store, their readers could join only beside the job, and raced it.
 - The cases without a job in `tests/simulation/cases/test_numbered_records.py`, and `tests/integration/hosted/test_run_log.py`.
 
 The tests of the tier have no records, so `tests/support/keepers.py` answers the keeper's look with the record that it was last given.
