@@ -32,7 +32,7 @@ from shardline.hosting.network import ADDRESS_VARIABLE
 from shardline.hosting.offices import Offices
 from shardline.hosting.seats import Post, ReadersPost, Seat, unpack_seat
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
-from shardline.objects.opening import find_store, make_store, require_store
+from shardline.objects.opening import find_store, is_vacant, make_store, require_store
 from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.door_api import Hailed
@@ -130,6 +130,11 @@ class Follower(LeaderClient):
 
     def doubt(self) -> None:
         self._doubt.set()
+
+    @property
+    def is_displaced(self) -> bool:
+        """Whether another store was in the place of the launch's own at the last look."""
+        return self._run_log.is_displaced and (not self._seat or self._party().is_hindered)
 
     async def note_if_of_a_copy(self, asker: Asker) -> None:
         """A copy of the store names this launch and its hosts too, but its leaders are not in our records.
@@ -244,10 +249,10 @@ class Follower(LeaderClient):
         return party.takes_snapshots and not (party.is_fenced or party.is_joining)
 
     async def _find(self) -> Seat:
-        await self._open_store()
+        store_id = await self._open_store()
         if address := self._party().new_address:
             await self.card.leave(address)
-        if not self._party().read_only and (seat := await self._find_leader()):
+        if not self._party().read_only and (seat := await self._find_leader(store_id)):
             self._offices.note_leader(self._launch.run, seat)
             return seat
         try:
@@ -257,13 +262,13 @@ class Follower(LeaderClient):
                 raise
         return await self._host_privately()
 
-    async def _open_store(self) -> None:
+    async def _open_store(self) -> str:
         """A launch belongs to the store that it has joined. To find none there, or another, is an outage."""
         if self._party().is_joining:
             self._run_log.store_id = await self._store_to_join()
-            return
+            return self._run_log.store_id
         try:
-            self._run_log.store_id = await require_store(self._objects, self._run_log.store_id)
+            return await self._run_log.require_store()
         except StorageError as absence:
             raise UnavailableError(str(absence)) from absence
 
@@ -273,6 +278,8 @@ class Follower(LeaderClient):
             return await find_store(self._objects)
         except NotFoundError as absence:
             if self._party().read_only:
+                if not await is_vacant(self._objects):
+                    return await require_store(self._objects)
                 raise UnavailableError(f"{absence} Check its path, and that it is mounted.") from absence
         except StorageError:
             if self._party().read_only:
@@ -280,12 +287,14 @@ class Follower(LeaderClient):
         await self._let_others_go_first()
         return await make_store(self._objects)
 
-    async def _find_leader(self) -> Seat | None:
+    async def _find_leader(self, store_id: str) -> Seat | None:
         """Return None if the launch can only read from now on."""
         last_tries: dict[Seat | None, float] = dict.fromkeys([None, self._last_reached], clock.now())
         while True:
             entry = await self._run_log.newest()
             post, record = Post(entry.term, unpack_seat(entry.seat)), self._record_in(entry.run)
+            if record and not self._run_log.store_id and store_id == await self._open_store():
+                self._run_log.store_id = store_id  # an agent that has replaced another knows the store by its records
             if record and self._offices.coordinators.is_void(entry.run, record):
                 return None
             if post.seat and await self._reach(post.seat):
