@@ -134,12 +134,12 @@ _BUGS_FROM_MEMORY = {
         {"is_tentative=held is not None": 'is_tentative=held is not None and pin.want == "held"'},
     ),
     "nothing-adopted": Bug(
-        "assert", "coordinator/records/rules/saves.py", {"old.adopted, old.failures = 1, []": "pass"}
+        "assert", "coordinator/records/rules/saves.py", {"old.adopted, old.failures = _ANY_SEQUENCE, []": "pass"}
     ),
     "adopted-outlasts-a-newer-commit": Bug(
         "stale restore|memory given back|fifth promise",
         "coordinator/records/rules/saves.py",
-        {"if seniority(each) < seniority(launch):": "if False:"},
+        {"if seniority(each) < seniority(launch) or (each is launch": "if (each is launch"},
     ),
 }
 _CASES = {

@@ -156,12 +156,15 @@ def list_newest(launches: Iterable[Saves]) -> HeldListing:
 def is_passed_by(adopted: Saves, launches: Iterable[Saves]) -> bool:
     """Whether this launch's adopted snapshot can go, which bounds the memory of a job that crashes again and again.
 
-    The oldest stays, since its commit has got furthest. So does the newest, and the newest that is held.
+    The oldest stays if the run has gone on from it, since its commit has got furthest. So does the newest, and the
+    newest that is held.
     """
     own = rules.seniority(adopted.ledger.record)
     others = [(saves, rules.seniority(saves.ledger.record)) for saves in launches]
     newer = _snapshots_of(saves for saves, seniority in others if seniority > own)
-    is_held = any(each.outcome == "held" for each in adopted.ledger.uncommitted_snapshots())
+    is_held = any(each.outcome != "staged" for each in adopted.ledger.uncommitted_snapshots())  # or may yet be
     as_safe = (each for each in newer if each.outcome == "held" or (each.outcome and not is_held))
     has_better = any(each.is_sound and is_at_hand(each, clock.now()) for each in as_safe)
-    return has_better and bool(_snapshots_of(saves for saves, seniority in others if seniority < own))
+    is_left_behind = not (adopted.ledger.record.continued or adopted.missing.may_hide_work(clock.now()))
+    has_older = bool(_snapshots_of(saves for saves, seniority in others if seniority < own))
+    return has_better and (is_left_behind or has_older)

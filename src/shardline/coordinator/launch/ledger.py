@@ -75,6 +75,7 @@ class Ledger:
     def uncommitted_snapshots(self) -> list[LeaderSave]:
         record = self.record
         later = (each for each in self.snapshots() if each.sequence > record.committed_sequence)
+        later = (each for each in later if each.sequence <= (record.adopted or each.sequence))
         return [each for each in later if not (each.is_given_up or rules.why_undone(record, each.attempt))]
 
     def may_commit_a_snapshot_of(self, step: int) -> bool:

@@ -123,6 +123,8 @@ class Lending:
         if not needless:
             return needless
         adoptable = {each.sequence for each in rules.adoptable_snapshots(run, record)}
+        if record.continued > record.committed_sequence:
+            adoptable.add(record.continued)
         needless = [each for each in needless if each.sequence not in adoptable or not each.is_sound]
         wanted = {*self._offered, *(each.sequence for each in rules.pinned_snapshots(run, record))}
         lent = [each for each in needless if each.sequence in wanted and each.is_sound and not each.stopping_agents]

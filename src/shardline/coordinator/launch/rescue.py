@@ -238,7 +238,7 @@ class _Wait:
                 return True
             self.has_requested = True
             saves.mirroring.restart_hosts.update(hosts)
-            saves.schedule.request(newest.sequence, True, now)
+            saves.schedule.demand(newest.sequence, True, now)
             saves.timekeeper.pass_time(now)
         is_in_doubt = any(each.lost_ranks(now, DOUBT_SECONDS) for each in wanted)  # Ask while an older one commits.
         is_held_safe = saves.mirroring.newest_held <= saves.ledger.record.committed_sequence
@@ -279,6 +279,13 @@ class Readers:
         return Flushed(is_over, reason=rescue.hindrance)
 
 
+def stands_by(old: Saves, launches: Collection[Saves]) -> bool:
+    """Whether a newer launch has a whole save or snapshot in flight, whose success would end this one's snapshots."""
+    record = old.ledger.record
+    heirs = (each.ledger for each in launches if record in rules.replaced_by(old.ledger.run, each.ledger.record))
+    return any(each.is_whole and each.outcome != "staged" for heir in heirs for each in heir.live.values())
+
+
 def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host: bool, now: float) -> Flushed:
     """Have the newest snapshot or save that all ranks have staged committed, and say how far that has come.
 
@@ -291,7 +298,7 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
         waits[token].look(saves.timekeeper.is_readable() and hears_a_host, now)
         saves.timekeeper.pass_time(now, is_awaited=hears_a_host)
     for token, saves in launches.items() if request.target is None else ():
-        if why := _why_too_early(run, saves, waits[token], now):
+        if not stands_by(saves, launches.values()) and (why := _why_too_early(run, saves, waits[token], now)):
             return Flushed(False, reason=why)
     target = request.target or _choose_target(launches, now)
     for lost in filter(None, (each.missing.lost_snapshot() for each in launches.values())) if target is None else ():
@@ -315,7 +322,7 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     if not later and (why := owner.timekeeper.why_hopeless("flush")):
         raise _not_saved(run, why)
     if not later and not owner.schedule.is_requested:  # the leader has changed, or the save has failed
-        owner.schedule.request(target[1], False, now)
+        owner.schedule.demand(target[1], False, now)
     hindrance = (
         owner.search.hindrance(now) or f"{_SILENT} {_IF_GONE}"
         if is_out_of_reach
@@ -356,7 +363,7 @@ def _choose_target(launches: Mapping[str, Saves], now: float) -> tuple[str, int]
     target = None
     for token, saves in sorted(launches.items(), key=lambda each: each[1].ledger.record.epoch):
         if snapshots := saves.ledger.uncommitted_snapshots():
-            saves.schedule.request(snapshots[-1].sequence, False, now)
+            saves.schedule.demand(snapshots[-1].sequence, False, now)
         staged = (each for each in saves.ledger.live.values() if not each.is_snapshot and each.is_whole)
         if sequences := [each.sequence or each.barrier.sequences.get(0, 0) for each in (*snapshots, *staged)]:
             target = token, max(sequences)

@@ -112,16 +112,17 @@ class Saves:
             why = f"It is not held, and needs host {host!r}, which is slow and is not among the restart's hosts."
         return why
 
-    async def advance(self, fenced: str) -> None:
+    async def advance(self, fenced: str, stands_by: Callable[[], bool]) -> None:
+        """`stands_by` says whether a newer launch has work in flight that would replace this one's snapshots."""
         for save in list(self.ledger.live.values()):
             self._advancing = save
-            if not (self.ledger.record.adopted and save.is_snapshot):
+            if not ((adopted := self.ledger.record.adopted) and save.is_snapshot and save.sequence <= adopted):
                 await self._step(save, fenced)
             elif save.state is not StateOnLeader.COLLECTING:  # otherwise the hosts have yet to say which one it is
                 await self._step(save)
         self._advancing = None
         if not fenced or self.ledger.record.adopted:
-            await self._advance_snapshots()
+            await self._advance_snapshots(stands_by())
             await self._record_new_hosts()
         self.uploads.note_stalled()
 
@@ -233,8 +234,10 @@ class Saves:
         for snapshot in self.mirroring.advance(whole, now):
             self.ledger.figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
-        self._keeps_all_snapshots = self.missing.awaits_hosts(now)
+        self._keeps_all_snapshots = self.missing.awaits_hosts(now) or self._is_held_unrecorded()
         committed = self.ledger.record.committed_sequence
+        if adopted := self.ledger.record.adopted:  # It may have been lowered in this round.
+            whole = [each for each in whole if each.sequence <= adopted]
         needless = [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, now)
         # A commit gets one arena, also while it waits for the record to turn from one snapshot to another.
         due = self._advancing if self._advancing and self._advancing.is_snapshot else opened
@@ -242,17 +245,33 @@ class Saves:
         for snapshot in self.lending.spare(idle):
             self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))
 
-    async def _advance_snapshots(self) -> None:
+    def _is_held_unrecorded(self) -> bool:
+        """No rank may hear "held" while the record would let a snapshot commit that this one has replaced."""
+        is_held = any(each.outcome == "held" for each in self.ledger.live.values())
+        return is_held and bool(rules.replaced_by(self.ledger.run, self.ledger.record))
+
+    def _to_commit(self, stands_by: bool) -> list[LeaderSave]:
+        """A snapshot that is about to be replaced is committed only if somebody needs it, or it is in danger."""
+        uncommitted = self.ledger.uncommitted_snapshots()
+        if not stands_by or self.schedule.is_demanded or any(map(snapshots.is_in_danger, uncommitted)):
+            return uncommitted
+        return [each for each in uncommitted if each.sequence <= self.ledger.record.continued]
+
+    async def _advance_snapshots(self, stands_by: bool) -> None:
         self._mirror_snapshots()
+        if self._is_held_unrecorded():
+            await self.ledger.update(lambda run: rules.note_held(run, self.ledger.launch.token))
+            self._mirror_snapshots()
         now, opened = clock.now(), self.ledger.opened()
         is_saving = any(
             not each.is_snapshot and each.state is not StateOnLeader.COLLECTING for each in self.ledger.live.values()
         )
         self.schedule.restores = self.ledger.record.restores
+        candidates = self._to_commit(stands_by)
         if self.ledger.record.adopted and not (self.schedule.is_requested and self.schedule.is_rescue):
-            for newest in self.ledger.uncommitted_snapshots()[-1:]:
+            for newest in candidates[-1:]:
                 self.schedule.request(newest.sequence, True, now)
-        chosen = self.schedule.choose(self.ledger.uncommitted_snapshots(), None if is_saving else opened, now)
+        chosen = self.schedule.choose(candidates, None if is_saving else opened, now)
         # A snapshot whose commit was superseded in this round cannot be opened again before the next one.
         if chosen and chosen.state is StateOnLeader.STAGED and not is_saving:
             self._advancing = chosen

@@ -29,6 +29,8 @@ class Schedule:
         """When the launch's last commit began its upload. Before the first, when the launch began."""
         self.is_rescue = False
         """Whether the requested commit follows a failure. The step that it saves may have caused that failure."""
+        self.is_demanded = False
+        """Whether a restore or a flush has asked for the requested commit."""
         self.restores = 0
         """How many the launch has made."""
         self._membership = membership
@@ -56,7 +58,7 @@ class Schedule:
     def note_commit(self, sequence: int, began: float) -> None:
         self.last_commit, self._failures_in_a_row = began, 0
         if sequence >= self._requested:
-            self._requested, self.is_rescue = 0, False
+            self._requested, self.is_rescue, self.is_demanded = 0, False, False
 
     def note_failure(self, now: float) -> None:
         """Each try can write terabytes, so a store that keeps failing them is asked ever less often."""
@@ -71,6 +73,11 @@ class Schedule:
         """Have this snapshot or a later one committed at once, even if earlier commits have failed."""
         self._requested, self.is_rescue = max(self._requested, sequence), self.is_rescue or is_rescue
         self._retry_at, self._failures_in_a_row, self._is_only_hung = now, 0, False
+
+    def demand(self, sequence: int, is_rescue: bool, now: float) -> None:
+        """Request it for somebody who waits."""
+        self.request(sequence, is_rescue, now)
+        self.is_demanded = True
 
     def choose(self, uncommitted: Sequence[LeaderSave], opened: LeaderSave | None, now: float) -> LeaderSave | None:
         """Return the snapshot whose upload should begin now. `opened` is the one that is open in the catalog.
@@ -91,7 +98,9 @@ class Schedule:
             first = None if opened.outcome else _threatened_before(opened, held, now)
             return first or self._surer_than(opened, uncommitted, now)
         is_due = self._requested or now >= self.last_commit + self._membership.commit_every
-        if now < self._retry_at or not (is_due or is_exposed):
+        # With a bad memory folder, only a commit can replace the last held snapshot, whose arena a save will need.
+        is_crowded = bool(held) and any(each.sequence > held[-1].sequence and _lacks_files(each) for each in uncommitted)
+        if now < self._retry_at or not (is_due or is_exposed or is_crowded):
             return None
         # When they are the last, they take turns, so that one which cannot commit does not cost the one before it.
         at_hand = [each for each in reversed(uncommitted) if is_at_hand(each, now)]
@@ -120,7 +129,7 @@ class Schedule:
     def _notice_trouble(self, uncommitted: Sequence[LeaderSave], now: float) -> None:
         has_restored_since = bool(uncommitted) and uncommitted[-1].attempt.restores < self.restores
         if not uncommitted or (has_restored_since and self._is_only_hung):
-            self._requested, self.is_rescue = 0, False
+            self._requested, self.is_rescue, self.is_demanded = 0, False, False
         if not uncommitted:
             return
         membership, newest = self._membership, uncommitted[-1].sequence
@@ -179,6 +188,14 @@ def has_lost_a_mirror(snapshot: LeaderSave) -> bool:
     barrier = snapshot.barrier
     # A host that has yet to tell a new leader of its part has not told it of the mirror that it holds either.
     return len(barrier.parts) > 1 and barrier.is_complete and barrier.is_owned and barrier.lacks_a_partner()
+
+
+def is_in_danger(snapshot: LeaderSave) -> bool:
+    return bool(snapshot.stopping_agents) or (snapshot.outcome == "held" and has_lost_a_mirror(snapshot))
+
+
+def _lacks_files(snapshot: LeaderSave) -> bool:
+    return snapshot.outcome == "staged" and any(part.lacks_files for part in snapshot.barrier.parts.values())
 
 
 def is_lost(snapshot: LeaderSave, now: float) -> bool:

@@ -12,7 +12,7 @@ from shardline.coordinator.launch.choice import is_passed_by
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.mirroring import describe_laggards
 from shardline.coordinator.launch.owners import OwnerAssignment, linger_seconds
-from shardline.coordinator.launch.rescue import Launches
+from shardline.coordinator.launch.rescue import Launches, stands_by
 from shardline.coordinator.launch.restores import Restores
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import parts_for_partners
@@ -228,7 +228,7 @@ class LaunchState:
             if self._has_workers():
                 await self._set_ended(False)
             await self._disown_if_needless()
-            await self.saves.advance(self._why_fenced())
+            await self.saves.advance(self._why_fenced(), self._stands_by)
             await self._publish()
             if is_end_recorded := self._is_idle():
                 await self._set_ended(True)
@@ -302,6 +302,9 @@ class LaunchState:
                 await self.saves.ledger.update(lambda run: rules.release_pins(run, token, spent, have_ended))
             if launch.follower and (are_gone or self._membership.have_stopped_following(launch)):
                 await self.saves.ledger.update(lambda run: rules.stop_following(run, token))
+
+    def _stands_by(self) -> bool:
+        return bool(self.saves.ledger.record.adopted) and stands_by(self.saves, self._launches().values())
 
     async def _disown_if_needless(self) -> None:
         if self.saves.ledger.record.adopted and (

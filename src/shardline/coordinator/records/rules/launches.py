@@ -149,7 +149,7 @@ def fence(run: Run, job: int, epoch: int) -> None:
     run.writer_job, run.writer_epoch = job, epoch
     for launch in run.launches:
         if is_void(run, launch):
-            launch.open, launch.failures, launch.restored = None, [], None
+            launch.open, launch.failures = None, []
 
 
 def _drop_texts(launch: Launch) -> None:

@@ -119,11 +119,9 @@ def pinned_snapshots(run: Run, lender: Launch) -> list[Held]:
 
 
 def adoptable_snapshots(run: Run, lender: Launch) -> list[Held]:
-    """Those that a newer launch which may save has asked for as "held"."""
+    """Those that a newer launch which may save is reading as "held"."""
     heirs = [each for each in run.launches if seniority(each) > seniority(lender) and may_have_staged_work(run, each)]
-    restored = (each.restored for each in heirs if each.restored and each.restored.epoch == lender.epoch)
-    being_read = _in_memory([pin for heir in heirs for pin in heir.pins if pin.want == "held"], lender)
-    return [*being_read, *(each for each in restored if each.sequence > lender.committed_sequence)]
+    return _in_memory([pin for heir in heirs for pin in heir.pins if pin.want == "held"], lender)
 
 
 def described_snapshot(run: Run, launch: Launch) -> Held | None:
@@ -198,7 +196,5 @@ def _answered(run: Run, launch: Launch, pin: Pin, checkpoint: Checkpoint | None,
         point = msgspec.structs.replace(point, step=held.step, epoch=held.epoch, sequence=held.sequence)
         if checkpoint and serial_of(run, msgspec.structs.replace(point, serial=0)) == checkpoint.serial:
             return _answered(run, launch, pin, checkpoint, None)
-        if pin.want == "held" and not (launch.read_only or launch.is_accepted):
-            launch.restored = held
     readable = None if held or pin.refusal else checkpoint
     return msgspec.structs.replace(pin, checkpoint=readable, point=point, held=held, is_tentative=held is not None)

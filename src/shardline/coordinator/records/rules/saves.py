@@ -12,6 +12,7 @@ from shardline.coordinator.records.rules.launches import (
     disown,
     fence,
     find_launch,
+    is_void,
     job_of,
     may_have_staged_work,
     may_return_with_a_snapshot,
@@ -40,6 +41,7 @@ from shardline.format.records import (
 from shardline.format.resuming import why_not_continuing
 
 _FAILURES_KEPT = 8
+_ANY_SEQUENCE = 1 << 52
 
 
 class Intent(NamedTuple):
@@ -64,10 +66,7 @@ def require_continuation(run: Run, launch: Launch, step: int, intent: Intent) ->
     if launch.is_accepted or not run.checkpoints:
         return
     if intent.is_import:  # the command has checked this too, but a job may have committed since
-        if step <= (highest := max(each.step for each in run.checkpoints)) and not intent.overwrite:
-            raise NotContinuingError(f"Run {run.name!r} has reached step {highest}. Choose a higher --step.")
-        if find_step(run, step):
-            raise NotContinuingError(f"Run {run.name!r} has a step {step}. Choose another --step.")
+        _require_importable(run, step, intent)
         return
     for points in () if intent.overwrite else sorted(intent.resumed, key=len):
         judged = [
@@ -93,8 +92,8 @@ def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
             return False
     require_continuation(run, launch, attempt.step, intent)
     if not launch.is_accepted:
-        _adopt(run, launch)
-    launch.is_accepted, launch.marks, launch.restored = True, b"", None
+        _adopt(run, launch, [each for points in intent.resumed for each in points])
+    launch.is_accepted, launch.marks = True, b""
     launch.takes_snapshots |= attempt.is_snapshot
     fence(run, launch.job, launch.epoch)
     return True
@@ -113,7 +112,7 @@ def open_save(
 
     A launch has one open save at a time, so this aborts any other.
     """
-    if not (launch := _with_adopted(run, token, attempt)):
+    if not (launch := _with_adopted(run, token, attempt, sequence)):
         if not accept(run, token, attempt, intent):
             return None
         launch = unfenced(run, token)
@@ -138,6 +137,8 @@ def commit_save(
         raise LaunchError("The save was aborted before it could commit.")
     require_not_undone(launch, launch.open.attempt)
     require_replaceable(run, step := checkpoint.step, intent)
+    if intent.is_import:  # a snapshot of the job that it has fenced may have been committed meanwhile
+        _require_importable(run, step, intent)
     if not run.checkpoints:
         run.parent = launch.parent or next((each.parent for each in run.launches if each.epoch == launch.job), None)
     run.spared_steps = spared_steps(run)
@@ -154,7 +155,7 @@ def commit_save(
     launch.committed_sequence, launch.open = launch.open.sequence, None
     for each in run.launches:
         each.pins = [with_commit(pin, checkpoint, launch.committed_sequence, plan_digest) for pin in each.pins]
-        if seniority(each) < seniority(launch):
+        if seniority(each) < seniority(launch) or (each is launch and launch.committed_sequence >= launch.adopted):
             disown(run, each.token)
 
 
@@ -201,16 +202,45 @@ def require_replaceable(run: Run, step: int, intent: Intent) -> None:
         )
 
 
-def _adopt(run: Run, heir: Launch) -> None:
-    """A fence stops the new work of older launches, and ends none of their snapshots: the heir may never have one."""
-    for old in (each for each in run.launches if each.takes_snapshots and seniority(each) < seniority(heir)):
-        if may_return_with_a_snapshot(run, old) or may_have_staged_work(run, old):
-            old.adopted, old.failures = 1, []
-            if old.open and not old.open.is_rescue:  # it is a save, or may not be the newest snapshot
+def replaced_by(run: Run, heir: Launch) -> list[Launch]:
+    """The older launches with snapshots that stay only until the heir holds one."""
+    return [each for each in run.launches if each.adopted > each.continued and seniority(each) < seniority(heir)]
+
+
+def note_held(run: Run, token: str) -> None:
+    """The launch holds a snapshot. Of those of older launches, only what it has gone on from can still commit."""
+    for old in replaced_by(run, heir) if (heir := find_launch(run, token)) else ():
+        if old.continued <= old.committed_sequence:
+            disown(run, old.token)
+        else:
+            old.adopted = old.continued
+            if old.open and old.open.sequence > old.adopted:
                 old.open = None
 
 
-def _with_adopted(run: Run, token: str, attempt: Attempt) -> Launch | None:
+def _adopt(run: Run, heir: Launch, points: list[ResumePoint]) -> None:
+    """A fence stops the new work of older launches, and ends none of their snapshots: the heir may never have one."""
+    older = sorted((each for each in run.launches if seniority(each) < seniority(heir)), key=seniority, reverse=True)
+    for old in older:  # those before the heir's parent keep what the parent has gone on from
+        restored = [each.sequence for each in points if each.epoch == old.epoch and not is_void(run, old)]
+        old.continued = max((each for each in restored if each > old.committed_sequence), default=0)
+        if old.continued:
+            break
+    for old in (each for each in older if each.takes_snapshots and not each.adopted):
+        if old.continued or may_return_with_a_snapshot(run, old) or may_have_staged_work(run, old):
+            old.adopted, old.failures = _ANY_SEQUENCE, []
+            if old.open and not (old.open.is_rescue or 0 < old.open.sequence == old.continued):
+                old.open = None  # it is a save, or may not be the newest snapshot
+
+
+def _with_adopted(run: Run, token: str, attempt: Attempt, sequence: int) -> Launch | None:
     """Return the launch if this is one of its adopted snapshots."""
     launch = find_launch(run, token)
-    return launch if launch and attempt.is_snapshot and launch.adopted else None
+    return launch if launch and attempt.is_snapshot and 0 < sequence <= launch.adopted else None
+
+
+def _require_importable(run: Run, step: int, intent: Intent) -> None:
+    if run.checkpoints and step <= (highest := max(each.step for each in run.checkpoints)) and not intent.overwrite:
+        raise NotContinuingError(f"Run {run.name!r} has reached step {highest}. Choose a higher --step.")
+    if find_step(run, step):
+        raise NotContinuingError(f"Run {run.name!r} has a step {step}. Choose another --step.")
