@@ -10,3 +10,9 @@ The tests of the tier have no records, so `tests/support/keepers.py` answers the
 The planted bug `writer-believes-its-stray` has a scripted case of its own, since a writer that first reads its predecessor seldom leaves a stray.
 `loser-keeps-its-draft` also takes out the comparing of ids, which would now stop it. `dead-guest-keeps-its-pin` is hunted with its scripted case, since few seeds have that ending.
 The auditor excuses a lost pin only after the longer roll call, which is stricter. It counts a record as a stray, and not as a fork, if a backup has undone its predecessor.
+
+## The verdicts of a second reader
+
+**The followers' cases have lost a history.** A follower that starts more than its `timeout` before a bucket's first job used to get that job's steps. It now raises, and the cases pass only because they make the store first. That is a change of workload. A reader must make no store, but nothing requires a follower to stop waiting. It costs an error and no data, and it is open.
+
+The other changes let no broken promise pass. A record is an orphan only if the story itself has put its predecessor back. `KeeperWithoutRecords` cannot show a stale sweeper, which the planted `sweep-from-memory` covers. `writer-believes-its-stray` has also got another edit, for the same fault.

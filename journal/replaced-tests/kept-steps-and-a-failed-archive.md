@@ -8,3 +8,9 @@
 | `test_an_archive_that_has_gone_is_said_and_holds_nothing_up` | `close` [logged a warning](../bugs/close-only-warns-of-the-archive.md). | `close` raises those words on every rank, and the first store must have both steps. |
 
 No limit, timing, workload or seed has changed.
+
+## The verdict of a second reader
+
+All four are stricter, and no broken promise passes them that failed before. Two documented losses give way, as they must: a rewind no longer lets a save replace a kept step, and `close` no longer only warns of its archive. A save with `overwrite=True` is still tested.
+
+No page mentioned that `tests/unit/test_record_format.py` has a count for format 7. The counts of the released formats are unchanged.

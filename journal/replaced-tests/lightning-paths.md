@@ -16,3 +16,9 @@
 | "fit does not resume from a save that has failed" | That, by patching a method that is gone. | `fit_does_not_resume_from_a_failed_save`. |
 | "an older table may have two spellings" | That, by setting an attribute that is gone. | `the_tables_of_earlier_releases_are_read`, which commits such tables. |
 | `test_all_ranks_save_rank_0_s_paths` | The argument of a mock. | `test_only_rank_0_s_paths_count`, whose ranks work in different folders. |
+
+## The verdict of a second reader
+
+No wrong weights pass that failed before. Two promises give way to Lightning's contract. A program's save under its own path is a file, and no longer the run's next step. And `fit` begins a run that has only such saves, where it raised `FileNotFoundError`. The Tuner needs that, but it also means that a job whose only saves are its program's now starts from nothing, and the case demands no warning.
+
+The replacements of the four deleted cases are as strict. The table omits that the two programs no longer clear the paths of their copied strategy, which stands for another job. So those cases no longer show by themselves that another job finds a path. The cases of `test_lightning_paths.py` load through a new trainer.

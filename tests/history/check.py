@@ -8,6 +8,7 @@ and those that only snapshots have are in `check_snapshots.py`.
 import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from itertools import takewhile
 from math import inf, sqrt
 
 from history import check_describe, check_slips, check_snapshots, record
@@ -26,6 +27,7 @@ __all__ = [
     "unmet_cases",
 ]
 
+_ARENAS = 3
 _OVERRAN = "On rank {}, the local copy failed: overran"
 _SCHEDULING_SECONDS = 0.5
 _TOTALS = {"saves committed", "restores", "slips: saves committed", "slips: restores"}
@@ -172,7 +174,7 @@ class _Judge(Model):
     def _of_save(self, save: Save) -> Iterator[Violation]:
         if "committed" in save.statuses and save.possible > save.known:
             yield Violation("final", f"{save} was {sorted(save.statuses)}, and ranks {sorted(save.calls)} saved it")
-        if "skipped" in save.statuses and not save.is_snapshot and not _may_be_skipped(save):
+        if "skipped" in save.statuses and not save.is_snapshot and not self._may_be_skipped(save):
             yield Violation("skip", f"{save} was skipped with no save in flight")
         if save.known < inf and save.had("overruns"):
             yield Violation("stall", f"{save} committed, though a copy went on past the limit")
@@ -182,6 +184,25 @@ class _Judge(Model):
                 if took_over < began and self.fences(change, save.launch):
                     yield Violation("fence", f"{save} committed, though it began after {change} was confirmed")
                     break
+
+    def _may_be_skipped(self, save: Save) -> bool:
+        """One snapshot with no outcome fills the arenas if the leader keeps a replaced one, as for an upload."""
+        calls = save.calls.values()
+        if any(call.busy or call.may_lack_an_arena for call in calls):
+            return True
+        is_crowded = any(call.is_behind_others and self._count_snapshots_before(call) >= _ARENAS for call in calls)
+        return is_crowded and save.failed_for("arenas were still in use")
+
+    def _count_snapshots_before(self, call: record.Saving) -> int:
+        """Those of the rank that may have an arena. One that it has heard to be skipped or failed has none."""
+        snapshots = set[Save]()
+        for event in takewhile(lambda each: each is not call, self.history):
+            match event:
+                case record.Saving(launch=call.launch, rank=call.rank, is_snapshot=True):
+                    snapshots.add(self.save_of(event))
+                case record.Decided(launch=call.launch, rank=call.rank, status="skipped" | "failed"):
+                    snapshots.discard(self.save_of(event))
+        return len(snapshots)
 
     def _of_return(self, event: record.Returned) -> Iterator[Violation]:
         call = f"step {event.step} of launch {event.launch}, rank {event.rank},"
@@ -269,10 +290,3 @@ class _Judge(Model):
         causes: list[Change] = [got, *(each for each in rewinds if not self.precedes(each, got))]
         newer = [next((each for each in earlier if self.precedes(cause, each)), None) for cause in causes]
         return newer[-1] if all(newer) else None
-
-
-def _may_be_skipped(save: Save) -> bool:
-    """One snapshot with no outcome fills the arenas if the leader keeps a replaced one, as for an upload."""
-    calls = save.calls.values()
-    is_crowded = any(call.is_behind_others for call in calls) and save.failed_for("arenas were still in use")
-    return is_crowded or any(call.busy or call.may_lack_an_arena for call in calls)

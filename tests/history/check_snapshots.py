@@ -5,7 +5,7 @@ force between the moment that could first harm it and the answer of the restore 
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
@@ -129,6 +129,16 @@ class _Snapshots:
                 ):
                     yield Violation("from memory", f"{restore} got {got}, though {snapshot} was held before")
 
+    def _has_restored(self, heirs: Iterable[Launch], snapshot: Save) -> bool:
+        """Whether one of them has got this snapshot from memory, or a later one of its launch that was not held."""
+        numbers = {each.number for each in heirs}
+        gots = (got for restore, got, _ in self.answers if restore.is_held and restore.launch.number in numbers)
+        return any(
+            got is snapshot
+            or (got.launch is snapshot.launch and got.order > snapshot.order and got.statuses != {"held"})
+            for got in filter(None, gots)
+        )
+
     def _may_be_apart(self, restore: Restore, missed: Save, at: float) -> bool:
         """Without servers, a reader that could not reach the job's coordinator goes by the commits alone.
 
@@ -152,6 +162,12 @@ class _Snapshots:
             return False
         newer = (each for each in self.saves if each.launch is not launch and each.began < at)
         newer = (each for each in newer if each.possible < at and not self.model.is_older(each.launch, launch))
+        # A launch that has restored the snapshot gives it up only once it has something of its own.
+        newer = (
+            each
+            for each in newer
+            if not (each.is_snapshot and each.whole > at and self._has_restored([each.launch], snapshot))
+        )
         if any(min(each.whole, each.known) < inf for each in newer):
             return allow("snapshot that a newer launch has replaced", True)
         bearable = 1 if launch.mirror and len(hosts) > 1 else 0

@@ -33,6 +33,12 @@ class Snapshots(Story):
     def begin_snapshot(self, step: int) -> Self:
         return self.add(*(record.Saving(1, rank, step, False, is_snapshot=True) for rank in RANKS))
 
+    def skip_a_save_behind(self, step: int) -> Self:
+        """That snapshot has no outcome yet, and the next save is said to have found no arena."""
+        self.begin_snapshot(step)
+        self.add(*(record.Saving(1, rank, step + 1, False, is_behind_others=True) for rank in RANKS))
+        return self.add(record.Decided(1, 0, step + 1, "skipped", reason="all 3 arenas were still in use"))
+
     def snapshot_in_vain(self, step: int) -> Self:
         """It is skipped, and `close` raises for it."""
         self.add(*(record.Saving(1, rank, step, True, is_snapshot=True) for rank in RANKS))
@@ -172,6 +178,10 @@ STORIES = {
     ),
     "an adopted one that is found again": ("", Snapshots().die().adopt(2).restart(2)),
     "an adopted one that is lost to the fence": ("rescue", Snapshots().die().adopt(2).restart(1)),
+    "an adopted one that is lost before its heir holds another": (
+        "rescue",
+        Snapshots().die().adopt(2).restart(1).add(record.Decided(2, 0, 8, "held")),
+    ),
     "no rescue": ("rescue", Snapshots().die().restart(1)),
     "no rescue with one host lost": ("rescue", Snapshots().suffer("kill", "host-0").die().restart(1)),
     "no rescue with the leader lost": ("rescue", Snapshots().die().suffer("kill", "coordinator-0").restart(1)),
@@ -236,6 +246,12 @@ STORIES = {
     "one that cannot write, and so does not wait": ("", Snapshots().die().read_apart("full disk", 1)),
     "a skip with nothing in flight": ("skip", Snapshots().snapshot(1, 3, "skipped")),
     "a save that is skipped for a snapshot": ("skip", Snapshots().save(1, 3, ("skipped",) * 2)),
+    "a save that is skipped behind three snapshots": ("", Snapshots().snapshot(1, 3).skip_a_save_behind(4)),
+    "one that is skipped behind two": ("skip", Snapshots().skip_a_save_behind(3)),
+    "one that is skipped behind two and a failure": (
+        "skip",
+        Snapshots().snapshot(1, 3, "failed").skip_a_save_behind(4),
+    ),
     "a close that commits nothing": ("told", Snapshots().add(record.Finished(1, 0)).restart(1)),
     "a close that tells of a skip": ("", Snapshots().snapshot_in_vain(3).restart(2)),
     "a close that tells of a skip, and commits nothing": ("told", Snapshots().snapshot_in_vain(3).restart(1)),

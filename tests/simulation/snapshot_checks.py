@@ -138,6 +138,8 @@ class SnapshotChecks:
         self._fenced: dict[Launch, float] = {}
         self._replaced: dict[Launch, float] = {}
         """When a newer launch or an import first committed or rewound, or an operator took the run over."""
+        self._ahead_of_a_copy = set[Launch]()
+        """Those that a copy has replaced, though they had held a later step. It excuses no loss of theirs."""
         self._took_over: dict[Launch, float] = {}
         self._adopted: dict[Launch, Version] = {}
         """For a fenced launch, its snapshot that the job has restored from memory, and so has not moved on from."""
@@ -205,7 +207,15 @@ class SnapshotChecks:
         rewinders = [seniorities[each.epoch] for each in run.launches if each.rewound > rewound.get(each.epoch, 0)]
         for record in (each for each in run.launches if each.token in launches):
             if is_operators or any(each > seniorities[record.epoch] for each in (*committers, *rewinders)):
-                self._replaced.setdefault(launches[record.token], self._cluster.loop.now)
+                launch = launches[record.token]
+                is_copy = is_operators and committers and launch not in self._replaced
+                if is_copy and self._has_held_beyond(launch, run.checkpoints[-1].step):
+                    self._ahead_of_a_copy.add(launch)
+                self._replaced.setdefault(launch, self._cluster.loop.now)
+
+    def _has_held_beyond(self, launch: Launch, step: int) -> bool:
+        later = (each for each in self._history.versions.values() if each.launch is launch and each.step > step)
+        return any(call.status == "held" for each in later for call in each.calls)
 
     def _note_adoption(self, heir: Launch) -> None:
         returned = [each for each in self._history.restores if each.launch.job is heir.job and each.ended < math.inf]
@@ -248,7 +258,8 @@ class SnapshotChecks:
         is_flushed = self._flushed.get(launch.run, -math.inf) >= min(began, last_saved)
         is_awaited = is_flushed or any(each.stopped >= since for each in others)
         self.checked["committed after a restore"] += 1
-        ended = min(launch.failed, launch.leaving, self._fenced.get(launch, math.inf))
+        fenced = self._fenced.get(launch, math.inf) if is_rescue else math.inf  # a fence excuses no timer's commit
+        ended = min(launch.failed, launch.leaving, fenced)
         if ended == math.inf and not (harmed & launch.hosts or is_awaited):
             self._violate("timer", f"{attempt} of {launch} commits after a restore, while its job is well")
 
@@ -362,7 +373,8 @@ class SnapshotChecks:
         is_rewound = any(
             each.run == old.run and each.began < restore.ended and each.ended > since for each in self._history.rewinds
         )
-        return has_moved_on or is_rewound or self._replaced.get(old, math.inf) < restore.ended
+        is_replaced = self._replaced.get(old, math.inf) < restore.began and old not in self._ahead_of_a_copy
+        return has_moved_on or is_rewound or is_replaced
 
     def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
