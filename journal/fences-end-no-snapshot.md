@@ -4,10 +4,14 @@ A launch's first save fences the older launches, and may then fail. [That lost t
 
 - **Fence at the first commit.** Two jobs would then save side by side for a whole upload.
 - **Record the sequence of the newest held snapshot in the fence.** A live job may hold the next one, and free that one, while the record is being written. A new leader does not know the sequence at all.
-- **Adopt the launch.** `Launch.adopted` is now a flag, set on every older launch that may have a snapshot. The leader lets no further snapshot of a fenced launch become whole, and its usual rules choose among those that are. So there is nothing to race with. An older record's sequence reads as a set flag.
+- **Adopt the launch.** `Launch.adopted` now covers all sequences of every older launch that may have a snapshot. The leader lets no further snapshot of a fenced launch become whole, and its usual rules choose among those that are. So there is nothing to race with.
 
-The flag is cleared by a newer launch's commit, a rewind, a removal, or a better snapshot in a crash loop. The leader also clears it once it has heard the hosts, nothing is left to commit, and no restart is owed a warning.
+An adoption ends with a newer launch's commit, a rewind, a removal, or a better snapshot in a crash loop. The leader also ends it once it has heard the hosts, nothing is left to commit, and no restart is owed a warning.
 
-A newcomer's first held snapshot does not clear it. That would put a write to the catalog before the outcome, and the old step's commit does no harm there, since a restart prefers the newer launch's snapshot.
+## What failed
 
-`Launch.restored` still makes a live job keep the snapshot that a writer has restored. The fence no longer needs that, so it can probably go.
+The first version committed the old snapshot at once, and let it outlast the newcomer's held ones. I had guessed that this did no harm, since a restart prefers the newer launch's snapshot. [But readers, followers and the newcomer's own rollback got the old step.](bugs/replaced-snapshot-commits-behind-the-fence.md)
+
+- **The record now has the newcomer's first `held` before any rank hears it.** That write lowers `adopted` to `Launch.continued`, which is the snapshot that the run has gone on from, if any. A rule in the leader's memory would not do, since a commit may be on its way, and a new leader hears the two jobs in any order.
+- **The old snapshot stands by while a newer launch has a whole save or snapshot at hand.** Otherwise it would race with a first save or an import, and often win. A restore, a flush, a stopping agent or a lost mirror still commits it, and a rescue that has begun goes on. The wait does not count against the time for which the agents keep it.
+- **A live job no longer keeps the snapshot that another writer has read.** The fence keeps its newest one, and [the extra arena stopped saves](bugs/idle-reader-stops-saves.md).

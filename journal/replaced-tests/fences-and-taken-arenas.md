@@ -28,7 +28,7 @@ The question was whether a history that breaks a promise can pass the new check 
 
 | Change | Can it? | Verdict |
 |---|---|---|
-| A commit behind a fence, in both checkers and in `docs/promises.md` | Yes | **Not accepted, and open.** See below. |
+| A commit behind a fence, in both checkers and in `docs/promises.md` | Yes | **Not accepted.** See below. [It has since been tightened.](snapshots-behind-a-fence.md) |
 | The history checker's excuse for a replaced snapshot | Yes | It was listed as stricter. But a restart could lose a restored snapshot, if the heir's own was held at any later time. The old condition is back, with a story. |
 | A fence as a cause of a commit | Yes | It excused a timer's commit too. Now it excuses only a rescue. |
 | The simulator's `_replaced` | Yes | A copy of an earlier step excused the loss of a snapshot, and so did a commit that came during the restore and that nobody heard. Neither does now. |

@@ -254,12 +254,18 @@ class _Snapshots:
         return sum(stop.host in each.launch.hosts for each in since) < 2
 
     def _of_order(self, restore: Restore, got: Save | None) -> Iterator[Violation]:
-        """A snapshot that its own launch's restore did not get was not committed then, and no timer may commit it."""
+        """A snapshot that the restore did not get was not committed then, and in these two cases never may be."""
+        taken_over = [each for each in self.saves if each.whole < restore.began]
+        replacing = [each for each in taken_over if "staged" not in each.statuses]
         for late in (each for each in self.saves if each.is_snapshot and each.known < inf and each is not got):
             if got and not self.model.precedes(got, late):
                 continue
             if late.launch is restore.launch and late.rollbacks < restore.number and self._was_undisturbed(late):
                 yield Violation("rollback", f"a timer committed {late} after {restore}")
+            elif (
+                fence := next((each for each in replacing if self.model.fences(each, late.launch)), None)
+            ) and not self._has_restored([each.launch for each in taken_over], late):
+                yield Violation("order", f"{late} was committed after {fence}: {restore} still got {got}")
 
     def _was_undisturbed(self, snapshot: Save) -> bool:
         """Whether its job ran alone and met no fault until the commit was known, and all ranks then saved again."""

@@ -216,7 +216,14 @@ STORIES = {
         Snapshots().writer().snapshot(2, 1).begin_snapshot(3).restart(1).restart(3),
     ),
     "one that is committed after a newer launch's commit": ("latest", Snapshots().writer().save(2, 3).restart(2)),
-    "one that is held before a newer launch's": ("", Snapshots().writer().snapshot(2, 1).restart(1).restart(2)),
+    "one that is committed after a newer launch's": (
+        "order",
+        Snapshots().writer().snapshot(2, 1).restart(1).restart(2),
+    ),
+    "one that outlasts a newer launch's staged one": (
+        "",
+        Snapshots().writer().snapshot(2, 1, "staged").restart(1).restart(2),
+    ),
     "one that is lost to a newer launch's failure": (
         "rescue",
         Snapshots().writer().snapshot(2, 1, "failed").die().restart(1),

@@ -237,6 +237,16 @@ class SnapshotChecks:
         """A snapshot may commit behind a fence if every rank took it in time, and nothing newer has been committed."""
         return max(call.began for call in own) <= fenced and commit.time <= self._replaced.get(commit.launch, math.inf)
 
+    def _was_restored(self, commit: Commit, own: list[SaveCall]) -> bool:
+        """The snapshot itself may commit behind a fence, and so may an earlier one if that has never been held."""
+        for version in (each for each in _from_memory(self._history.restores) if each.launch is commit.launch):
+            is_held = all(call.status == "held" for call in version.calls)
+            if any(call.attempt == commit.attempt for call in version.calls) or (
+                not is_held and min(call.began for call in own) < version.calls[0].began
+            ):
+                return True
+        return False
+
     def _check_cause(self, launch: Launch, attempt: Attempt, is_rescue: bool) -> None:
         """No timer may commit a snapshot from before the launch's last restore, so it needs another cause."""
         cluster, history = self._cluster, self._history
@@ -320,8 +330,10 @@ class SnapshotChecks:
         for newer in (each for each in calls if each.run == launch.run and launch.job.admitted < each.job.started):
             for version, call in calls[newer]:
                 is_after = call.status in _WHOLE and call.heard < commit.time
+                is_needed = call.status != "held" or self._was_restored(commit, own)
                 if is_after and not (
-                    self._is_adopted(commit, own, call.heard) or self._was_catalog_lost(newer.started, commit.time)
+                    (is_needed and self._is_adopted(commit, own, call.heard))
+                    or self._was_catalog_lost(newer.started, commit.time)
                 ):
                     self._violate("fence", f"{what} after {version} was {call.status}")
 

@@ -63,7 +63,7 @@ def test_a_snapshot_does_not_wait_for_the_launch_that_has_described_to_close(hea
     assert closed == [True]
 
 
-def test_a_launch_adopts_the_newest_snapshot_of_the_job_that_it_fences(healthy: Cluster):
+def test_a_held_snapshot_ends_those_of_the_fenced_job_that_nobody_has_restored(healthy: Cluster):
     with crashing(healthy.launch("adopted", 2)) as old:
         assert snapshot(old, 1, 2) == {"held"}
         as_in_a_new_process()
@@ -72,9 +72,9 @@ def test_a_launch_adopts_the_newest_snapshot_of_the_job_that_it_fences(healthy: 
             assert snapshot(old, 3, 4) == {"held"} and healthy.steps("adopted") == []
             assert snapshot(new, 7) == {"held"}
             old.assert_is_fenced()
-            eventually(lambda: healthy.steps("adopted") == [4])
-    assert [(each.step, each.rescued) for each in healthy.listing("adopted")] == [(4, True), (7, False)]
-    healthy.assert_restores("adopted", 4, named=True)
+            assert healthy.steps("adopted") == []
+    assert [(each.step, each.rescued) for each in healthy.listing("adopted")] == [(7, False)]
+    healthy.assert_restores("adopted", 7, named=True)
 
 
 @pytest.mark.parametrize("asked", ["held", None])

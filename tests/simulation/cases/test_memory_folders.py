@@ -59,3 +59,14 @@ def test_snapshots_outlive_their_agent_again_after_the_folder_has_been_deleted()
         assert await step_of(restart(cluster, history), history, 60) == 8
 
     play(script, ONE_HOST)
+
+
+def test_a_folder_that_takes_no_snapshot_leaves_an_arena_for_saves():
+    async def script(cluster, history):
+        both = [Action("snapshot", 1, waits=False), Action("save")]
+        actions = [Action("save"), Action("snapshot"), Action("snapshot", 5), *both, FOR_GOOD]
+        await outcomes(job := start(cluster, history, cluster.hosts, actions), 2)
+        cluster.host_folders.path("memory", "host0").chmod(0o770)
+        assert await outcomes(job, 5) == ["committed", "held", "staged", "staged", "committed"]
+
+    play(script, ONE_HOST)

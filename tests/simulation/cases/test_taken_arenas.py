@@ -25,7 +25,7 @@ def three_snapshots(then_saves):
 
 
 @pytest.mark.parametrize("then_saves", [False, True])
-def test_a_save_spares_the_snapshot_that_a_newer_writer_has_restored(monkeypatch, then_saves):
+def test_a_save_beside_a_newer_writer_overwrites_nothing_that_a_restart_needs(monkeypatch, then_saves):
     async def seal_slowly(self, part, digest):
         await asyncio.sleep(0.3)
         return await seal(self, part, digest)
@@ -40,7 +40,7 @@ def test_a_save_spares_the_snapshot_that_a_newer_writer_has_restored(monkeypatch
         assert await restored(heir, history, 1) == [1]
         await asyncio.sleep(7)
         kept = [part for launch in launches_on(cluster, "host0") for part in launch.saves.parts()]
-        assert [part.is_overwritten for part in kept if part.attempt.step == 1] == [False]
+        assert 3 in [part.attempt.step for part in kept] and not any(part.is_overwritten for part in kept)
         await asyncio.sleep(8)
         cluster.power_off("host1"), heir.kill(), old.kill()
         assert await restored_step(cluster, history) == 3

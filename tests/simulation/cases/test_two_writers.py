@@ -23,7 +23,7 @@ from simulation.snapshot_checks import has_heir, launches_on
 
 
 @pytest.mark.parametrize("changes_leader", [False, True])
-def test_a_live_job_keeps_the_snapshot_that_a_second_writer_will_adopt(upload_seconds, changes_leader):  # noqa: F811
+def test_a_live_job_skips_nothing_for_a_second_writer_and_keeps_its_newest(upload_seconds, changes_leader):  # noqa: F811
     async def script(cluster, history):
         snapshots = [Action("snapshot", 3), *[Action("snapshot", 2)] * 3]
         old = start(cluster, history, OLD, [Action("save"), Action("snapshot"), *snapshots, FOR_GOOD])
@@ -32,20 +32,20 @@ def test_a_live_job_keeps_the_snapshot_that_a_second_writer_will_adopt(upload_se
         assert await restored(new, history, 1) == [2, 2]
         await outcomes(old, 3)
         flush(cluster)
-        assert [each.split()[0] for each in await outcomes(old, 6)][2:] == ["held", "held", "skipped", "skipped"]
+        assert [each.split()[0] for each in await outcomes(old, 6)][2:] == ["held"] * 4
         cut_from_peers(cluster, "host5")
         await asyncio.sleep(5)
         assert not new.outcomes and all(each.view.fenced for each in launches_on(cluster, "host0"))
         cluster.power_off("host5"), new.kill(), old.kill()
         if changes_leader:
             change_leader(cluster)
-        assert await restored(start(cluster, history, OLD, [HELD]), history, 30) == [4] * 4
+        assert await restored(start(cluster, history, OLD, [HELD]), history, 30) == [6] * 4
 
     play(script, SHAPE)
 
 
 @pytest.mark.parametrize("ending", ["the job commits", "the other closes", "the other dies"])
-def test_the_job_gets_that_arena_back_when(ending):
+def test_the_job_keeps_no_arena_for_a_writer_that_has_read_it(ending):
     async def script(cluster, history):
         def keeps_step_2():
             launches = (each for host in OLD for each in launches_on(cluster, host))
@@ -55,7 +55,7 @@ def test_the_job_gets_that_arena_back_when(ending):
         await outcomes(old := start(cluster, history, OLD, [Action("save"), *snapshots, FOR_GOOD]), 2)
         new = start(cluster, history, SPARES, [HELD, Action("restore", 12) if "closes" in ending else FOR_GOOD])
         assert await restored(new, history, 1) == [2, 2]
-        assert await outcomes(old, 4) == ["committed", *["held"] * 3] and keeps_step_2()
+        assert await outcomes(old, 4) == ["committed", *["held"] * 3] and not keeps_step_2()
         if ending == "the job commits":
             assert has_heir(history, old.launch) and await flush(cluster) == 4
         elif ending == "the other dies":

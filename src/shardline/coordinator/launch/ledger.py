@@ -82,6 +82,9 @@ class Ledger:
         partial = (each for each in self.live.values() if each.is_snapshot and each.state is StateOnLeader.COLLECTING)
         return any(each.attempt.step == step for each in (*partial, *self.uncommitted_snapshots()))
 
+    def has_called_save(self) -> bool:
+        return bool(rules.outcomes(self.record)) or not all(each.is_snapshot for each in self.endings)
+
     def has_new_work(self) -> bool:
         sequences = (max([each.sequence, *each.barrier.sequences.values()]) for each in self.live.values())
         return max(sequences, default=0) > self.record.committed_sequence

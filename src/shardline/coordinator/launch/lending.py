@@ -2,7 +2,7 @@
 
 The run's record says which are lent, so a new leader keeps them too. The job comes before its readers: it lends them
 one snapshot besides those that it needs itself, and takes even that back if it would have no arena left for its next.
-It never takes one back from a launch that may adopt it.
+It never takes one back while a launch that may adopt it is reading.
 """
 
 import asyncio

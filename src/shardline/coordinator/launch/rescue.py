@@ -279,11 +279,11 @@ class Readers:
         return Flushed(is_over, reason=rescue.hindrance)
 
 
-def stands_by(old: Saves, launches: Collection[Saves]) -> bool:
-    """Whether a newer launch has a whole save or snapshot in flight, whose success would end this one's snapshots."""
+def stands_by(old: Saves, launches: Collection[Saves], now: float) -> bool:
+    """Whether a newer launch has a whole save or snapshot at hand, which may yet replace this one's snapshots."""
     record = old.ledger.record
     heirs = (each.ledger for each in launches if record in rules.replaced_by(old.ledger.run, each.ledger.record))
-    return any(each.is_whole and each.outcome != "staged" for heir in heirs for each in heir.live.values())
+    return any(each.is_whole and not is_lost(each, now) for heir in heirs for each in heir.live.values())
 
 
 def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host: bool, now: float) -> Flushed:
@@ -298,7 +298,7 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
         waits[token].look(saves.timekeeper.is_readable() and hears_a_host, now)
         saves.timekeeper.pass_time(now, is_awaited=hears_a_host)
     for token, saves in launches.items() if request.target is None else ():
-        if not stands_by(saves, launches.values()) and (why := _why_too_early(run, saves, waits[token], now)):
+        if not stands_by(saves, launches.values(), now) and (why := _why_too_early(run, saves, waits[token], now)):
             return Flushed(False, reason=why)
     target = request.target or _choose_target(launches, now)
     for lost in filter(None, (each.missing.lost_snapshot() for each in launches.values())) if target is None else ():

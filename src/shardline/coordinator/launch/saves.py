@@ -252,10 +252,10 @@ class Saves:
 
     def _to_commit(self, stands_by: bool) -> list[LeaderSave]:
         """A snapshot that is about to be replaced is committed only if somebody needs it, or it is in danger."""
-        uncommitted = self.ledger.uncommitted_snapshots()
+        uncommitted, continued = self.ledger.uncommitted_snapshots(), self.ledger.record.continued
         if not stands_by or self.schedule.is_demanded or any(map(snapshots.is_in_danger, uncommitted)):
             return uncommitted
-        return [each for each in uncommitted if each.sequence <= self.ledger.record.continued]
+        return [each for each in uncommitted if each.sequence <= continued or self.ledger.is_open(each)]
 
     async def _advance_snapshots(self, stands_by: bool) -> None:
         self._mirror_snapshots()
@@ -268,9 +268,13 @@ class Saves:
         )
         self.schedule.restores = self.ledger.record.restores
         candidates = self._to_commit(stands_by)
+        self.timekeeper.is_put_off = stands_by and candidates != self.ledger.uncommitted_snapshots()
         if self.ledger.record.adopted and not (self.schedule.is_requested and self.schedule.is_rescue):
             for newest in candidates[-1:]:
                 self.schedule.request(newest.sequence, True, now)
+        is_crowded = snapshots.is_held_for_want_of_files(candidates) and self.ledger.has_called_save()
+        if is_crowded and not self.schedule.is_requested:
+            self.schedule.request(candidates[0].sequence, False, now)  # a save needs the arena that a commit frees
         chosen = self.schedule.choose(candidates, None if is_saving else opened, now)
         # A snapshot whose commit was superseded in this round cannot be opened again before the next one.
         if chosen and chosen.state is StateOnLeader.STAGED and not is_saving:

@@ -98,9 +98,7 @@ class Schedule:
             first = None if opened.outcome else _threatened_before(opened, held, now)
             return first or self._surer_than(opened, uncommitted, now)
         is_due = self._requested or now >= self.last_commit + self._membership.commit_every
-        # With a bad memory folder, only a commit can replace the last held snapshot, whose arena a save will need.
-        is_crowded = bool(held) and any(each.sequence > held[-1].sequence and _lacks_files(each) for each in uncommitted)
-        if now < self._retry_at or not (is_due or is_exposed or is_crowded):
+        if now < self._retry_at or not (is_due or is_exposed):
             return None
         # When they are the last, they take turns, so that one which cannot commit does not cost the one before it.
         at_hand = [each for each in reversed(uncommitted) if is_at_hand(each, now)]
@@ -194,8 +192,11 @@ def is_in_danger(snapshot: LeaderSave) -> bool:
     return bool(snapshot.stopping_agents) or (snapshot.outcome == "held" and has_lost_a_mirror(snapshot))
 
 
-def _lacks_files(snapshot: LeaderSave) -> bool:
-    return snapshot.outcome == "staged" and any(part.lacks_files for part in snapshot.barrier.parts.values())
+def is_held_for_want_of_files(uncommitted: Sequence[LeaderSave]) -> bool:
+    """Whether a held snapshot stays only because the memory folder takes no later one."""
+    decided = [each for each in uncommitted if each.outcome]
+    parts = (part for each in decided[-1:] if each.outcome == "staged" for part in each.barrier.parts.values())
+    return any(each.outcome == "held" for each in decided) and any(part.lacks_files for part in parts)
 
 
 def is_lost(snapshot: LeaderSave, now: float) -> bool:

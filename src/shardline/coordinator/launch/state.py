@@ -304,7 +304,8 @@ class LaunchState:
                 await self.saves.ledger.update(lambda run: rules.stop_following(run, token))
 
     def _stands_by(self) -> bool:
-        return bool(self.saves.ledger.record.adopted) and stands_by(self.saves, self._launches().values())
+        is_adopted = bool(self.saves.ledger.record.adopted)
+        return is_adopted and stands_by(self.saves, self._launches().values(), clock.now())
 
     async def _disown_if_needless(self) -> None:
         if self.saves.ledger.record.adopted and (

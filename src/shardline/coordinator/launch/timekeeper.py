@@ -28,6 +28,8 @@ class Timekeeper:
         """Whether the hosts should count the time against the snapshots that they keep."""
         self.is_stranded = False
         """Whether a snapshot cannot be tried, since some of its hosts do not reach the store."""
+        self.is_put_off = False
+        """Whether a snapshot is not tried, since a newer launch may yet replace it."""
         self.hearing = Streak()
         """For how long the leader has been hearing some host of the launch."""
         self._ledger = ledger
@@ -67,7 +69,7 @@ class Timekeeper:
         self._patience.look(subject, opened.mark if opened else 0, is_readable and is_due, now)
         self.is_stranded = not all(self._can_be_tried(each, now) for each in self._ledger.uncommitted_snapshots())
         is_advancing = opened and self._patience.is_advancing
-        self.time_counts = is_readable and not (is_awaited or is_advancing or self.is_stranded)
+        self.time_counts = is_readable and not (is_awaited or is_advancing or self.is_stranded or self.is_put_off)
 
     def flushing(self, request: Flush, now: float) -> Flushing:
         """Return that flush's wait. It begins anew if the flush has not asked for a while."""

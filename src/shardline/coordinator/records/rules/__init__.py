@@ -6,8 +6,9 @@
 A save's bytes live exactly as long as its serial is in `live_serials`, and serials are never used again.
 
 Joining and restoring change nothing for other launches. A launch takes the run over, and fences the older ones, only
-when it opens a save or rewinds. Its first save must continue the run (`require_continuation`). If it has
-restored a snapshot from memory, it then adopts that one, which can still commit until a newer commit or a rewind.
+when it opens a save or rewinds. Its first save must continue the run (`require_continuation`). It adopts their
+snapshots, which can still commit until it holds one of its own, commits or rewinds. A snapshot that it has restored
+from memory outlasts its held ones too.
 """
 
 from shardline.coordinator.records.rules.branching import (
