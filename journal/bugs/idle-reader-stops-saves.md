@@ -6,7 +6,7 @@
 
 **Cause.** The leader kept a snapshot until the job's next commit, and a save could no longer take its arena.
 
-**Fix.** A job keeps no snapshot for a launch that has finished reading it, since a fence now keeps the newest. If a memory folder takes no more snapshots of a job that has called `save`, the leader commits one, which frees the last held one.
+**Fix.** A job keeps no snapshot for a launch that has finished reading it, since a fence now keeps the newest. If a memory folder takes no more snapshots of a job that has called `save`, the leader commits one, which frees the last held one. The tester suggested the former. For the latter it suggested keeping the last arena for a save, but that would skip every snapshot until a commit.
 
 **Test.** `tests/simulation/cases/test_two_writers.py`, and the last one in `test_memory_folders.py`.
 

@@ -212,7 +212,7 @@ STORIES = {
     "a failed one that is restored": ("final", Snapshots().snapshot(1, 3, "failed").die().restart(3)),
     "one that is committed after a later save": ("latest", Snapshots().save(1, 3).restart(2)),
     "one that is taken and committed after a newer launch's": (
-        "fence",
+        "fence, order",
         Snapshots().writer().snapshot(2, 1).begin_snapshot(3).restart(1).restart(3),
     ),
     "one that is committed after a newer launch's commit": ("latest", Snapshots().writer().save(2, 3).restart(2)),
@@ -273,7 +273,7 @@ STORIES = {
 @pytest.mark.parametrize("name", STORIES)
 def test_a_history_with_snapshots_is_judged_rightly(name: str) -> None:
     broken, story = STORIES[name]
-    assert {violation.promise for violation in check(story.history)} == ({broken} if broken else set())
+    assert {violation.promise for violation in check(story.history)} == set(filter(None, broken.split(", ")))
 
 
 @pytest.mark.parametrize(

@@ -386,7 +386,7 @@ class SnapshotChecks:
             each.run == old.run and each.began < restore.ended and each.ended > since for each in self._history.rewinds
         )
         is_replaced = self._replaced.get(old, math.inf) < restore.began and old not in self._ahead_of_a_copy
-        return has_moved_on or is_rewound or is_replaced
+        return has_moved_on or is_rewound or is_replaced or _got_an_import_after(restore, since)
 
     def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
@@ -516,6 +516,12 @@ class SnapshotChecks:
 
     def _violate(self, name: str, detail: str) -> None:
         self._cluster.violate("safety", name, detail)
+
+
+def _got_an_import_after(restore: Restore, since: float) -> bool:
+    """An import's epoch is not known here, but it is newer than whatever was fenced before it was confirmed."""
+    got = restore.version
+    return got is not None and got.launch.name.startswith("import") and since < got.confirmed < math.inf
 
 
 def _from_memory(restores: Iterable[Restore]) -> list[Version]:

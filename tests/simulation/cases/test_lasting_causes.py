@@ -49,7 +49,7 @@ def test_a_writer_that_is_lost_in_its_restore_holds_an_arena_beyond_the_next_com
     play(script, SHAPE)
 
 
-def test_a_writer_that_started_first_and_joined_last_holds_an_arena_too(monkeypatch):
+def test_a_writer_that_started_first_and_joined_last_holds_no_arena_once_it_has_read(monkeypatch):
     async def script(cluster, history):
         delay_uploads(monkeypatch, {2: 100})
         cluster.network.cuts.append(({"host2"}, set(cluster.coordinators)))
@@ -59,7 +59,7 @@ def test_a_writer_that_started_first_and_joined_last_holds_an_arena_too(monkeypa
         await outcomes(old := start(cluster, history, OLD, actions, commit_every=0.5), 3)
         cluster.network.cuts.clear()
         await asyncio.sleep(15)
-        assert (await outcomes(old, 5))[-1].startswith("skipped")
+        assert await outcomes(old, 5) == ["committed", *["held"] * 4]
 
     play(script, SHAPE)
 
