@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from shardline.agent.save.upload import Uploader
 from simulation.cases.test_epilog import kill_all
 from simulation.cases.test_from_memory import start
 from simulation.cases.test_outages import cut_off, hold_step_2, restart, step_of
@@ -61,7 +62,11 @@ def test_snapshots_outlive_their_agent_again_after_the_folder_has_been_deleted()
     play(script, ONE_HOST)
 
 
-def test_a_folder_that_takes_no_snapshot_leaves_an_arena_for_saves():
+def test_a_folder_that_takes_no_snapshot_leaves_an_arena_for_saves(monkeypatch):
+    async def seal_slowly(*arguments):
+        await asyncio.sleep(0.3)
+        return await seal(*arguments)
+
     async def script(cluster, history):
         both = [Action("snapshot", 1, waits=False), Action("save")]
         actions = [Action("save"), Action("snapshot"), Action("snapshot", 5), *both, FOR_GOOD]
@@ -69,4 +74,6 @@ def test_a_folder_that_takes_no_snapshot_leaves_an_arena_for_saves():
         cluster.host_folders.path("memory", "host0").chmod(0o770)
         assert await outcomes(job, 5) == ["committed", "held", "staged", "staged", "committed"]
 
+    seal = Uploader.seal
+    monkeypatch.setattr(Uploader, "seal", seal_slowly)
     play(script, ONE_HOST)
