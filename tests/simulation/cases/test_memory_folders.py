@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from shardline.agent.save.upload import Uploader
 from simulation.cases.test_epilog import kill_all
 from simulation.cases.test_from_memory import start
 from simulation.cases.test_outages import cut_off, hold_step_2, restart, step_of
@@ -58,4 +59,21 @@ def test_snapshots_outlive_their_agent_again_after_the_folder_has_been_deleted()
         kill_all(cluster, job)
         assert await step_of(restart(cluster, history), history, 60) == 8
 
+    play(script, ONE_HOST)
+
+
+def test_a_folder_that_takes_no_snapshot_leaves_an_arena_for_saves(monkeypatch):
+    async def seal_slowly(*arguments):
+        await asyncio.sleep(0.3)
+        return await seal(*arguments)
+
+    async def script(cluster, history):
+        both = [Action("snapshot", 1, waits=False), Action("save")]
+        actions = [Action("save"), Action("snapshot"), Action("snapshot", 5), *both, FOR_GOOD]
+        await outcomes(job := start(cluster, history, cluster.hosts, actions), 2)
+        cluster.host_folders.path("memory", "host0").chmod(0o770)
+        assert await outcomes(job, 5) == ["committed", "held", "staged", "staged", "committed"]
+
+    seal = Uploader.seal
+    monkeypatch.setattr(Uploader, "seal", seal_slowly)
     play(script, ONE_HOST)

@@ -75,11 +75,15 @@ class Ledger:
     def uncommitted_snapshots(self) -> list[LeaderSave]:
         record = self.record
         later = (each for each in self.snapshots() if each.sequence > record.committed_sequence)
+        later = (each for each in later if each.sequence <= (record.adopted or each.sequence))
         return [each for each in later if not (each.is_given_up or rules.why_undone(record, each.attempt))]
 
     def may_commit_a_snapshot_of(self, step: int) -> bool:
         partial = (each for each in self.live.values() if each.is_snapshot and each.state is StateOnLeader.COLLECTING)
         return any(each.attempt.step == step for each in (*partial, *self.uncommitted_snapshots()))
+
+    def has_called_save(self) -> bool:
+        return bool(rules.outcomes(self.record)) or not all(each.is_snapshot for each in self.endings)
 
     def has_new_work(self) -> bool:
         sequences = (max([each.sequence, *each.barrier.sequences.values()]) for each in self.live.values())

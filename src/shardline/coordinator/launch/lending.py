@@ -2,7 +2,7 @@
 
 The run's record says which are lent, so a new leader keeps them too. The job comes before its readers: it lends them
 one snapshot besides those that it needs itself, and takes even that back if it would have no arena left for its next.
-It never takes one back from a launch that may adopt it.
+It never takes one back while a launch that may adopt it is reading.
 """
 
 import asyncio
@@ -123,6 +123,8 @@ class Lending:
         if not needless:
             return needless
         adoptable = {each.sequence for each in rules.adoptable_snapshots(run, record)}
+        if record.continued > record.committed_sequence:
+            adoptable.add(record.continued)
         needless = [each for each in needless if each.sequence not in adoptable or not each.is_sound]
         wanted = {*self._offered, *(each.sequence for each in rules.pinned_snapshots(run, record))}
         lent = [each for each in needless if each.sequence in wanted and each.is_sound and not each.stopping_agents]
