@@ -43,5 +43,5 @@ Seed 55 then showed that a resumed job which saved nothing never released what i
 - A program's own full save blocks for its file, and needs a shared folder.
 - A save blocks for its commit if it replaces one of Lightning's files, or if the job is about to end.
 - `save_top_k=-1` now keeps every step, and a run's record has limited room.
-- If a host is lost before a save to a new path commits, its pointer names nothing. To load it raises, and says to give "shardline".
+- If a host is lost before a save to a new path commits, its pointer names nothing. To load it raises, and says to give "shardline". ["last" passes over it](bugs/lightning-last-names-a-lost-save.md).
 - Saves through a Checkpointer that the program has lent to a strategy stay spared, even the program's own.

@@ -1,5 +1,6 @@
 """Weights are loaded, and hooks see them, as with Lightning's own files. A snapshot resumes as if nothing broke."""
 
+import os
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 from shardline import InvalidInputError
 from shardline.lightning import LATEST
+from shardline.torch import Checkpointer
 from trainers import lightning_parts
 from trainers.lightning_parts import KILLED, Death, Net, data, loaded, make_trainer, weights_of
 
@@ -72,6 +74,60 @@ def hooks_change_what_is_saved_and_loaded():
     make_trainer(is_stock=True, max_epochs=2).fit(stock := WithHooks(1), data(), data(), ckpt_path=path)
     fit(WithHooks(0), 1)
     assert weights_of(fit(WithHooks(1), 2)) == weights_of(stock)
+
+
+class Negating(Net):
+    def on_save_checkpoint(self, checkpoint):
+        checkpoint["state_dict"] = {key: -value for key, value in checkpoint["state_dict"].items()}
+
+    on_load_checkpoint = on_save_checkpoint
+
+
+def no_hook_converts_the_weights_of_an_earlier_release():
+    model = fit(Negating(), 1, is_stock=True)
+    rest = torch.load(model.trainer.checkpoint_callback.best_model_path)
+    rest |= {"state_dict": {}, "optimizer_states": [{}], "step_of_path": {}}
+    with Checkpointer(os.environ["STORE"], "run") as ckpt:
+        ckpt.commit(1, {"model": model, "optimizers": model.trainer.optimizers, "rest": (rest,)})
+    for epochs in 2, 3:
+        assert weights_of(fit(Negating(seed=1), epochs)) == weights_of(fit(Net(), epochs, is_stock=True))
+
+
+class Renaming(Net):
+    def __init__(self, prefixes, seed=0):
+        super().__init__(seed=seed)
+        self.prefixes = prefixes
+        if "head._orig_mod" in prefixes:
+            self.head = torch.compile(self.head, backend="eager")
+
+    def on_save_checkpoint(self, checkpoint):
+        self.rename(checkpoint, self.prefixes)
+
+    def on_load_checkpoint(self, checkpoint):
+        self.rename(checkpoint, {new: old for old, new in self.prefixes.items()})
+
+    def rename(self, checkpoint, prefixes):
+        entries = [(*key.rpartition("."), value) for key, value in checkpoint["state_dict"].items()]
+        checkpoint["state_dict"] = {prefixes.get(layer, layer) + dot + key: value for layer, dot, key, value in entries}
+
+
+def resume_with_renamed_keys(prefixes, is_sharded):
+    fit(Renaming(prefixes), 1, is_sharded=is_sharded)
+    resumed = fit(Renaming(prefixes, seed=1), 2, is_sharded=is_sharded)
+    assert weights_of(resumed) == weights_of(fit(Renaming(prefixes), 2, is_stock=True, is_sharded=is_sharded))
+
+
+@pytest.mark.parametrize(
+    ("prefixes", "is_sharded", "ranks"),
+    [
+        ({"head._orig_mod": "head"}, False, 1),
+        ({"head": "body", "body": "head"}, False, 1),
+        ({"head": "top"}, False, 2),
+        ({"head": "top"}, True, 2),
+    ],
+)
+def test_hooks_may_rename_the_weights(job, prefixes, is_sharded, ranks):
+    assert job(resume_with_renamed_keys, prefixes, is_sharded, ranks=ranks) is None
 
 
 def a_pruned_run_loads_into_a_plain_model():
@@ -132,6 +188,7 @@ def a_split_optimizer_resumes():
         (fit_starts_with_the_saved_weights, 1),
         (a_file_may_need_unpickling, 1),
         (hooks_change_what_is_saved_and_loaded, 1),
+        (no_hook_converts_the_weights_of_an_earlier_release, 1),
         (a_pruned_run_loads_into_a_plain_model, 1),
         (parameters_may_change_their_order_and_wrappers, 1),
         (rank_0_s_statistics_are_saved_after_fit, 2),

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
@@ -208,6 +209,53 @@ def the_tables_of_earlier_releases_are_read():
 )
 def test_paths(job, case):
     assert job(case) is None
+
+
+def last_needs_no_folder(save_last):
+    saver = partial(ModelCheckpoint, "top", save_last=save_last)
+    first = fit(2, saver(), path="last")
+    assert first.ckpt_path is None
+    if first.is_global_zero:
+        shutil.rmtree("top")
+    first.strategy.barrier()
+    assert loaded("last", saver()).trained == 8
+    assert len(fit(3, saver(), path="last").lightning_module.batches) == 4
+    assert loaded("last", saver()).trained == 12
+
+
+@pytest.mark.parametrize(("save_last", "ranks"), [(True, 2), ("link", 1)])
+def test_last_needs_no_folder(job, save_last, ranks):
+    assert job(last_needs_no_folder, save_last, ranks=ranks) is None
+
+
+def lose_the_save_of_epoch(number):
+    with failing(number), pytest.raises(NotSavedError):
+        fit(number, ModelCheckpoint("top", save_last="link"))
+
+
+def resume_from_last():
+    with pytest.warns(UserWarning, match="does not have the save"):
+        model = fit(4, ModelCheckpoint("top", save_last="link"), path="last").lightning_module
+    return len(model.batches), loaded("last", ModelCheckpoint("top", save_last="link")).trained.item()
+
+
+@pytest.mark.parametrize(("lost", "batches"), [(1, 16), (3, 8)])
+def test_last_passes_over_a_lost_save(job, lost, batches):
+    job(lose_the_save_of_epoch, lost)
+    assert job(resume_from_last) == (batches, 16)
+
+
+def fit_goes_on_after_a_test_of_the_best(is_sharded):
+    trainer = fit(4, ModelCheckpoint("top", monitor="score"), ModelCheckpoint("new"), is_sharded=is_sharded)
+    trainer.test(model := trainer.lightning_module, data(), ckpt_path="best", verbose=False)
+    trainer.fit_loop.max_epochs = 5
+    trainer.fit(model, data(), data())
+    assert loaded(LATEST).trained == 12
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_fit_goes_on_after_a_test_of_the_best(job, is_sharded):
+    assert job(fit_goes_on_after_a_test_of_the_best, is_sharded, ranks=2) is None
 
 
 def begin_from_a_file():

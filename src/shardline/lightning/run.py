@@ -9,7 +9,7 @@ from shardline import NotFoundError, Outcome, Pinned, Save, State, UnavailableEr
 from shardline.lightning.files import Pointer, exists, pointer_at, time_of_checkpoint, write_pointer
 from shardline.lightning.older import add_mark, mentions, older_paths
 from shardline.lightning.paths import LATEST, Paths
-from shardline.lightning.savers import is_emergency, is_rotated, named_paths
+from shardline.lightning.savers import is_emergency, is_rotated, last_among, named_paths
 from shardline.torch import Checkpointer
 
 log = logging.getLogger("shardline")
@@ -140,6 +140,19 @@ class Run:
             if is_listed:
                 break
         raise FileNotFoundError(f"No checkpoint was saved as {path}. To resume the run, give {LATEST!r}.")
+
+    def last_path(self) -> str | None:
+        """Return what "last" stands for among the committed saves."""
+        self.learn()
+        steps = {path: step for path, step in self.paths.steps.items() if step in self._committed}
+        path: str | None = self._broadcast(last_among(self._trainer, steps))
+        return path
+
+    def is_lost(self, path: str) -> bool:
+        """Whether the path names a step of this run that the store does not have."""
+        if not (found := self.find(path)) or found.run != self.ckpt.run:
+            return False
+        return bool(self._broadcast(step_of(self.ckpt, found.step, found.path)) != found.step)
 
     def finish(self) -> None:
         """Raise if a path names a save that has failed. `fit` may stop just after a snapshot that was skipped."""

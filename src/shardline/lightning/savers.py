@@ -5,7 +5,7 @@ from typing import Any
 
 from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
 
-from shardline.lightning.files import own_path
+from shardline.lightning.files import own_path, real_path
 
 
 def is_fitting(trainer: Any) -> bool:
@@ -33,6 +33,17 @@ def is_rotated(trainer: Any, path: str) -> bool:
     """Whether Lightning removes this path once no callback names it."""
     owners = [each for each in _savers(trainer) if each.dirpath and path.startswith(os.path.join(each.dirpath, ""))]
     return bool(owners) and all(each.save_top_k != -1 for each in owners) and path != own_path(trainer.ckpt_path)
+
+
+def last_among(trainer: Any, steps: dict[str, int]) -> str | None:
+    """Return the newest path that `save_last` has made. A link has no step, and leads to the newest in its folder."""
+    found = [
+        (each.save_last != "link" and os.path.basename(path).startswith(each.CHECKPOINT_NAME_LAST), step, path)
+        for each in _savers(trainer)
+        for path, step in steps.items()
+        if each.save_last and path.startswith(os.path.join(real_path(each.dirpath), ""))
+    ]
+    return max(found)[-1] if found else None
 
 
 def _savers(trainer: Any) -> list[Any]:

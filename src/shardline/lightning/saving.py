@@ -18,6 +18,7 @@ from shardline.adapter import StoreAddress, check_if_named, check_run_name, chec
 from shardline.lightning.batches import accumulate_as_before, skip_nothing, skip_trained_batches
 from shardline.lightning.files import Pointer, own_path, real_path
 from shardline.lightning.finetuning import may_thaw
+from shardline.lightning.last import LAST, find_last, leave_last_to
 from shardline.lightning.older import remove_mark
 from shardline.lightning.paths import LATEST, Paths
 from shardline.lightning.run import Run, step_of
@@ -29,6 +30,9 @@ from shardline.torch import Checkpointer
 
 class _NoCheckpoint(dict[str, Any]):
     """Lightning asks what it has loaded for its version, and then loads nothing from one that is false."""
+
+    def __init__(self) -> None:
+        super().__init__({"pytorch-lightning_version": lightning.__version__})
 
     def __bool__(self) -> bool:
         return False
@@ -145,6 +149,8 @@ class SavesToShardline(Strategy):
             self._open()  # It stays open, since a launch may save only if it has resumed.
         with self._opened() as run:
             run.ckpt.wait()  # A restore does not wait for its own job's save.
+            if checkpoint_path == LAST and not (checkpoint_path := find_last(self.lightning_module.trainer, run)):
+                return _NoCheckpoint()
             if str(checkpoint_path) == LATEST:
                 checkpoint = self._load_latest(run)
             elif pointer := run.find(path := self.broadcast(real_path(checkpoint_path))):
@@ -173,7 +179,7 @@ class SavesToShardline(Strategy):
         is_held = self.resume_from_held and self.is_fitting
         if (latest := run.ckpt.restore(state, "held" if is_held else None)) is None:
             if self.is_fitting:
-                return _NoCheckpoint({"pytorch-lightning_version": lightning.__version__})
+                return _NoCheckpoint()
             raise FileNotFoundError(f"Run {self._name!r} has no checkpoint.")
         run.learn_from(latest, rest := state["rest"][0])
         # Earlier releases made steps of a program's own saves too, and noted in each the step to resume from.
@@ -198,7 +204,8 @@ class SavesToShardline(Strategy):
                 f"{what}, which this store does not have. That save was lost, or its step has been removed. "
                 f"To resume from the run's newest checkpoint, give {LATEST!r}."
             )
-        checkpoint = self.load_step(Step(ckpt, pointer.step))
+        is_aside = not self.is_fitting and self.broadcast(pointer.step not in ckpt.steps()[-1:])
+        checkpoint = self.load_step(Step(ckpt, pointer.step, is_aside=is_aside))
         if self.is_fitting and ckpt is run.ckpt:
             # Lightning may go on from any of its checkpoints. The later ones stay for as long as their paths do.
             ckpt.restore({"rest": ({},)})
@@ -257,3 +264,6 @@ class SavesToShardline(Strategy):
 
     def _options_for_joining(self) -> dict[str, Any]:
         return {name: self.options[name] for name in ("host", "timeout") if name in self.options}
+
+
+leave_last_to(SavesToShardline)

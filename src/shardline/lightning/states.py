@@ -8,7 +8,7 @@ import copy
 import glob
 import re
 from collections import OrderedDict
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass, field
 from typing import Any
 
 import torch
@@ -16,6 +16,7 @@ from torch.nn.parameter import is_lazy
 
 from shardline import InvalidInputError, PerRank, Pinned, State, UnavailableError
 from shardline.lightning.batches import on_another_world_size
+from shardline.lightning.keys import KEYS, Keys
 from shardline.torch import Checkpointer
 from shardline.torch.modules import parameter_names, unwrapped_state
 from shardline.torch.tensors import dtype_named
@@ -46,7 +47,8 @@ def key_of_weights(checkpoint: dict[str, Any]) -> str:
 
 def state_of(checkpoint: dict[str, Any], module: torch.nn.Module, optimizers: list[Any]) -> State:
     rest: dict[str, Any] = checkpoint | {(key := key_of_weights(checkpoint)): {}}
-    state: dict[str, Any] = {"model": _Weights(module, checkpoint.get(key, {})), "rest": (rest,)}
+    rest[KEYS] = asdict(Keys.of(module, entries := checkpoint.get(key, {})))
+    state: dict[str, Any] = {"model": _Weights(module, entries), "rest": (rest,)}
     if optimizers:
         state["optimizers"] = list(optimizers)
     if loaders := checkpoint["loops"]["fit_loop"]["state_dict"].pop("combined_loader", None):
@@ -74,6 +76,10 @@ class Step:
     ckpt: Checkpointer
     number: int
     is_held: bool = False
+    is_aside: bool = False
+    """Whether the job only looks at an earlier step, and so does not go back to it."""
+    keys: Keys = field(default_factory=Keys)
+    """`rest` reads them."""
 
     def rest(self) -> dict[str, Any]:
         """Return Lightning's checkpoint without the weights and the optimizers."""
@@ -88,10 +94,11 @@ class Step:
         (checkpoint,) = state["rest"]
         if loaders.value:
             checkpoint["loops"]["fit_loop"]["state_dict"]["combined_loader"] = loaders.value
+        self.keys = Keys(**checkpoint.pop(KEYS, {}))
         return dict(checkpoint)
 
-    def add_weights(self, checkpoint: dict[str, Any], module: torch.nn.Module) -> None:
-        """Put the weights in the checkpoint, in the host's memory as from a file. The module stays as it is."""
+    def weights(self, module: torch.nn.Module) -> Any:
+        """Return the weights under the module's keys, in the host's memory. The module stays as it is."""
         weights, own = _Weights(module, None), module.state_dict()
 
         def fill(pinned: Pinned) -> None:
@@ -107,23 +114,24 @@ class Step:
             self.ckpt.fill(pinned, {"model": weights})
 
         self._restore_with(fill)
-        weights.entries.update(checkpoint[key := key_of_weights(checkpoint)])  # Earlier releases left hooks' entries.
-        checkpoint[key] = weights.entries
+        return weights.entries
 
     def fill_optimizers(self, module: torch.nn.Module, optimizers: dict[int, Any]) -> None:
         """Their states go by the names of the module's parameters, which must not be filled a second time."""
         state = {f"optimizers.{number}": each for number, each in optimizers.items()}
-        self._restore(
-            state | {"names": _Weights(module, OrderedDict())},
-            rename=lambda name: re.sub(r"^(optimizers\.\d+\.state)\.model\.", r"\1.names.", name),
-        )
+
+        def rename(name: str) -> str:
+            is_of_a_parameter = re.match(r"optimizers\.\d+\.state\.model\.", name)
+            return self.keys.own_name(name).replace(".model.", ".names.", 1) if is_of_a_parameter else name
+
+        self._restore(state | {"names": _Weights(module, OrderedDict())}, rename=rename)
 
     def fill_in_place(self, checkpoint: dict[str, Any], module: Any, optimizers: list[Any]) -> None:
         """Fill a sharded model and its optimizers. No rank is a stage of a pipeline, so each needs all saved layers."""
         state = {"model": module} | ({"optimizers": list(optimizers)} if optimizers else {})
-        self._restore(state, missing="raise" if module.strict_loading else "skip", unexpected="report", cast=True)
-        assert self.ckpt.last_restore
-        spare = [name for name in self.ckpt.last_restore.unexpected if name.partition(".")[0] in state]
+        missing, rename = "raise" if module.strict_loading else "skip", self.keys.own_name if self.keys.moved else None
+        report = self._restore(state, missing=missing, unexpected="report", cast=True, rename=rename).report
+        spare = [name for name in report.unexpected if name.partition(".")[0] in state]
         if spare and module.strict_loading:
             raise InvalidInputError(
                 f"Step {self.number} has {spare[0]!r} and {len(spare) - 1} more, for which this job has no place. "
@@ -133,10 +141,22 @@ class Step:
             checkpoint["current_model_state"] = copy.deepcopy(module.state_dict())
             module.load_state_dict(checkpoint["state_dict"])
 
-    def _restore(self, state: State, **options: Any) -> None:
-        self._restore_with(lambda pinned: self.ckpt.fill(pinned, state, **options))
+    def _restore(self, state: State, **options: Any) -> Pinned:
+        return self._restore_with(lambda pinned: self.ckpt.fill(pinned, state, **options))
 
-    def _restore_with(self, fill: Any) -> None:
+    def _restore_with(self, fill: Any) -> Pinned:
         """To name a snapshot's step would wait for its commit."""
-        if self.ckpt.restore_with(fill, "held" if self.is_held else self.number) != self.number:
+        filled: list[Pinned] = []
+
+        def read(pinned: Pinned) -> int:
+            fill(pinned)
+            filled.append(pinned)
+            return pinned.step
+
+        if self.is_aside:
+            step = self.ckpt.peek_with(read, self.number)
+        else:
+            step = self.ckpt.restore_with(read, "held" if self.is_held else self.number)
+        if step != self.number:
             raise UnavailableError(f"Step {self.number} was lost or replaced while the job resumed. Start it again.")
+        return filled[-1]

@@ -1,5 +1,6 @@
 """Lightning's strategies, with their checkpoints in Shardline. Each loads a step when and as its base loads a file."""
 
+from collections.abc import Mapping
 from typing import Any
 
 import torch
@@ -8,6 +9,8 @@ from torch.distributed.checkpoint.state_dict import get_model_state_dict
 from torch.distributed.tensor import DTensor
 
 from shardline.lightning.finetuning import add_thawed_groups, may_thaw, optimized, thaw
+from shardline.lightning.keys import with_keys
+from shardline.lightning.run import TABLE
 from shardline.lightning.saving import SavesToShardline
 from shardline.lightning.states import Step, key_of_weights
 
@@ -55,6 +58,8 @@ class ShardlineDDPStrategy(SavesToShardline, DDPStrategy):
 
     _loading: Step | None = None
     """The step from which `fit` has its weights, until the optimizers exist and have been filled too."""
+    _keys: Mapping[str, str] | None = {}
+    """The module's key for each key of the weights that are being loaded, or None if it has them already."""
 
     def setup(self, trainer: Any) -> None:
         super().setup(trainer)
@@ -65,9 +70,29 @@ class ShardlineDDPStrategy(SavesToShardline, DDPStrategy):
         super().teardown()
 
     def load_step(self, step: Step) -> dict[str, Any]:
-        step.add_weights(checkpoint := step.rest(), self.lightning_module)
-        self._loading = step if self.is_fitting else None
+        checkpoint, module = step.rest(), self.lightning_module
+        weights, key = step.weights(module), key_of_weights(checkpoint)
+        self._loading, self._keys = step if self.is_fitting else None, step.keys.present(module, weights)
+        if key != "state_dict":
+            checkpoint[key] = weights
+        elif TABLE in checkpoint:
+            checkpoint[key] = with_keys(weights, list(self._keys))
+        else:  # Earlier releases showed the weights to no hook at a save, so there is nothing for one to undo.
+            module.load_state_dict(weights, strict=module.strict_loading)
+            self._keys = None
         return checkpoint
+
+    def load_file(self, path: str, weights_only: bool | None) -> Any:
+        self._keys = {}
+        return super().load_file(path, weights_only)
+
+    def load_model_state_dict(self, checkpoint: dict[str, Any], strict: bool = True) -> None:
+        """The hooks have seen the keys as they were saved, but the module may have other wrappers by now."""
+        keys, self._keys = self._keys, {}
+        if keys is not None:
+            weights, own = checkpoint["state_dict"], self.lightning_module.state_dict()
+            weights = with_keys(weights, [key if key in own else keys.get(key, key) for key in weights])
+            super().load_model_state_dict(checkpoint | {"state_dict": weights}, strict)
 
     def load_optimizer_state_dict(self, checkpoint: dict[str, Any]) -> None:
         """An empty state stands for the one in the store. A file has whole ones, and a hook may have put one in."""
