@@ -27,7 +27,7 @@ A failed save could have raised at once, as a failed write does. But an outage o
 
 Hooks get the real `state_dict`, and what they leave in it is saved. Under DDP a load returns the weights in the host's memory, and Lightning's own code puts them in the model. That gives its order of hooks, `strict_loading` and its casts, for the price of copies on the host.
 The optimizers are filled in place later, by their parameters' names. We did not hand those over as plain states too, since low-bit and split optimizers can be restored only into their objects. So hooks still see empty `optimizer_states`.
-A sharded model is filled in place before the hooks, as `ModelParallelStrategy` does it.
+A sharded model is filled in place before the hooks, as `ModelParallelStrategy` does it. What a hook then replaces is copied in.
 
 ## Snapshots
 

@@ -83,6 +83,13 @@ class Negating(Net):
     on_load_checkpoint = on_save_checkpoint
 
 
+def a_load_hook_undoes_the_save_hook_s_conversion(is_sharded):
+    saved = weights_of(fit(Negating(), 1, is_sharded=is_sharded))
+    assert weights_of(loaded(LATEST, model=Negating(seed=1), is_sharded=is_sharded)) == saved
+    resumed = fit(Negating(seed=1), 2, is_sharded=is_sharded)
+    assert weights_of(resumed) == weights_of(fit(Net(), 2, is_stock=True, is_sharded=is_sharded))
+
+
 def no_hook_converts_the_weights_of_an_earlier_release():
     model = fit(Negating(), 1, is_stock=True)
     rest = torch.load(model.trainer.checkpoint_callback.best_model_path)
@@ -201,7 +208,9 @@ def test_loading(job, case, ranks):
 
 
 @pytest.mark.parametrize("is_sharded", [False, True])
-@pytest.mark.parametrize("case", [strict_loading_decides, a_test_needs_no_optimizer])
+@pytest.mark.parametrize(
+    "case", [strict_loading_decides, a_test_needs_no_optimizer, a_load_hook_undoes_the_save_hook_s_conversion]
+)
 def test_loading_under_both_strategies(job, case, is_sharded):
     assert job(case, is_sharded) is None
 
@@ -239,3 +248,19 @@ def the_module_loads_a_step_by_itself():
 @pytest.mark.parametrize("case", [a_hook_reads_the_optimizer_s_state, the_module_loads_a_step_by_itself])
 def test_what_works_only_with_files(job, case):
     job(case)
+
+
+class RenamingCopies(Renaming):
+    def on_save_checkpoint(self, checkpoint):
+        checkpoint["state_dict"] = {key: value.clone() for key, value in checkpoint["state_dict"].items()}
+        super().on_save_checkpoint(checkpoint)
+
+
+def resume_from_renamed_copies():
+    for epochs in 1, 2:
+        assert fit(RenamingCopies({"head": "top"}), epochs, is_sharded=True).trained == 4 * epochs
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
+def test_a_sharded_model_s_hook_may_save_copies_under_other_names(job):
+    job(resume_from_renamed_copies)

@@ -126,8 +126,11 @@ class Step:
 
         self._restore(state | {"names": _Weights(module, OrderedDict())}, rename=rename)
 
-    def fill_in_place(self, checkpoint: dict[str, Any], module: Any, optimizers: list[Any]) -> None:
-        """Fill a sharded model and its optimizers. No rank is a stage of a pipeline, so each needs all saved layers."""
+    def fill_in_place(self, checkpoint: dict[str, Any], module: Any, optimizers: list[Any]) -> set[str]:
+        """Fill a sharded model and its optimizers, and return the names that the step lacks.
+
+        No rank is a stage of a pipeline, so each needs all saved layers.
+        """
         state = {"model": module} | ({"optimizers": list(optimizers)} if optimizers else {})
         missing, rename = "raise" if module.strict_loading else "skip", self.keys.own_name if self.keys.moved else None
         report = self._restore(state, missing=missing, unexpected="report", cast=True, rename=rename).report
@@ -140,6 +143,7 @@ class Step:
         if "current_model_state" in checkpoint:
             checkpoint["current_model_state"] = copy.deepcopy(module.state_dict())
             module.load_state_dict(checkpoint["state_dict"])
+        return set(report.missing)
 
     def _restore(self, state: State, **options: Any) -> Pinned:
         return self._restore_with(lambda pinned: self.ckpt.fill(pinned, state, **options))

@@ -1,11 +1,12 @@
 """Lightning's strategies, with their checkpoints in Shardline. Each loads a step when and as its base loads a file."""
 
+import copy
 from collections.abc import Mapping
 from typing import Any
 
 import torch
 from lightning.pytorch.strategies import DDPStrategy, ModelParallelStrategy
-from torch.distributed.checkpoint.state_dict import get_model_state_dict
+from torch.distributed.checkpoint.state_dict import StateDictOptions, get_model_state_dict, set_model_state_dict
 from torch.distributed.tensor import DTensor
 
 from shardline.lightning.finetuning import add_thawed_groups, may_thaw, optimized, thaw
@@ -24,6 +25,9 @@ class ShardlineStrategy(SavesToShardline, ModelParallelStrategy):
     `SavesToShardline` describes the arguments.
     """
 
+    _filled: Mapping[str, Any] = {}
+    """The model's weights, from when a step has filled them until the hooks have seen them."""
+
     def lightning_module_state_dict(self) -> dict[str, Any]:
         """The base class would copy the weights to the host before each save. The Checkpointer reads them in place."""
         return get_model_state_dict(self.model)
@@ -32,8 +36,19 @@ class ShardlineStrategy(SavesToShardline, ModelParallelStrategy):
         checkpoint = step.rest()
         if self.is_fitting:
             add_thawed_groups(self.lightning_module, checkpoint)
-        step.fill_in_place(checkpoint, self.lightning_module, self.optimizers if self.is_fitting else [])
+        missing = step.fill_in_place(checkpoint, self.lightning_module, self.optimizers if self.is_fitting else [])
+        if TABLE in checkpoint and key_of_weights(checkpoint) == "state_dict":
+            weights, saved_as = self.lightning_module_state_dict(), {own: key for key, own in step.keys.moved.items()}
+            self._filled = {key: each for key, each in weights.items() if f"model.{key}" not in missing}
+            checkpoint["state_dict"] = {saved_as.get(key, key): each for key, each in self._filled.items()}
         return checkpoint
+
+    def load_model_state_dict(self, checkpoint: dict[str, Any], strict: bool = True) -> None:
+        """Load only what a hook has replaced. That may be a view of the very weights that it is to overwrite."""
+        filled, self._filled = self._filled, {}
+        now = {key: checkpoint.get("state_dict", {}).get(key, each) for key, each in filled.items()}
+        if changed := {key: copy.deepcopy(each) for key, each in now.items() if each is not filled[key]}:
+            set_model_state_dict(self.model, changed, options=StateDictOptions(strict=False))
 
     def save_file(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object) -> None:
         weights = checkpoint[key_of_weights(checkpoint)]
