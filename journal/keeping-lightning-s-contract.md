@@ -27,7 +27,7 @@ A failed save could have raised at once, as a failed write does. But an outage o
 
 Hooks get the real `state_dict`, and what they leave in it is saved. Under DDP a load returns the weights in the host's memory, and Lightning's own code puts them in the model. That gives its order of hooks, `strict_loading` and its casts, for the price of copies on the host.
 The optimizers are filled in place later, by their parameters' names. We did not hand those over as plain states too, since low-bit and split optimizers can be restored only into their objects. So hooks still see empty `optimizer_states`.
-A sharded model is filled in place before the hooks, as `ModelParallelStrategy` does it.
+A sharded model is filled in place before the hooks, as `ModelParallelStrategy` does it. What a hook then replaces is copied in.
 
 ## Snapshots
 
@@ -43,5 +43,5 @@ Seed 55 then showed that a resumed job which saved nothing never released what i
 - A program's own full save blocks for its file, and needs a shared folder.
 - A save blocks for its commit if it replaces one of Lightning's files, or if the job is about to end.
 - `save_top_k=-1` now keeps every step, and a run's record has limited room.
-- If a host is lost before a save to a new path commits, its pointer names nothing. To load it raises, and says to give "shardline".
+- If a host is lost before a save to a new path commits, its pointer names nothing. To load it raises, and says to give "shardline". ["last" passes over it](bugs/lightning-last-names-a-lost-save.md).
 - Saves through a Checkpointer that the program has lent to a strategy stay spared, even the program's own.

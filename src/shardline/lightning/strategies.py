@@ -1,13 +1,17 @@
 """Lightning's strategies, with their checkpoints in Shardline. Each loads a step when and as its base loads a file."""
 
+import copy
+from collections.abc import Mapping
 from typing import Any
 
 import torch
 from lightning.pytorch.strategies import DDPStrategy, ModelParallelStrategy
-from torch.distributed.checkpoint.state_dict import get_model_state_dict
+from torch.distributed.checkpoint.state_dict import StateDictOptions, get_model_state_dict, set_model_state_dict
 from torch.distributed.tensor import DTensor
 
 from shardline.lightning.finetuning import add_thawed_groups, may_thaw, optimized, thaw
+from shardline.lightning.keys import with_keys
+from shardline.lightning.run import TABLE
 from shardline.lightning.saving import SavesToShardline
 from shardline.lightning.states import Step, key_of_weights
 
@@ -21,6 +25,9 @@ class ShardlineStrategy(SavesToShardline, ModelParallelStrategy):
     `SavesToShardline` describes the arguments.
     """
 
+    _filled: Mapping[str, Any] = {}
+    """The model's weights, from when a step has filled them until the hooks have seen them."""
+
     def lightning_module_state_dict(self) -> dict[str, Any]:
         """The base class would copy the weights to the host before each save. The Checkpointer reads them in place."""
         return get_model_state_dict(self.model)
@@ -29,8 +36,19 @@ class ShardlineStrategy(SavesToShardline, ModelParallelStrategy):
         checkpoint = step.rest()
         if self.is_fitting:
             add_thawed_groups(self.lightning_module, checkpoint)
-        step.fill_in_place(checkpoint, self.lightning_module, self.optimizers if self.is_fitting else [])
+        missing = step.fill_in_place(checkpoint, self.lightning_module, self.optimizers if self.is_fitting else [])
+        if TABLE in checkpoint and key_of_weights(checkpoint) == "state_dict":
+            weights, saved_as = self.lightning_module_state_dict(), {own: key for key, own in step.keys.moved.items()}
+            self._filled = {key: each for key, each in weights.items() if f"model.{key}" not in missing}
+            checkpoint["state_dict"] = {saved_as.get(key, key): each for key, each in self._filled.items()}
         return checkpoint
+
+    def load_model_state_dict(self, checkpoint: dict[str, Any], strict: bool = True) -> None:
+        """Load only what a hook has replaced. That may be a view of the very weights that it is to overwrite."""
+        filled, self._filled = self._filled, {}
+        now = {key: checkpoint.get("state_dict", {}).get(key, each) for key, each in filled.items()}
+        if changed := {key: copy.deepcopy(each) for key, each in now.items() if each is not filled[key]}:
+            set_model_state_dict(self.model, changed, options=StateDictOptions(strict=False))
 
     def save_file(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object) -> None:
         weights = checkpoint[key_of_weights(checkpoint)]
@@ -55,6 +73,8 @@ class ShardlineDDPStrategy(SavesToShardline, DDPStrategy):
 
     _loading: Step | None = None
     """The step from which `fit` has its weights, until the optimizers exist and have been filled too."""
+    _keys: Mapping[str, str] | None = {}
+    """The module's key for each key of the weights that are being loaded, or None if it has them already."""
 
     def setup(self, trainer: Any) -> None:
         super().setup(trainer)
@@ -65,9 +85,29 @@ class ShardlineDDPStrategy(SavesToShardline, DDPStrategy):
         super().teardown()
 
     def load_step(self, step: Step) -> dict[str, Any]:
-        step.add_weights(checkpoint := step.rest(), self.lightning_module)
-        self._loading = step if self.is_fitting else None
+        checkpoint, module = step.rest(), self.lightning_module
+        weights, key = step.weights(module), key_of_weights(checkpoint)
+        self._loading, self._keys = step if self.is_fitting else None, step.keys.present(module, weights)
+        if key != "state_dict":
+            checkpoint[key] = weights
+        elif TABLE in checkpoint:
+            checkpoint[key] = with_keys(weights, list(self._keys))
+        else:  # Earlier releases showed the weights to no hook at a save, so there is nothing for one to undo.
+            module.load_state_dict(weights, strict=module.strict_loading)
+            self._keys = None
         return checkpoint
+
+    def load_file(self, path: str, weights_only: bool | None) -> Any:
+        self._keys = {}
+        return super().load_file(path, weights_only)
+
+    def load_model_state_dict(self, checkpoint: dict[str, Any], strict: bool = True) -> None:
+        """The hooks have seen the keys as they were saved, but the module may have other wrappers by now."""
+        keys, self._keys = self._keys, {}
+        if keys is not None:
+            weights, own = checkpoint["state_dict"], self.lightning_module.state_dict()
+            weights = with_keys(weights, [key if key in own else keys.get(key, key) for key in weights])
+            super().load_model_state_dict(checkpoint | {"state_dict": weights}, strict)
 
     def load_optimizer_state_dict(self, checkpoint: dict[str, Any]) -> None:
         """An empty state stands for the one in the store. A file has whole ones, and a hook may have put one in."""
