@@ -1,6 +1,7 @@
 """Weights are loaded, and hooks see them, as with Lightning's own files. A snapshot resumes as if nothing broke."""
 
 import os
+import re
 from pathlib import Path
 
 import pytest
@@ -114,8 +115,8 @@ class Renaming(Net):
         self.rename(checkpoint, {new: old for old, new in self.prefixes.items()})
 
     def rename(self, checkpoint, prefixes):
-        entries = [(*key.rpartition("."), value) for key, value in checkpoint["state_dict"].items()]
-        checkpoint["state_dict"] = {prefixes.get(layer, layer) + dot + key: value for layer, dot, key, value in entries}
+        pattern, entries = re.compile(f"^({'|'.join(prefixes)})"), checkpoint["state_dict"].items()
+        checkpoint["state_dict"] = {pattern.sub(lambda found: prefixes[found[0]], key): each for key, each in entries}
 
 
 def resume_with_renamed_keys(prefixes, is_sharded):
