@@ -39,8 +39,10 @@ async def reader_out_of_reach(story):
     await story.until(lambda: any(story.restored(job)), 30, "a restore")
     step, term = story.steps()[-1], story.entry.term
     reader, workers = await _stalled_reader(story)
-    assert set(await story.finish(job)) == {"committed"}, job.outcomes
-    assert story.entry.term == term, "the job has lost its leader"
+    try:
+        assert set(await story.finish(job)) == {"committed"}, job.outcomes
+    finally:  # This names the cause if the job has not ended.
+        assert story.entry.term == term, "the job has lost its leader"
     try:
         await story.remove_run(desk=FAR_DESK)
     except RefusedError:
