@@ -1,11 +1,13 @@
-# A sharded Lightning model cannot load copies that a hook has renamed
+# A sharded Lightning model could not resume if a hook had changed the keys
 
-A developer found this while fixing [renaming hooks](lightning-renaming-hooks-cannot-resume.md). It is open.
+A developer found this while fixing [renaming hooks](lightning-renaming-hooks-cannot-resume.md), and an independent tester found three more forms.
 
-**How it shows.** Under `ShardlineStrategy`, `on_save_checkpoint` puts a copy of a weight under another key and drops its own. The saves commit, and a load raises. The last release resumed, since its hooks saw no weights.
+**How it showed.** Under `ShardlineStrategy`, `on_save_checkpoint` dropped a frozen teacher, added a key, renamed a layer that had two names, or put copies under other keys. The saves committed, and the load raised. With copies and without `strict_loading`, the job went on from untrained weights. 2221d449 resumed in all four, since its hooks saw no weights.
 
-**Cause.** A sharded model is filled in place before the hooks. A step notes a renamed weight only if that shares the model's memory, so nothing says where a copy belongs.
+**Cause.** A sharded model is filled in place before the hooks, by its own keys.
 
-**Fix.** None was tried. A load would have to make sharded tensors for names that the model lacks.
+**Fix.** If the model could not be filled from what the hook has left, the step has the model's own weights, as it did in 2221d449.
 
-**Test.** `test_a_sharded_model_s_hook_may_save_copies_under_other_names` in `tests/trainers/test_lightning_loading.py` is expected to fail.
+**Test.** `test_a_sharded_model_s_hook_may_save_copies_under_other_names` in `tests/trainers/test_lightning_loading.py`.
+
+**Cost.** Each save takes the module's `state_dict()` once more.

@@ -262,6 +262,5 @@ def resume_from_renamed_copies():
         assert fit(RenamingCopies({"head": "top"}), epochs, is_sharded=True).trained == 4 * epochs
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 def test_a_sharded_model_s_hook_may_save_copies_under_other_names(job):
     job(resume_from_renamed_copies)

@@ -24,6 +24,8 @@ class Keys:
     """The key of each saved name, if that had a wrapper in it, such as `_orig_mod`."""
     moved: dict[str, str] = field(default_factory=dict)
     """The module's name for each tensor that a hook has saved under another."""
+    are_unhooked: bool = False
+    """Whether the step has the module's own weights, and not those that a hook has left."""
 
     @classmethod
     def of(cls, module: torch.nn.Module, entries: Any) -> "Keys":

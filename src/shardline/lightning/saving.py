@@ -52,6 +52,8 @@ class SavesToShardline(Strategy):
     skip_batches: whether `fit` skips the batches that the resumed epoch has trained on.
     """
 
+    loads_in_place = False
+
     def __init__(
         self,
         store: StoreAddress | Checkpointer,
@@ -122,14 +124,16 @@ class SavesToShardline(Strategy):
         path, is_own = self.broadcast((path, is_own))  # As in the base class, rank 0 says where a path leads.
         if is_own and "optimizer_states" in checkpoint:  # No job can resume from `save_weights_only`.
             with self._opened() as run:
-                run.save(path, state_of(checkpoint, self.lightning_module, self.optimizers))
+                run.save(path, state_of(checkpoint, self.lightning_module, self.optimizers, self.loads_in_place))
         else:
             self.save_file(checkpoint, filepath, storage_options)
             with self._opened() as run:
                 run.note_file(own_path(path))
 
     def snapshot(self, checkpoint: dict[str, Any], may_be_last: bool) -> None:
-        self._open().snapshot(state_of(checkpoint, self.lightning_module, self.optimizers), may_be_last)
+        self._open().snapshot(
+            state_of(checkpoint, self.lightning_module, self.optimizers, self.loads_in_place), may_be_last
+        )
 
     def remove_checkpoint(self, filepath: Any) -> None:
         """As in the base class, rank 0's call is enough."""

@@ -17,7 +17,7 @@ from torch.nn.parameter import is_lazy
 from shardline import InvalidInputError, PerRank, Pinned, State, UnavailableError
 from shardline.lightning.batches import on_another_world_size
 from shardline.lightning.keys import KEYS, Keys
-from shardline.torch import Checkpointer
+from shardline.torch import Checkpointer, modules
 from shardline.torch.modules import parameter_names, unwrapped_state
 from shardline.torch.tensors import dtype_named
 
@@ -45,9 +45,22 @@ def key_of_weights(checkpoint: dict[str, Any]) -> str:
     return "current_model_state" if "current_model_state" in checkpoint else "state_dict"
 
 
-def state_of(checkpoint: dict[str, Any], module: torch.nn.Module, optimizers: list[Any]) -> State:
+def state_of(checkpoint: dict[str, Any], module: torch.nn.Module, optimizers: list[Any], is_in_place: bool) -> State:
+    """A load that `is_in_place` precedes the hooks, so the step must then have the weights under the module's keys."""
     rest: dict[str, Any] = checkpoint | {(key := key_of_weights(checkpoint)): {}}
-    rest[KEYS] = asdict(Keys.of(module, entries := checkpoint.get(key, {})))
+    keys = Keys.of(module, entries := checkpoint.get(key, {}))
+    if is_in_place:
+        saved = dict(
+            zip(
+                (keys.moved.get(each, each) for each in unwrapped_state("model", module, entries)), entries, strict=True
+            )
+        )
+        names = unwrapped_state("model", module, own := modules.state_of(module)).keys()
+        added, dropped = [saved[each] for each in saved if each not in names], names - saved.keys()
+        if added or (dropped and module.strict_loading):
+            rest[key] = {} if dropped else {each: entries[each] for each in added}
+            keys, entries = Keys(are_unhooked=True), own
+    rest[KEYS] = asdict(keys)
     state: dict[str, Any] = {"model": _Weights(module, entries), "rest": (rest,)}
     if optimizers:
         state["optimizers"] = list(optimizers)

@@ -25,6 +25,7 @@ class ShardlineStrategy(SavesToShardline, ModelParallelStrategy):
     `SavesToShardline` describes the arguments.
     """
 
+    loads_in_place = True
     _filled: Mapping[str, Any] = {}
     """The model's weights, from when a step has filled them until the hooks have seen them."""
 
@@ -37,7 +38,7 @@ class ShardlineStrategy(SavesToShardline, ModelParallelStrategy):
         if self.is_fitting:
             add_thawed_groups(self.lightning_module, checkpoint)
         missing = step.fill_in_place(checkpoint, self.lightning_module, self.optimizers if self.is_fitting else [])
-        if TABLE in checkpoint and key_of_weights(checkpoint) == "state_dict":
+        if TABLE in checkpoint and key_of_weights(checkpoint) == "state_dict" and not step.keys.are_unhooked:
             weights, saved_as = self.lightning_module_state_dict(), {own: key for key, own in step.keys.moved.items()}
             self._filled = {key: each for key, each in weights.items() if f"model.{key}" not in missing}
             checkpoint["state_dict"] = {saved_as.get(key, key): each for key, each in self._filled.items()}
