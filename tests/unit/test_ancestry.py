@@ -173,3 +173,11 @@ def test_an_older_archive_s_steps_do_not_bar_a_job_after_a_later_rewind(upgraded
 def test_an_older_archive_refuses_a_store_that_has_lost_its_later_steps(upgraded, archive):
     rules.remove_checkpoints(upgraded, [3, 4, 5], gives_up=True)
     assert_is_refused(upgraded, archive)
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="A rewind to a copy notes only that copy's own line.")
+def test_a_rewind_to_a_copy_brings_its_descent_along(store, archive):
+    job(store, 300)
+    second = job(job(send(archive, Run("run"), "copy"), 110, archive=archive), 120)
+    rules.rewind(send(second, store, "copy"), 120, overwrite=False)
+    assert steps_of(send(job(store, 130), archive))[-1] == 130
