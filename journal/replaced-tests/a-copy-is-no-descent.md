@@ -7,3 +7,5 @@
 | `test_an_archive_that_has_gone_is_said_and_holds_nothing_up` | `close` [raised at the first failed try](../bugs/a-short-outage-of-the-archive-fails-close.md). | `close` waits for its deadline, so the test cuts that one wait to 3 s. Its assertions are unchanged. |
 
 No workload or seed has changed.
+
+A second reader accepts these, from reading alone. One promise gives way to the rule of descent: copying a step back reopens the archive only if the copy becomes the store's latest, and otherwise it takes a rewind too. The cut to 3 s weakens no assertion, but that test no longer shows how long `close` waits.

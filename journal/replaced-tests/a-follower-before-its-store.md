@@ -17,3 +17,5 @@ The auditor excuses a lost pin only after the longer roll call, which is stricte
 **The followers' cases have lost a history.** A follower that starts more than its `timeout` before a bucket's first job used to get that job's steps. It now raises, and the cases pass only because they make the store first. That is a change of workload. A reader must make no store, but nothing requires a follower to stop waiting. It costs an error and no data, and it is open.
 
 The other changes let no broken promise pass. A record is an orphan only if the story itself has put its predecessor back. `KeeperWithoutRecords` cannot show a stale sweeper, which the planted `sweep-from-memory` covers. `writer-believes-its-stray` has also got another edit, for the same fault.
+
+A second reader accepts the two cases of `test_readers_apart.py`, from reading alone. Their assertions are unchanged, but they no longer cover a reader that starts before its store exists.

@@ -5,3 +5,5 @@ That roll call now takes a minute on purpose ([why](../bugs/rm-took-a-pause-for-
 
 The load now waits 75 s if the archive lists a job that has not ended. That leaves the same 15 s beyond the roll call. In every other case it waits 30 s as before, and its seeds and assertions are the same.
 The failure also showed [a real bug](../bugs/an-archive-never-gets-past-a-killed-job.md), which no longer wait would have hidden.
+
+A second reader accepts this, from reading alone. Only an archive that takes 30 to 75 s, and lists a job that has not ended, newly passes. The wait rests on the product's `VANISHED_SECONDS` and `rules.writers`, so it would grow with them unnoticed. A literal 75 would be safer.
