@@ -32,7 +32,7 @@ So a fix needs a tester who compares it with the last release, and so does the f
 
 The real-process tests ran on 027cb1d2, seven at a time on nine cores. Five history tests failed, and four more were stopped. All violations but one were timeouts or too little work. In that one, a restore got step 18 though step 20 of a launch that had since been fenced was staged. That snapshot's outcome had taken 17 s. It was not traced, and [the rule for fences](../fences-end-no-snapshot.md) has changed since.
 
-On 6ffc2ac4, three ran at once on eleven cores. That with SQLite passed. That with etcd had two launches that timed out as they joined, and that in a folder showed [a forgotten reader](../bugs/a-lone-reader-is-forgotten.md).
+On 6ffc2ac4, the five ran three at a time, at first on eleven cores. Three passed. That with etcd had two launches that timed out as they joined, and that in a folder showed [a forgotten reader](../bugs/a-lone-reader-is-forgotten.md).
 
 ## Leads
 

@@ -22,3 +22,5 @@ These come from reading the changes. Nothing was run.
 - The five tests are accepted. A restored snapshot can no longer commit once a newer one is held, which the rule for held snapshots permits.
 - The three endings of the second test in `test_two_writers.py` no longer show a release, since the arena has gone before them. The test of a fence no longer shows an adopted snapshot's commit.
 - The other changes to the checkers only add violations. The two planted bugs are accepted.
+
+The check for an import now has the second reader's narrower form, with which seed 34 passes.

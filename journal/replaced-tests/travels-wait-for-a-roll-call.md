@@ -7,3 +7,5 @@ The load now waits 75 s if the archive lists a job that has not ended. That leav
 The failure also showed [a real bug](../bugs/an-archive-never-gets-past-a-killed-job.md), which no longer wait would have hidden.
 
 A second reader accepts this, from reading alone. Only an archive that takes 30 to 75 s, and lists a job that has not ended, newly passes. The wait rests on the product's `VANISHED_SECONDS` and `rules.writers`, so it would grow with them unnoticed. A literal 75 would be safer.
+
+The test now has that number itself.

@@ -385,8 +385,9 @@ class SnapshotChecks:
         is_rewound = any(
             each.run == old.run and each.began < restore.ended and each.ended > since for each in self._history.rewinds
         )
-        is_replaced = self._replaced.get(old, math.inf) < restore.began and old not in self._ahead_of_a_copy
-        return has_moved_on or is_rewound or is_replaced or _got_an_import_after(restore, since)
+        until = restore.ended if _got_an_import_after(restore, since) else restore.began
+        is_replaced = self._replaced.get(old, math.inf) < until and old not in self._ahead_of_a_copy
+        return has_moved_on or is_rewound or is_replaced
 
     def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)

@@ -19,7 +19,6 @@ from shardline.catalog.run_log import RunLog
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError
 from shardline.format.run_log import unpack_entry
-from shardline.limits import VANISHED_SECONDS
 from shardline.objects.patient import Patient
 from shardline.protocol.agent_api import ArchiveSettings
 from shardline.worker.link.protocol import WorkerProtocol
@@ -96,7 +95,7 @@ class _Travels:
             return StoreAsArchive(settings, Patient(there.bucket.client(), 10))
 
         record, is_welcome = await there.record(), await there.latest() <= here.had
-        before, roll_call_seconds = record.checkpoints, VANISHED_SECONDS if rules.writers(record, ()) else 0
+        before, roll_call_seconds = record.checkpoints, 60 if rules.writers(record, ()) else 0
         latest_before, listed = await there.latest(), {each.identity for each in await here.checkpoints()}
         self.seen["its store has retired the archive's latest"] += is_welcome and not await there.latest() <= listed
         settings = ArchiveSettings(there.bucket.address, self.random.choice([0, 3600]))
