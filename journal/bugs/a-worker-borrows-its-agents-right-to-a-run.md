@@ -1,10 +1,18 @@
-# A worker that cannot write a run commits to it through a running agent
+# A worker that could not write a run committed to it through a running agent
 
-**Open.** An independent tester found it on real processes, 2 of 2 times.
+**Who found it.** An independent tester, on real processes, 2 of 2 times.
 
-**How it shows.** A job runs in a folder. Another process may write the store's top, but only read the run's folder. On the job's host it opens the run for saving, restores and commits. On another host it is refused.
-It needs the same uid, host and `/dev/shm`. The tester ran it as root without capabilities, and tried nothing between two real users.
+**How it showed.** A job ran in a folder. Another process could write the store's top, but only read the run's folder. On the job's host it opened the run and committed, or kept a step as a reader. On another host it was refused.
+It needed the same uid, host and `/dev/shm`.
 
-**Cause,** by reading. `_folder_access` in `rpc/host_token.py` checks only the store's top, so the worker gets the job's agent. The proof of write access is the agent's.
+**Cause.** The token that leads a worker to its agent depends only on the store's top. The proof of write access is the agent's.
 
-**Test,** expected to fail. `test_a_worker_that_cannot_write_a_run_does_not_get_a_running_agent_s_rights` in `tests/integration/hosted/test_unequal_rights.py`.
+**Fix.** As it opens a run, a worker asks the kernel whether it could write that proof itself. If not, it is refused unless it is read-only, and then its `keep` is. Putting the run's rights into the token would have cut such readers off from a service agent.
+
+**Cost.** Two or three system calls as a Checkpointer opens. A reader that is given write access later must be opened again before it can `keep`.
+
+**What is left.**
+- Like the check of the store's top, this one is the worker's own. A program of the same user that reads the key in `/dev/shm` and speaks to the agent itself still has the agent's rights. So has one with `SHARDLINE_AGENT_TOKEN`, by design.
+- An archive's folder has the same bug, which is open. The same check there would let an archive whose mount hangs keep a job from restarting.
+
+**Tests.** `tests/integration/hosted/test_unequal_rights.py` has the worker and the reader, and the archive as an expected failure.

@@ -13,7 +13,8 @@ import stat
 import tempfile
 from pathlib import Path
 
-from shardline.errors import AuthenticationError
+from shardline.errors import AuthenticationError, ShardlineError, StorageError
+from shardline.objects import layout
 from shardline.objects.address import has_servers, is_folder
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import token_from_environment
@@ -38,6 +39,24 @@ def host_token(store: str) -> str:
         return job_token(named)
     access = _folder_access(store) if is_folder(store) else _variables(store, _ACCESS + _PLACE)
     return job_token(hmac.digest(_users_key(), repr(access).encode(), "sha256").hex())
+
+
+def refusal_to_write(store: str, run: str) -> ShardlineError | None:
+    """What the storage would say to this process's own proof of write access, or None if it has nothing against it.
+
+    One agent serves all runs of a folder, so the derived token says nothing of the right to one of them. A process that
+    is given the agent's token is given its rights too, and need not even see the folder.
+    """
+    if not is_folder(store) or os.environ.get(AGENT_TOKEN_VARIABLE):
+        return None
+    folder = next(filter(os.path.isdir, (Path(store, layout.proofs(run)), Path(store, run))), None)
+    if folder and not os.access(folder, os.W_OK | os.X_OK, effective_ids=True):
+        text = f"Cannot write to the folder {Path(store, run)}"
+        with contextlib.suppress(OSError):  # the folder has gone meanwhile, or its mount fails
+            if os.statvfs(folder).f_flag & os.ST_RDONLY:
+                return StorageError(f"{text}: Read-only file system. Mount it for writing.")
+            return AuthenticationError(f"{text}: Permission denied. Check the owner and the mode of {folder}.")
+    return None
 
 
 def token_variable(store: str) -> str:

@@ -29,7 +29,7 @@ from shardline.protocol.query_api import Steps
 from shardline.rpc.auth.run_tokens import scope_of
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.config import StoreAddress, check_store
-from shardline.rpc.host_token import host_token
+from shardline.rpc.host_token import host_token, refusal_to_write
 from shardline.rpc.racks import named_rack, slurm_switch
 from shardline.worker.archiving import check_archive, settings_of
 from shardline.worker.arguments import INT64, check_if_named, check_integer, check_seconds
@@ -166,6 +166,9 @@ class Checkpointer:
         every = 0.0 if archive_every == 0 else check_seconds("archive_every", archive_every)
         self._archive = None if archive is None or read_only else settings_of(archive, store, every, member.overwrite)
         token = host_token(store)
+        self._refusal_to_write = refusal_to_write(store, run)
+        if self._refusal_to_write and not read_only:
+            raise self._refusal_to_write
         if scope := scope_of(token):
             scope.require(run, writes=not read_only)
             launch = scope.own_launch(run, launch)
@@ -337,6 +340,8 @@ class Checkpointer:
         """
         self._require_open()
         ask = partial(api.AskToKeep, step=check_integer("step", step, INT64))
+        if self._refusal_to_write:
+            raise AuthenticationError(f"Step {step} is not kept. {self._refusal_to_write}")
         self._saver.wait_within_deadline(snapshots=False)
         self._link.ask_for(partial(ask, seen=self._protocol.continuity.seen.get(int(step))), Done, self._timeout)
 
