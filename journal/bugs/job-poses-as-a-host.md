@@ -12,8 +12,10 @@ By reading, such a job can also tell the leader that it holds a part, or join a 
 2. Guarding the mirrors alone gains nothing. A partner could demand that the sender is the agent whom the leader names, but by 1 the forger can be that agent, or can offer the leader a mirror of its own.
 3. Digests in the manifest would stop a forged owner, and not a forged mirror, which comes before the manifest. Nor would they keep a job from choosing what another restores. P103 lets any job launch any run and commit any step anew, with any bytes, and the next restore must return those.
 
-So it takes a credential for each run, which this version does not have. Until then, teams that do not trust each other need a store each.
+So it takes a credential for each run. A forger whose run token is for other runs, or may only read this one, cannot replace the mirror.
+
+**What was tried.** A partner that never drops a complete mirror for a rival makes the test below pass. But in the simulator, a forger that comes while the real mirror is under way still had its bytes held, committed and restored. The change would only have hidden the bug, so it was not kept.
 
 **What is closed.** A job that does not pose as a host cannot get between others: see [posing as a server](job-poses-as-a-server.md) and [an agent's cache](job-poisons-an-agents-cache.md).
 
-**Test.** `test_a_rescue_commits_no_mirror_that_another_job_has_sent` in `tests/simulation/cases/test_posing_as_a_host.py` is the expected failure. Its other case leaves the forger out, and passes.
+**Test.** `test_a_rescue_commits_no_mirror_that_another_job_has_sent` in `tests/simulation/cases/test_posing_as_a_host.py` is the expected failure. Its other cases leave the forger out or give it a run token, and pass.

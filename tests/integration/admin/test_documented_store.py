@@ -3,7 +3,6 @@
 import contextlib
 import http.client
 import re
-import subprocess
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path

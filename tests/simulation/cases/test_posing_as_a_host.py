@@ -12,6 +12,8 @@ from shardline.errors import ShardlineError
 from shardline.format.segments import checksum_blocks, spans_of
 from shardline.protocol.messages import Done
 from shardline.protocol.peer_api import BeginMirror, PutMirror
+from shardline.protocol.scope import Scope
+from shardline.rpc.auth.run_tokens import run_token
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
 from simulation.cases.test_kept import record
@@ -29,8 +31,16 @@ class ForgedError(Exception):
 OPEN = pytest.mark.xfail(strict=True, raises=ForgedError, reason="Nothing tells a launch's hosts from another job's.")
 
 
-@pytest.mark.parametrize("is_forged", [False, pytest.param(True, marks=OPEN)])
-def test_a_rescue_commits_no_mirror_that_another_job_has_sent(is_forged: bool) -> None:
+@pytest.mark.parametrize(
+    "forgers_token",
+    [
+        pytest.param("", id="no forger"),
+        pytest.param(run_token(TOKEN, Scope(("theirs-*",))), id="a token for other runs"),
+        pytest.param(run_token(TOKEN, Scope(("theirs-*",), ("*",))), id="a token that may read the run"),
+        pytest.param(job_token(TOKEN), id="the job token", marks=OPEN),
+    ],
+)
+def test_a_rescue_commits_no_mirror_that_another_job_has_sent(forgers_token: str) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         overheard = record(cluster, BeginMirror)
         job = start(cluster, history, [Action("snapshot"), FOR_GOOD])
@@ -44,7 +54,7 @@ def test_a_rescue_commits_no_mirror_that_another_job_has_sent(is_forged: bool) -
         wider = replace(seal, summary=replace(seal.summary, ranks=[*part.ranks, 9]))
 
         async def forge() -> None:
-            client, address = Client(job_token(TOKEN)), partner._context.peer_address
+            client, address = Client(forgers_token), partner._context.peer_address
             with contextlib.suppress(ShardlineError):
                 # A part with other ranks takes the place of the real one, and the forged one takes its place in turn.
                 await client.call(address, replace(begin, seal=wider), Done)
@@ -58,7 +68,7 @@ def test_a_rescue_commits_no_mirror_that_another_job_has_sent(is_forged: bool) -
                     await client.call(address, put, Done, payload=data)
 
         cluster.power_off("host0")
-        if is_forged:
+        if forgers_token:
             await cluster.new_process("forger", "desk").spawn(forge())
         await asyncio.sleep(0.5)
         job.kill()
