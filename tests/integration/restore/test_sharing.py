@@ -225,12 +225,17 @@ def test_columns_of_many_small_chunks_take_an_agent_no_more_than_a_fixed_window(
 
 
 def test_an_agent_holds_its_share_and_a_window_whatever_it_delivers(cluster: Cluster) -> None:
+    """At worst, an agent has its whole share at once, and 8 MiB in each of 12 slots and 8 buffers for fragments."""
     whole = np.arange(1 << 26, dtype=np.int64).reshape(1 << 13, -1)  # 512 MiB
     with cluster.launch("run", 1, stall_limit=PATIENCE) as job:
         job.commit(1, whole)
     with cluster.launch("run", 4, hosts=4, site="reader", read_only=True) as job:
+        agents = [cluster.agent(f"reader-{host}") for host in range(4)]
+        idle = np.array([peak_memory_bytes(agent) for agent in agents])
         copies = [np.zeros_like(whole) for _ in range(4)]
         job.each(lambda ckpt: ckpt.restore({"w": copies[ckpt.rank]}))
     assert all(np.array_equal(copy, whole) for copy in copies)
-    for host in range(4):
-        assert peak_memory_bytes(cluster.agent(f"reader-{host}")) < whole.nbytes / 4 + 200 * MIB
+    beyond_share = np.array([peak_memory_bytes(agent) for agent in agents]) - whole.nbytes / 4
+    heap = 16 * MIB
+    assert max(beyond_share - idle) < (12 + 8) * 8 * MIB + heap
+    assert beyond_share.mean() < 200 * MIB
