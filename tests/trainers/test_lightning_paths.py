@@ -275,6 +275,19 @@ def test_a_second_start_from_a_file_is_refused(job):
     assert job(begin_from_it_again) is None
 
 
+def save_only_on_the_side():
+    own = LambdaCallback(on_train_epoch_end=lambda trainer, _: trainer.save_checkpoint("own.ckpt"))
+    fit(2, own, path=LATEST, enable_checkpointing=False)
+    with pytest.raises(FileNotFoundError, match="give its path"):
+        fit(1, own, path=LATEST, enable_checkpointing=False)
+    assert loaded("own.ckpt").trained == 8
+    assert len(fit(3, own, path="own.ckpt", enable_checkpointing=False).lightning_module.batches) == 4
+
+
+def test_a_job_with_only_its_own_saves_does_not_begin_anew(job):
+    assert job(save_only_on_the_side, ranks=2) is None
+
+
 def in_folders_of_their_own():
     os.mkdir(folder := f"host-{os.environ['RANK']}")
     os.chdir(folder)

@@ -29,7 +29,7 @@ class Run:
         self.paths = Paths()
         self._is_older = False
         """Whether an earlier release has saved the latest step."""
-        self.has_resumed = False
+        self.has_resumed = self.has_found_nothing = False
         self.is_at_held = False
         """Whether `fit` has resumed without waiting for that step's commit, and has saved nothing since."""
         self._is_known = False
@@ -119,6 +119,12 @@ class Run:
                 add_mark(path)
             self.paths.remove(path)
             self._may_release = True
+
+    def note_work_on_the_side(self) -> None:
+        """Leave a step that nothing resumes from, or the same command would begin anew and overwrite those files."""
+        if self.has_found_nothing and not self._highest:
+            self._highest = 1
+            self._save = self.ckpt.save(1, _with_table({"rest": ({"resume": None},)}, Paths()))
 
     def may_delete(self, path: str) -> bool:
         """A pointer can go at once, but one of Lightning's own files only when the step that replaces it is saved."""

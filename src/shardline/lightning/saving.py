@@ -129,6 +129,8 @@ class SavesToShardline(Strategy):
             self.save_file(checkpoint, filepath, storage_options)
             with self._opened() as run:
                 run.note_file(own_path(path))
+                if "optimizer_states" in checkpoint and not (trainer.checkpoint_callbacks or self.snapshot_every):
+                    run.note_work_on_the_side()
 
     def snapshot(self, checkpoint: dict[str, Any], may_be_last: bool) -> None:
         self._open().snapshot(
@@ -183,6 +185,7 @@ class SavesToShardline(Strategy):
         is_held = self.resume_from_held and self.is_fitting
         if (latest := run.ckpt.restore(state, "held" if is_held else None)) is None:
             if self.is_fitting:
+                run.has_found_nothing = True
                 return _NoCheckpoint()
             raise FileNotFoundError(f"Run {self._name!r} has no checkpoint.")
         run.learn_from(latest, rest := state["rest"][0])
