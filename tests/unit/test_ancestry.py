@@ -126,6 +126,63 @@ def test_an_archive_spares_a_kept_step_for_as_long_as_its_store_keeps_it(store, 
     assert steps_of(archive) == steps_of(store) and 10 not in steps_of(archive)
 
 
+def with_step_10_kept(store, archive, launches=1):
+    rules.set_kept(store, 10, True)
+    for step in range(20, 20 + launches):
+        job(store, step, archive=archive)
+    return store
+
+
+@pytest.mark.parametrize("launches", [1, LINES_MAX + 4])
+def test_a_kept_step_of_any_age_outlives_the_first_store(store, archive, launches):
+    with_step_10_kept(store, archive, launches)
+    job(send(archive, Run("run"), "copy"), *range(900, 905), archive=archive)
+    assert steps_of(archive) == [10, 902, 903, 904]
+
+
+def test_a_trainer_in_the_archive_cannot_release_what_an_operator_has_kept(store, archive):
+    with_step_10_kept(store, archive)
+    assert rules.spared_steps(archive) == [] and 10 in steps_of(job(archive, *range(30, 35)))
+
+
+def test_a_kept_step_is_replaced_in_the_archive_only_once_it_is_released(store, archive):
+    with_step_10_kept(store, archive)
+    with pytest.raises(RefusedError, match="keep --undo"):
+        job(send(archive, Run("run"), "copy"), 10, archive=archive)
+    rules.rewind(store, 10, overwrite=False)
+    assert steps_of(send(store, archive))[-1] == 10 and archive.kept_steps == [10]
+    rules.set_kept(store, 10, False)
+    job(store, 10, archive=archive)
+    assert archive.checkpoints[-1].identity == store.checkpoints[-1].identity and not archive.kept_steps
+
+
+def test_a_step_that_is_kept_in_the_archive_itself_outlasts_its_store_s_release(store, archive):
+    with_step_10_kept(store, archive)
+    rules.set_kept(archive, 10, True)
+    rules.set_kept(store, 10, False)
+    job(store, *range(30, 35), archive=archive)
+    assert 10 in steps_of(archive)
+
+
+def test_a_run_that_is_moved_keeps_what_it_kept(store):
+    store.retention = Retention(keep_last=9, keep_every=40)
+    job(store, 20, 30, 40, 50)
+    rules.set_kept(store, 20, True)
+    store.spared_steps, moved = [30], Run("run")
+    for step in 50, 10, 20, 30, 40:
+        send(store, moved, "copy", step)
+    assert steps_of(job(moved, 61, 62, 63)) == [20, 30, 40, 61, 62, 63]
+    assert (moved.kept_steps, moved.periodic_steps, moved.spared_steps) == ([20, 40], [40], [30])
+
+
+def test_a_job_overwrites_only_what_the_archive_had_before_its_first_copy(store, archive):
+    anew = job(Run("run"), 1, 2, 3)
+    for step in 1, 2:
+        assert steps_of(send(anew, archive, "overwrite", step))[-1] == step
+    with pytest.raises(RefusedError, match="does not descend"):
+        send(anew, job(archive, 30), "overwrite")
+
+
 def test_an_old_step_that_is_added_to_an_archive_does_not_descend_from_its_later_ones():
     store, archive = job(Run("run"), 10), Run("run")
     job(store, 100, 200, archive=archive)

@@ -20,6 +20,7 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from shardline.errors import DataLossError, ShardlineError, StorageError, UnavailableError
+from shardline.format import RECORD_FORMAT
 from shardline.format.records import Run, check_run_name
 from shardline.format.run_log import Entry, id_in, pack_entry, unpack_entry
 from shardline.objects import layout
@@ -75,7 +76,7 @@ class RunLog:
         if not after.origin:
             return False, await self._begin()
         self._offered = ids = (*after.ids, clock.new_id())[-_ANCESTORS_NAMED:]
-        entry, newest = msgspec.structs.replace(draft, number=after.number + 1, ids=ids), after
+        entry, newest = msgspec.structs.replace(draft, number=after.number + 1, ids=ids, format=RECORD_FORMAT), after
         for _ in range(_LOOKS_MAX):  # an orphan may have had the number for a moment
             newest = await self._offer(after, entry)
             self.require_sequel(after, newest)

@@ -30,6 +30,10 @@ def includes(lines: Lines, checkpoint: Checkpoint) -> bool:
     return place <= lines.get(line, -1)
 
 
+def has_line_of(lines: Lines, checkpoint: Checkpoint) -> bool:
+    return _mark(checkpoint)[0] in lines
+
+
 def up_to(lines: Lines, checkpoint: Checkpoint) -> Lines:
     """Leave out what came after this checkpoint."""
     (line, place), ids = _mark(checkpoint), list(lines)

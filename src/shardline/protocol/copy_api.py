@@ -40,17 +40,21 @@ class History(Message):
     is_archive: bool
     """These two are `Run.history` and `Run.is_archive`."""
     spared: tuple[int, ...]
-    """The identities of the checkpoints that a trainer spares, or that somebody has kept."""
+    kept: tuple[int, ...]
+    periodic: tuple[int, ...]
+    """The identities of the checkpoints that a trainer spares, that somebody has kept, and that `keep_every` has."""
     inherited: ancestry.Lines
     highest_step: int | None
 
     @classmethod
     def of(cls, run: Run) -> Self:
         latest = run.checkpoints[-1] if run.checkpoints else None
-        steps = set(run.kept_steps).difference(run.periodic_steps).union(run.spared_steps)
-        spared = tuple(each.identity for each in run.checkpoints if each.step in steps)
-        lines = ancestry.lines_of(run)
-        return cls(latest, lines, run.retention, run.history, run.is_archive, spared, run.inherited, run.highest_step)
+        spared, kept, periodic = (
+            tuple(each.identity for each in run.checkpoints if each.step in steps)
+            for steps in ({*run.spared_steps}, {*run.kept_steps} - {*run.periodic_steps}, {*run.periodic_steps})
+        )
+        descent = latest, ancestry.lines_of(run), run.retention, run.history, run.is_archive
+        return cls(*descent, spared, kept, periodic, run.inherited, run.highest_step)
 
     def up_to(self, checkpoint: Checkpoint) -> Self:
         """The latest also stands for the steps that a rewind to it went past."""

@@ -47,6 +47,15 @@ def test_a_writer_from_before_the_folder_was_deleted_leaves_the_new_run_alone(tm
     run_on_new_loop(check())
 
 
+def test_a_record_that_follows_one_of_an_older_format_has_this_release_s(tmp_path):
+    async def check():
+        first = await keep(log := RunLog(open_objects(str(tmp_path)), "run"), [1])
+        await log.append(first, msgspec.structs.replace(first, format=6))
+        assert (await RunLog(log.objects, "run").newest()).format == first.format > 6
+
+    run_on_new_loop(check())
+
+
 def test_a_run_that_has_lost_its_origin_is_not_taken_for_empty(tmp_path):
     run_on_new_loop(keep(log := RunLog(open_objects(str(tmp_path)), "run"), range(3)))
     (tmp_path / "run/records/origin").unlink()

@@ -8,7 +8,7 @@ from collections.abc import Collection
 
 import msgspec
 
-from shardline.coordinator.records import rules
+from shardline.coordinator.records import marks, rules
 from shardline.errors import NotSavedError, RefusedError
 from shardline.format import ancestry
 from shardline.format.records import Arrival, Checkpoint, Retention, RetentionChange, Run
@@ -54,6 +54,7 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
     run.arrivals = [each for each in run.arrivals if each.step != checkpoint.step]
     if offer.purpose == "copy":
         ancestry.note_copy(run, offer.history.lines)
+        marks.bring(run, offer)
     if not becomes_latest(run, offer):
         place = sum(each.step < checkpoint.step for each in run.checkpoints[:-1])
         run.checkpoints.insert(place, msgspec.structs.replace(checkpoint, is_redone=True, number=0))
@@ -67,7 +68,7 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
         intent = rules.Intent(is_import=True)
     else:
         run.abandoned += [each.serial for each in run.checkpoints if each.step > checkpoint.step]
-        run.spared_steps = _spared_after(run, offer)
+        marks.follow(run, offer)
         intent = rules.Intent(retention=RetentionChange(**msgspec.structs.asdict(offer.history.retention)))
     rules.add_checkpoint(run, checkpoint, intent)
     ancestry.inherit(run, offer.history.lines)
@@ -90,17 +91,6 @@ def becomes_latest(run: Run, offer: Offer) -> bool:
     return offer.purpose != "copy" or not run.checkpoints or offer.checkpoint.step > run.checkpoints[-1].step
 
 
-def _spared_after(run: Run, offer: Offer) -> list[int]:
-    """An archive spares what its source spares now, so no release can miss it.
-
-    A source that has gone on from a copy lacks the steps before that, though nobody has released them.
-    """
-    others = [each for each in run.checkpoints if each.step != offer.checkpoint.step]
-    spared, so_far, inherited = set(offer.history.spared), set(run.spared_steps), offer.history.inherited
-    spared.update(each.identity for each in others if each.step in so_far and ancestry.includes(inherited, each))
-    return [each.step for each in (*others, offer.checkpoint) if each.identity in spared]
-
-
 def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
     step, theirs, ours = offer.checkpoint.step, offer.history, History.of(run)
     if offer.purpose == "copy" and rules.find_step(run, step):
@@ -108,12 +98,18 @@ def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
             f"The target has a different checkpoint as step {step} of run {run.name!r}. Nothing was changed. "
             "Remove that one with `shardline rm`, or choose another store."
         )
-    if offer.purpose == "archive" and not (theirs.continues(ours) or theirs.is_ahead_of_older(ours)):
+    # A job may overwrite what the archive had before its first copy, and not what others have saved there since.
+    must_descend = offer.purpose == "archive" or (
+        offer.purpose == "overwrite" and ancestry.has_line_of(ours.lines, offer.checkpoint)
+    )
+    if must_descend and not (theirs.continues(ours) or theirs.is_ahead_of_older(ours)):
         raise RefusedError(
             f"Step {step} does not descend from the archive's step {run.checkpoints[-1].step}, which is of another run "
             f"named {run.name!r}, or of work that this store has missed. {theirs.advice(run.checkpoints[-1].step)}"
         )
-    rules.require_replaceable(run, step, rules.Intent(overwrite=offer.purpose == "overwrite"))
+    old = rules.find_step(run, step)
+    if old and old.identity != offer.checkpoint.identity and not marks.is_released(run, offer, old):
+        rules.require_replaceable(run, step, rules.Intent(overwrite=offer.purpose == "overwrite"))
     if becomes_latest(run, offer) and (writers := rules.writers(run, vanished)):
         raise RefusedError(
             f"In the target, run {run.name!r} is being written by launch {writers[-1]!r}, and step {step} would become "

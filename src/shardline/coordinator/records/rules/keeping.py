@@ -16,8 +16,9 @@ def set_kept(run: Run, step: int, is_kept: bool) -> None:
         _keep(run, step)
     elif step in run.kept_steps:
         run.kept_steps.remove(step)
-    if step in run.periodic_steps:
-        run.periodic_steps.remove(step)
+    for steps in run.periodic_steps, run.kept_for_source:
+        if step in steps:
+            steps.remove(step)
 
 
 def require_may_keep(run: Run, token: str, step: int) -> None:

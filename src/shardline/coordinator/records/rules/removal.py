@@ -44,6 +44,7 @@ def remove_checkpoints(
     run.branches = [each for each in run.branches if each.checkpoint not in doomed]
     rest = _without(run, serials)
     run.checkpoints, run.kept_steps, run.periodic_steps = rest.checkpoints, rest.kept_steps, rest.periodic_steps
+    run.kept_for_source = [step for step in run.kept_for_source if step in run.kept_steps]
 
 
 def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = ()) -> None:

@@ -1,0 +1,48 @@
+"""What exempts a checkpoint from retention goes with it into another store. Pure."""
+
+from collections.abc import Collection
+
+from shardline.format import ancestry
+from shardline.format.records import Checkpoint, Run
+from shardline.protocol.copy_api import History, Offer
+
+
+def bring(run: Run, offer: Offer) -> None:
+    """A plain copy is kept or spared here as it was in its source, until somebody releases it here."""
+    step, identity, theirs = offer.checkpoint.step, offer.checkpoint.identity, offer.history
+    marked = (*theirs.kept, *theirs.periodic), theirs.periodic, theirs.spared
+    for steps, identities in zip((run.kept_steps, run.periodic_steps, run.spared_steps), marked, strict=True):
+        if identity in identities and step not in steps:
+            steps.append(step)
+
+
+def follow(run: Run, offer: Offer) -> None:
+    """An archive keeps and spares what its source does now, so no release can miss it."""
+    run.spared_steps = _marked_after(run, offer, run.spared_steps, offer.history.spared)
+    kept = set(_marked_after(run, offer, run.kept_for_source, offer.history.kept))
+    own = set(run.kept_steps).difference(run.kept_for_source, kept.intersection(run.periodic_steps))
+    run.periodic_steps = [step for step in run.periodic_steps if step in own]
+    run.kept_steps, run.kept_for_source = sorted(own | kept), sorted(kept - own)
+
+
+def is_released(run: Run, offer: Offer, checkpoint: Checkpoint) -> bool:
+    """Whether the archive keeps it only for its source, which has let it go since."""
+    is_kept = checkpoint.identity in offer.history.kept or _never_had(offer.history, History.of(run), checkpoint)
+    return checkpoint.step in run.kept_for_source and not is_kept
+
+
+def _marked_after(run: Run, offer: Offer, so_far: Collection[int], identities: Collection[int]) -> list[int]:
+    others, ours = [each for each in run.checkpoints if each.step != offer.checkpoint.step], History.of(run)
+    steps, marked = set(so_far), set(identities)
+    marked.update(each.identity for each in others if each.step in steps and _never_had(offer.history, ours, each))
+    return [each.step for each in (*others, offer.checkpoint) if each.identity in marked]
+
+
+def _never_had(source: History, archive: History, checkpoint: Checkpoint) -> bool:
+    """A source that has gone on from a copy lacks the steps before that, though nobody has released them.
+
+    Those may be older than it remembers. Only one that overwrites the archive's run ends what it does not know.
+    """
+    if ancestry.includes(source.inherited, checkpoint):
+        return True
+    return bool(source.inherited) and source.continues(archive) and not ancestry.includes(source.lines, checkpoint)
