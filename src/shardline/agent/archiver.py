@@ -58,18 +58,20 @@ class Archiver:
         self._job: CheckpointCopy | None = None
         self._trying: asyncio.Task[int] | None = None
         self._helping: asyncio.Task[Any] | None = None
-        self._checking: asyncio.Task[None] | None = None
+        self._checking: asyncio.Task[bool] | None = None
         self._changed, self._background = Notifier(), TaskScope()
         self._leading = self._background.keep_running(self._lead)
 
     @property
     def has_latest(self) -> bool:
         """Whether the archive lacks nothing of this launch. After a fence, it follows the newer job."""
-        return self._is_fenced or (self._view is not None and self._view.latest in (0, self._archived))
+        if self._is_fenced or not self._view:
+            return self._is_fenced
+        return self._view.latest == self._archived if self._view.latest else not self.is_awaited
 
     @property
     def is_settled(self) -> bool:
-        return self.has_latest or (self._view is not None and self._view.latest == self._settled)
+        return self.has_latest or (self._view is not None and self._view.latest == self._settled != 0)
 
     @property
     def is_refused(self) -> bool:
@@ -82,10 +84,10 @@ class Archiver:
     def keeps_the_launch(self, workers_left_at: float) -> bool:
         return not self.is_settled and clock.now() - max(workers_left_at, self._busy_at) < _STAY_SECONDS
 
-    async def check(self) -> None:
-        """Raise unless the archive can be used. A host's workers share one check."""
+    async def check(self) -> bool:
+        """Raise unless the archive can be used, and return whether it is behind. A host's workers share one check."""
         self._checking = self._checking or asyncio.create_task(self._check())
-        await asyncio.shield(self._checking)
+        return await asyncio.shield(self._checking)
 
     def follow(self, view: ArchiveView | None, is_fenced: bool) -> None:
         if view and (view.round or not self._view or view.latest != self._view.latest):
@@ -103,19 +105,23 @@ class Archiver:
         for task in filter(None, (self._leading, self._trying, self._helping, self._checking)):
             task.cancel()
 
-    async def _check(self) -> None:
+    async def _check(self) -> bool:
         run = self._launch.run
         with contextlib.closing(self._open()) as archive:
             await self._prepare(archive)
             async with archive.connect() as leader:
                 theirs = await leader.call(GetHistory(run, will_write=True), History)
-        if self.settings.overwrite or not theirs.latest:
-            return
-        ours, step = await self._leader.call(GetHistory(run), History), theirs.latest.step
+        if self.settings.overwrite:
+            return False
+        ours = await self._leader.call(GetHistory(run), History)
+        if not theirs.latest:
+            return ours.latest is not None
         if not (ours.continues(theirs) or ours.is_ahead_of_older(theirs)):
+            step = theirs.latest.step
             raise InvalidInputError(
                 f"It has run {run!r} at step {step}, which this store's run does not continue. {ours.advice(step)}"
             )
+        return ours.latest is not None and ours.latest.identity != theirs.latest.identity
 
     async def _prepare(self, archive: Archive) -> None:
         """Only once, since a folder that goes missing later is more likely unmounted than meant to be made anew."""

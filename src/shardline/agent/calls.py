@@ -21,7 +21,16 @@ from shardline.errors import (
 )
 from shardline.format.records import Pin, SaveId
 from shardline.limits import CONTROL_SECONDS, LEAVING_SECONDS, RETRY_SECONDS, SILENT_PEER_SECONDS_MIN
-from shardline.protocol.agent_api import Admitted, AskContents, Contents, Read, Resolve, Resolved, Settle
+from shardline.protocol.agent_api import (
+    Admitted,
+    ArchiveChecked,
+    AskContents,
+    Contents,
+    Read,
+    Resolve,
+    Resolved,
+    Settle,
+)
 from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, OperationId, PutTrace, RestoreId, StartFrom
 from shardline.protocol.messages import Done
 from shardline.protocol.query_api import ListSteps, Steps
@@ -192,8 +201,7 @@ def _answer_with(launch: HostLaunch, call: Call, pin: Pin) -> None:
 
 async def check_archive(launch: HostLaunch, call: Call) -> None:
     assert launch.archiver
-    await launch.archiver.check()
-    call.answer(Done())
+    call.answer(ArchiveChecked(await launch.archiver.check()))
 
 
 async def await_archive(launch: HostLaunch, call: Call) -> None:

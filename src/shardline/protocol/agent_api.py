@@ -194,7 +194,12 @@ class Leave(Ask):
 
 
 class CheckArchive(Ask):
-    pass
+    """Answered by `ArchiveChecked`."""
+
+
+class ArchiveChecked(Message):
+    is_behind: bool
+    """Whether it lacks the store's latest commit."""
 
 
 class AwaitArchive(Ask):
@@ -344,7 +349,19 @@ class Waiting(Message):
     why: Failure | None = None
 
 
-Content = Admitted | Resolved | Contents | RestorePlan | BlocksReady | BlocksCopied | Steps | Done | Waiting | Failure
+Content = (
+    Admitted
+    | Resolved
+    | Contents
+    | RestorePlan
+    | BlocksReady
+    | BlocksCopied
+    | Steps
+    | ArchiveChecked
+    | Done
+    | Waiting
+    | Failure
+)
 
 
 class Answer(Message):

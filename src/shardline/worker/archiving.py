@@ -23,12 +23,13 @@ def settings_of(archive: StoreAddress, store: str, every: float, overwrite: bool
     return api.ArchiveSettings(address, every, overwrite, token, access_variables(address))
 
 
-def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> None:
-    """Raise only for what is definite. An archive that is down must not keep a job from restarting."""
+def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> bool:
+    """Return whether it is known to be behind. An archive that is down must not keep a job from restarting."""
     try:
-        link.ask_for(api.CheckArchive, Done, min(timeout, _CHECK_SECONDS))
+        return link.ask_for(api.CheckArchive, api.ArchiveChecked, min(timeout, _CHECK_SECONDS)).is_behind
     except UnavailableError as error:
         log.warning("The archive at %s does not answer. Check its address. The job goes on. %s", settings.store, error)
+        return False
     except ShardlineError as error:
         raise type(error)(f"The archive at {settings.store} cannot be used. {error}") from None
 

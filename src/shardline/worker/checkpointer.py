@@ -194,7 +194,7 @@ class Checkpointer:
                 self._link = LoneClient(*place, self.choice_of_rank_0)
                 self._join()
             if self._archive:
-                check_archive(self._link, self._archive, timeout)
+                self._closer.found_archive_behind = check_archive(self._link, self._archive, timeout)
             if self._start and not read_only:
                 self._start.claim(self._link, timeout)
         except BaseException:

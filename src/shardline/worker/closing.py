@@ -48,6 +48,8 @@ class Closer:
         self._save_deadline, self._hosts_its_store = save_deadline, hosts_its_store
         self._ending: _Ending | None = None
         """Set once `close` has stopped waiting. Until then a signal handler may still save."""
+        self.found_archive_behind = False
+        """A job that has resumed then owes it a copy, even with nothing left to train."""
         self._unarchived: NotSavedError | None = None
         self._has_closed = False
         self._pid = os.getpid()
@@ -98,7 +100,8 @@ class Closer:
         self._saver.wait_within_deadline(snapshots=True)
         if closing := self._link.locked(lambda: None if self._ending else self._protocol.begin_closing()):
             closing._until_over(self._save_deadline + OUTCOME_SECONDS)
-        if self._archive and self._protocol.last_commit and not self._ending:
+        is_owed = self._protocol.last_commit or (self.found_archive_behind and self._protocol.member.restores_done)
+        if self._archive and is_owed and not self._ending:
             self._unarchived = await_archive(self._link, self._archive, self._save_deadline)
 
     def _end_unless_saved_since(self, called_at: float) -> None:

@@ -43,6 +43,16 @@ def test_a_job_goes_on_from_its_archive_once_its_store_is_lost(folder, healthy, 
     assert steps_in(healthy.store, run) == [1, 3, 4]
 
 
+def test_a_restart_with_nothing_left_to_train_brings_the_archive_up_to_date(folder, tmp_path):
+    with folder.launch("run", 2, archive=(archive := tmp_path / "archive")) as job:
+        job.commit(1)
+    with folder.launch("run", 2) as job:
+        job.commit(2)
+    with folder.launch("run", 2, archive=archive) as job:
+        assert job.restore_tensor(tensor_of(2))[0] == 2
+    assert steps_in(archive) == [1, 2]
+
+
 def test_a_store_that_is_put_back_is_refused_until_it_has_the_archive_s_latest(folder, tmp_path):
     def commit(store, *steps):
         with store.launch("run", 1, hosts=1, archive=archive) as job:

@@ -38,6 +38,33 @@ def test_a_save_that_has_not_committed_does_not_keep_the_try_before_a_rewind(fol
     assert folder.entry("run").run.kept_steps == [2]
 
 
+def test_a_reader_of_a_snapshot_does_not_keep_the_try_before_a_rewind(folder):
+    state = {"w": tensor_of(1)}
+    with folder.launch("run", 1, hosts=1) as job, folder.join("run", 0, 1, "eval", "eval", read_only=True) as reader:
+        (ckpt,) = job.ranks
+        ckpt.commit(1, state)
+        ckpt.commit(2, state)
+        ckpt.restore(state, 1, rewind=True)
+        assert ckpt.snapshot(2, {"w": tensor_of(99)}).wait().status == "held"
+        assert reader.restore(state, "held") == 2
+        ckpt.commit(3, state)
+        with pytest.raises(RefusedError, match="another save of it"):
+            reader.keep(2)
+
+
+def test_a_second_generation_s_failed_save_does_not_keep_the_first_s(folder):
+    with folder.launch("run", 1, hosts=1) as job:
+        (ckpt,), state = job.ranks, {"w": tensor_of(1)}
+        ckpt.commit(2, state)
+        with pytest.raises(InvalidInputError):
+            ckpt.save(2, {"w": object()}, generation=1)
+        with pytest.raises(RefusedError, match="another save of it"):
+            ckpt.keep(2)
+        ckpt.commit(2, state, generation=1)
+        ckpt.keep(2)
+    assert folder.entry("run").run.kept_steps == [2]
+
+
 def test_a_slow_follower_does_not_bar_a_job_that_has_gone_back(folder):
     state = {"w": tensor_of(1)}
     with folder.launch("run", 1, hosts=1) as job, folder.join("run", 0, 1, "eval", "eval", read_only=True) as follower:

@@ -122,8 +122,11 @@ class Archiving:
 
     @property
     def _latest(self) -> int:
-        run = self._ledger.run
-        return run.checkpoints[-1].serial if run.checkpoints and run.writer_epoch == self._ledger.record.epoch else 0
+        """A launch that has saved nothing makes one copy as it closes, if it has found the archive behind."""
+        latest = run.checkpoints[-1].serial if (run := self._ledger.run).checkpoints else 0
+        if run.writer_epoch == self._ledger.record.epoch:
+            return latest
+        return (self._archived or latest) if self._is_closing else 0
 
     @property
     def _is_awaited(self) -> bool:

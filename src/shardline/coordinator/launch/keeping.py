@@ -40,7 +40,7 @@ class Keeping:
     def _apply(self, run: Run) -> None:
         what = f"Step {self._step} of run {run.name!r} is not kept"
         found, seen = rules.require_step(run, self._step), self._request.seen
-        if seen and not _is_meant(found, seen):
+        if seen and not _is_meant(run, found, seen):
             raise RefusedError(
                 f"{what}: the run has another save of it than this rank has seen. To keep that one, restore it first."
             )
@@ -65,7 +65,8 @@ class Keeping:
         return ""
 
 
-def _is_meant(checkpoint: Checkpoint, seen: ResumePoint) -> bool:
-    if seen.epoch:
+def _is_meant(run: Run, checkpoint: Checkpoint, seen: ResumePoint) -> bool:
+    """A try that has no serial yet stands for its launch's later commit, but not for one that a rewind has left."""
+    if seen.epoch and checkpoint.serial not in run.abandoned:
         return checkpoint.epoch == seen.epoch and checkpoint.serial >= seen.serial
     return checkpoint.serial == seen.serial

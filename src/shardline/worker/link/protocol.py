@@ -333,7 +333,7 @@ class WorkerProtocol:
         flight.has_all_ranks = self.member.world_size == 1
         flight.previous, self._last_attempt = self._last_attempt, flight.attempt
         self._past = self._past.with_call(flight.attempt)
-        self.continuity.note_try(save.step, self.member.epoch)
+        self.continuity.note_try(save.step, self.member.epoch, generation)
         if is_snapshot:
             self._last_snapshot = flight
         else:

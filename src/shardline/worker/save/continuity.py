@@ -56,7 +56,7 @@ class Continuity:
         """What this rank resumed from, by `_name_of`. While it is None, the process's last point is used."""
         self.seen: dict[int, ResumePoint] = {}
         """By step, what this rank has last restored or tried to save, oldest first. `keep` means that checkpoint."""
-        self._highest_serial = 0
+        self._highest_serial = self._generation = 0
         self._run_has_checkpoints = False
         self._may_be_accepted = False
         self._refusal: tuple[tuple[ResumePoint, ...], str] | None = None
@@ -95,10 +95,11 @@ class Continuity:
         if len(self._own) > RESUME_POINTS_MAX:
             del self._own[_name_of(min(self._own.values(), key=lambda each: (not each.is_stale, _name_of(each))))]
 
-    def note_try(self, step: int, epoch: int) -> None:
+    def note_try(self, step: int, epoch: int, generation: int) -> None:
         """Unless the rank is still at this step, only a later commit of its own launch has the state that it means."""
-        if next(reversed(self.seen), None) != step:
+        if next(reversed(self.seen), None) != step or generation != self._generation:
             self._see(ResumePoint(step, self._highest_serial + 1, epoch=epoch))
+        self._generation = generation
 
     def note_save(self) -> None:
         self._may_be_accepted = True

@@ -1,0 +1,13 @@
+# A restart with nothing left to train left the archive behind
+
+An independent tester found this.
+
+**How it showed.** A job's hosts died between its last commit and that step's copy. The restart restored the step and closed with success, and the archive never got it.
+
+**Cause.** Only a launch that had committed waited for the archive.
+
+**Fix.** A launch that has resumed also owes the copy if its constructor found the archive behind. One copy is enough, so it does not chase a live job.
+
+**Cost.** An evaluator with `archive=` and without `read_only=True` may make a copy as it closes. If the archive is down at the restart, that only warns.
+
+**Test.** `test_a_restart_with_nothing_left_to_train_brings_the_archive_up_to_date` in `tests/integration/hosted/test_archive.py`.
