@@ -6,8 +6,6 @@ Found by an independent tester.
 
 **Cause.** [Another store at the address is an outage](a-lost-mount-looked-empty.md), and an outage does not count against a held snapshot.
 
-**Fix.** The time in which another store answers counts towards the ten minutes for which agents keep a dead job's snapshot. A live job is not affected.
+**A fix that was undone.** The time in which another store answered counted towards ten minutes, after which the agents dropped the snapshot. An agent cannot tell a store that was made anew from a lost mount with a store beneath it, so that [lost held snapshots](timers-cost-a-held-snapshot.md).
 
-**Test.** `test_agents_give_up_a_dead_job_s_snapshot_once_its_store_is_made_anew` in `tests/simulation/cases/test_stand_ins.py`.
-
-**Cost.** An agent cannot tell this from a lost mount with a store beneath it. If that lasts for ten minutes after the job's death, the restart gets the last commit.
+**What is left.** The agents of such a job stay until they are stopped. They move the snapshot to disk if the host needs the memory. It is a limit, since the two cases look the same.

@@ -1,12 +1,13 @@
-# Each restore beside a stranded snapshot waits for 10 s
+# Each restore beside a stranded snapshot waited anew
 
-This is open. A reader of the fixes to snapshots found it.
+**Who found it.** A reader of the fixes to snapshots.
 
-**How it shows.** A job has died with both copies of some part of its snapshot, and is not restarted. Each restore of a read-only launch of that run waits for 10 s, warns, and returns the last commit.
+**How it showed.** A job had died with every copy of some part of its snapshot, and was not restarted. Each restore of a read-only launch waited for 10 s, warned, and returned the last commit.
 
-**Cause.** A host counts as lost only for silence since the wait began, and only a restart may give a snapshot up for good.
+**Cause.** A host counted as lost only for silence since that wait had begun.
 
-**Why it stays.** A restart can choose its step through a read-only launch, as `dcp.load` does. If an earlier reader's wait counted for it, a restart that outruns the returning hosts would [lose the snapshot](outage-loses-held-snapshot.md) again.
-Remembering the wait for each launch would be safer, but helps only an evaluator that keeps one Checkpointer, and was not built. A restart, a rewind or `rm --all` ends the waits.
+**Fix.** [The silence belongs to the launch that has the snapshot](../giving-a-snapshot-up.md). Once it has ended one wait, a later reader only asks the silent hosts once more. A reader still frees nothing, so the snapshot commits if they return.
 
-**Test.** The expected failure is `test_a_second_reader_does_not_wait_again` in `tests/simulation/cases/test_stranded.py`.
+**Test.** `test_a_second_reader_does_not_wait_again` in `tests/simulation/cases/test_stranded.py`, and `test_only_the_first_reader_waits_the_minute_and_it_frees_nothing` in `test_given_up_too_soon.py`.
+
+**Cost.** A later reader waits up to 3 s for that answer. A new leader begins the count again.

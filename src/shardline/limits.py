@@ -70,11 +70,13 @@ VANISHED_SECONDS = 60.0
 """A launch whose hosts have all been silent for this long has vanished."""
 
 # These two count only while the store is serving (coordinator/launch/patience.py).
+SILENT_HOLDER_SECONDS = 60.0
+"""A restart goes on without a held snapshot once all holders of some part have been silent for this long."""
 RESCUE_PATIENCE_SECONDS = 300.0
-"""A restart goes on without a snapshot whose commit has got no further for this long."""
+"""It does so too once holders that show signs of life have got no further for this long."""
 SNAPSHOT_KEPT_SECONDS = 600.0
-"""The least that agents keep a dead job's snapshot while nobody waits for it, and its commit gets no further."""
-assert RESCUE_PATIENCE_SECONDS < SNAPSHOT_KEPT_SECONDS
+"""The least that an agent keeps a dead job's snapshot while the store refuses its key or its version."""
+assert LOST_HOST_SECONDS < SILENT_HOLDER_SECONDS < RESCUE_PATIENCE_SECONDS < SNAPSHOT_KEPT_SECONDS
 
 PEER_KEEPALIVE_SECONDS = 0.5
 """How often an agent tells the hosts that wait for its blocks that it is alive."""

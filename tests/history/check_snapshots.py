@@ -7,7 +7,7 @@ force between the moment that could first harm it and the answer of the restore 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from math import inf
+from math import ceil, inf
 from typing import NamedTuple
 
 from history import check_slips, record
@@ -16,10 +16,9 @@ from history.record import SNAP, Launch
 
 _PREFIX = "snapshots: "
 _TICK_SECONDS = 0.1
-_SILENCE_SECONDS = 5.0
-"""A fault this long can keep a host silent for the 10 s after which it is lost, since it must find the leader again."""
-_PATIENCE_SECONDS = 299.0
-"""For so long a restart waits for a store that can serve the last commit, but cannot make another."""
+_SILENCE_SECONDS, _UNMIRRORED_SILENCE_SECONDS = 55.0, 5.0
+"""The store gives the holders of a held snapshot a minute, and other hosts 10 s. A fault that is 5 s shorter can keep a
+host silent for that long, since it must find the leader again."""
 _READER_WAITS_SECONDS = 10.0
 _RESTART_SECONDS = 3.0
 """A process that is started again needs a moment, and the leader another to hear from it."""
@@ -178,14 +177,15 @@ class _Snapshots:
         waits = [
             (each.began, min(end, at)) for each, _, end in self.answers if each.began < at and snapshot.began < end
         ]
-        for began, end in waits:
-            moments = [self._ailing_at(began + n * _TICK_SECONDS) for n in range(int((end - began) / _TICK_SECONDS))]
-            if sum(count_racks(lost | each) > bearable for each in moments) * _TICK_SECONDS >= _SILENCE_SECONDS:
-                return allow("snapshot of which every copy was out of reach", True)
-        seconds = (snapshot.began + n for n in range(int(at - snapshot.began)))
-        full = (self._victims(each, each, "full disk") for each in seconds)
-        full_seconds = sum(sum(name.startswith(("node", "domain")) for name in each) > 1 for each in full)
-        return allow("snapshot that met full disks for five minutes", full_seconds >= _PATIENCE_SECONDS)
+        flushes = {each.launch: each.at for each in self.events if isinstance(each, record.Flushing)}
+        waits += [(flushes[each.launch], min(each.at, at)) for each in self.events if isinstance(each, record.Flushed)]
+        raised = (each for each in self.events if isinstance(each, record.Raised))
+        waits += [(self.model.restores[each.launch, each.restore].began, min(each.at, at)) for each in raised]
+        spans = ((max(began, snapshot.began) / _TICK_SECONDS, end / _TICK_SECONDS) for began, end in waits)
+        ticks = {tick for first, last in spans for tick in range(ceil(first), ceil(last))}
+        silent = sum(count_racks(lost | self._ailing_at(each * _TICK_SECONDS)) > bearable for each in ticks)
+        needed = _SILENCE_SECONDS if "held" in snapshot.statuses else _UNMIRRORED_SILENCE_SECONDS
+        return allow("snapshot of which every copy was out of reach", silent * _TICK_SECONDS >= needed)
 
     def _ailing_at(self, moment: float) -> set[str]:
         restarting = self._victims(moment - _RESTART_SECONDS, moment, "kill", "kill all", "empty disk", "old disk")

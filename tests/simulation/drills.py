@@ -30,7 +30,7 @@ from simulation.loop import Process
 from simulation.outages import Outage, play_outage
 from simulation.programs import Action, Job, Model, Program
 from simulation.progress import CALL_SECONDS, Aftermath, Progress
-from simulation.snapshot_checks import launches_on
+from simulation.snapshot_checks import launches_on, seconds_for_lost_holders
 
 LOSSES = [
     *("workers", "one worker", "host", "host cut off", "host in the rescue", "agent and then its host"),
@@ -50,7 +50,7 @@ MOMENTS = [
 """Messages that are sent in each state of a snapshot, from collecting its ranks to recording its commit."""
 _PRELUDES = ["no mirrors", "no mirrors", "host cut off", "agent paused", "agent killed", "disks hung", "leader lost"]
 _PRELUDES += ["slow host", "slow host", "etcd down"]
-GIVE_UP_SECONDS = 15.0
+GIVE_UP_SECONDS = 65.0
 _HANG_SECONDS = 30.0
 _SAVE_DEADLINE = 60
 _OUTAGE_SHARE = 0.4
@@ -362,7 +362,8 @@ class Drill:
         cluster.hosts = [each for each in well if {each} not in cut_off] or ["spare"]
         job = Job(cluster, self._history, self._model, Program([Action("restore")], self._random.randint(1, 4)))
         cluster.hosts = hosts
-        await self._until("restart", CALL_SECONDS, lambda: job.is_over, self._does_a_slow_host_upload_an_only_copy)
+        seconds = CALL_SECONDS + seconds_for_lost_holders(cluster, self._history, self._model.run)
+        await self._until("restart", seconds, lambda: job.is_over, self._does_a_slow_host_upload_an_only_copy)
         if plot.loss == "host and partner" and not (plot.node_delay or plot.loses_domain):
             # The time runs only while there is a leader, and silence counts only once the restart waits.
             since = max(lost_at, job.launch.started, self._history.last_election, self._leader_resumed_at)

@@ -277,8 +277,11 @@ class _Sockets:
             if not is_known:
                 raise AuthenticationError(f"{address} has another token than the one in SHARDLINE_TOKEN.")
             require_identity(msgspec.msgpack.decode(identity, type=Identity), Identity(role, name))
-        except BaseException:
+        except BaseException as error:
+            is_refused = isinstance(error, ConnectionResetError) and pipe.peer is None
             pipe.close()
+            if is_refused:
+                raise ConnectionRefusedError(errno.ECONNREFUSED, "Connection refused") from None
             raise
         return pipe
 

@@ -14,8 +14,6 @@ KINDS = [
     *("hosts cut off", "leader cut off", "coordinators off", "hosts cut off from the nodes"),
     *("all nodes off", "most nodes off", "disks full", "etcd down"),
 ]
-_FULL_SECONDS_MAX = 240.0
-"""Full disks still serve the last commit, so a restart waits for them for only five minutes."""
 
 
 @dataclass(frozen=True)
@@ -29,7 +27,6 @@ class Outage:
     @classmethod
     def draw(cls, random: Random) -> "Outage":
         kind, seconds = random.choice(KINDS), 15 * 60 ** (random.random() ** 3)
-        seconds = min(seconds, _FULL_SECONDS_MAX) if kind == "disks full" else seconds
         return cls(kind, seconds, random.choice([0, random.random(), 1, 1 + 3 / seconds]), random.random() < 0.3)
 
 

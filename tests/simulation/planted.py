@@ -159,6 +159,44 @@ _CASES |= {  # Random seeds take minutes to find these.
     "mirror-not-checked-on-arrival": "test_damaged_mirrors.py",
     **dict.fromkeys(["any-restore-will-do", "stale-job-takes-over", "retention-of-each-launch"], "test_first_save.py"),
 }
+_TIMEKEEPER = "coordinator/launch/timekeeper.py"
+_BREACHES = {
+    "silent-holders-get-ten-seconds": (
+        "test_a_restart_waits_for_holders_that_are_cut_off",
+        Bug("assert", _TIMEKEEPER, {"silence.seconds > SILENT_HOLDER_SECONDS": "True"}),
+    ),
+    "each-wait-begins-the-minute": (
+        "test_restarts_that_are_cut_short_add_up_to_the_minute",
+        Bug("assert", "coordinator/launch/patience.py", {"self.seconds + seconds, now": "now - streak.since, now"}),
+    ),
+    "a-call-ends-no-silence": (
+        "test_holders_that_have_called_in_between_get_a_new_minute",
+        Bug("assert", _TIMEKEEPER, {"del self._context.silences[self._ledger.launch]": "pass"}),
+    ),
+    "an-outage-counts-as-silence": (
+        "test_an_outage_is_no_part_of_the_minute",
+        Bug("assert", "coordinator/launch/patience.py", {"self._last_look if is_serving and": "self._last_look if"}),
+    ),
+    "dead-agents-get-a-minute": (
+        "test_a_restart_does_not_wait_the_minute_for_agents_that_died_on_its_hosts_with_no_memory_folder",
+        Bug("assert", "coordinator/launch/search.py", {"record.dies_with_agents and": "False and"}),
+    ),
+    "full-disks-cost-the-snapshot": (
+        "test_a_held_snapshot_outlasts_full_disks[True-True]",
+        Bug("assert", _TIMEKEEPER, {"if not any(self._can_be_tried(each, now) for each in wanted):": "if True:"}),
+    ),
+    "agents-time-a-snapshot-out": (
+        "test_a_held_snapshot_outlasts_full_disks[True-False]",
+        Bug("assert", "agent/launch.py", {"self._seconds_refused < self": "clock.now() - left < self"}),
+    ),
+    "shut-out-holders-get-for-ever": (
+        "test_holders_that_call_but_reach_no_node_get_five_minutes",
+        Bug("assert", _TIMEKEEPER, {"is_due = is_awaited and": "is_due = False and"}),
+    ),
+}
+"""One for each part of the rule for giving a held snapshot up, with the case that catches it."""
+BUGS |= {name: bug for name, (_, bug) in _BREACHES.items()}
+_CASES |= {name: f"test_given_up_too_soon.py::{case}" for name, (case, _) in _BREACHES.items()}
 _AFTERMATHS |= dict.fromkeys(["only-whole-snapshot-overwritten", "parts-not-found", "spilled-bytes-lost"], DRILLS_ALONE)
 _TESTS = Path(__file__).parents[1]
 

@@ -21,6 +21,7 @@ from simulation.faults import next_message
 from simulation.history import History
 from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program
+from simulation.snapshot_checks import seconds_for_lost_holders
 
 CALL_SECONDS = 45.0
 """For joining, a restore or a commit: a transfer that a fault has silenced (30 s), and then a change of leader."""
@@ -28,6 +29,7 @@ FAILURE_SECONDS = 30.0
 """For a save that cannot commit to say so."""
 REDUNDANCY_SECONDS = 90.0
 """A transfer that a fault has silenced, the wait for a node that may return (15 s), a round of the scrub, and slack."""
+_MAY_AWAIT_A_RESCUE = "calls in flight", "restore", "commit"
 _CALM_SECONDS = 10.0
 _RESCUE_WRITES = 4
 """A rescue of the storm's last snapshot may still be under way when the store should be idle, and makes this many."""
@@ -102,6 +104,9 @@ class Progress:
 
     async def _within(self, what: str, seconds: float, why_not: Callable[[], Awaitable[str]]) -> None:
         loop, began = self._cluster.loop, self._cluster.loop.now
+        if what in _MAY_AWAIT_A_RESCUE:
+            runs = {each.run for each in self._history.launches} if what == "calls in flight" else {self._model.run}
+            seconds += max((seconds_for_lost_holders(self._cluster, self._history, run) for run in runs), default=0)
         while reason := await why_not():
             if loop.now - began > seconds:
                 self._fail(what, f"after {seconds:g} s: {reason}")

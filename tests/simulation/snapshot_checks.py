@@ -26,10 +26,10 @@ from simulation.loop import Process
 _KEPT_FOR_AN_HEIR = "an arena is kept for a second writer"
 _ARENAS = 3
 _SAMPLE_SECONDS = 0.25
-_SILENCE_SECONDS = 5.0
-"""The store gives a host up after 10 s. A fault of this length can make it silent for that long, since the host may
-have been between two calls, and must find the leader again."""
-_PATIENCE_SECONDS = 299.0
+_SILENCE_SECONDS = {"held": 55.0, "staged": 5.0}
+"""The store gives the holders of a held snapshot a minute, and other hosts 10 s. A fault that is 5 s shorter can make a
+host silent for that long, since it may have been between two calls, and must find the leader again."""
+_PATIENCE_SECONDS = 295.0
 _WHOLE = "held", "staged"
 
 
@@ -39,6 +39,8 @@ class _Sample(NamedTuple):
     """The hosts that the store did not serve."""
     stopping: set[str]
     """Those whose agents had been told to stop, and still ran."""
+    flushed: set[str]
+    """The runs for which a flush was waiting."""
 
 
 def launches_on(cluster: Cluster, host: str) -> list[HostLaunch]:
@@ -54,6 +56,28 @@ def bytes_held_on(cluster: Cluster, host: str, run: str) -> int:
     in_cache = (kept for save, kept in agent._context.warm_cache._kept.items() if save.run == run and saves)
     cached = [arena for kept in in_cache for arena in kept.arenas]
     return sum(arena.capacity for arena in {*own, *cached}) + sum(each.mirrors.size for each in saves)
+
+
+def seconds_for_lost_holders(cluster: Cluster, history: History, run: str) -> float:
+    """How much longer than for any lost host a restore may wait, since both holders of some part may be gone."""
+    snapshots = [each for each in history.versions.values() if each.launch.run == run and each.calls[0].is_snapshot]
+    commits = [each.launch.seniority for each in history.commits if each.launch.run == run]
+    for launch in {each.launch for each in snapshots if each.launch.seniority >= max(commits, default=(0, 0))}:
+        # A restart that has returned since the job failed has had the snapshot committed, or has given it up for good.
+        restarts = (each for each in history.restores if each.launch.run == run and not each.launch.read_only)
+        if any(
+            launch.failed < each.began
+            and each.ended < math.inf
+            and not each.is_held
+            and each.asked_step is None
+            and each.launch is not launch
+            for each in restarts
+        ):
+            continue
+        lost = {host for at, host in (*cluster.memory_losses, *cluster.agent_deaths) if at >= launch.started}
+        if len(lost & launch.hosts) >= min(2, len(launch.hosts)):
+            return _SILENCE_SECONDS["held"] - _SILENCE_SECONDS["staged"]
+    return 0
 
 
 def check_skip(
@@ -90,13 +114,25 @@ def check_skip(
             cluster.violate("progress", "needless skip", f"rank {last.rank} had heard every outcome, and {last}")
 
 
-def has_heir(history: History, launch: Launch) -> bool:
-    """Whether a newer writer has asked for this one's held snapshot, which takes an arena until a later one commits."""
-    committed = (each for each in history.versions.values() if each.launch is launch and each.confirmed < math.inf)
-    since = max((each.calls[0].began for each in committed), default=-math.inf)
-    held = (each for each in history.restores if each.is_held and each.launch.run == launch.run)
-    asking = (each for each in held if each.launch.seniority > launch.seniority and not each.launch.read_only)
-    return any(max(each.stopped, history.pinned_until.get((each.launch, each.number), 0)) >= since for each in asking)
+def has_heir(history: History, launch: Launch, calls: Sequence[SaveCall]) -> bool:
+    """Whether a newer writer keeps an arena of this launch that the rank with these `calls` would otherwise have back.
+
+    That is the snapshot which the catalog has lent it, unless it is the rank's newest. It is kept while it is pinned,
+    and then until it or a later one commits.
+    """
+    whole = [each for each in calls if each.status in _WHOLE and each.attempt]
+    heard = (each for each in calls if each.status == "committed" or each.confirmed < math.inf)
+    # A rank hears of a commit just before it gets the arena back, so one call may fall between the two.
+    last_call = calls[-2].began if len(calls) > 1 else -math.inf
+    saved = max((each.began for each in heard if each.confirmed < last_call), default=-math.inf)
+    for (heir, number), held in history.lent.items():
+        if heir.read_only or heir.seniority <= launch.seniority or (heir.run, held.epoch) != (launch.run, launch.epoch):
+            continue
+        is_pinned = history.pinned_until[heir, number] >= last_call
+        lent = (each for each in whole[:-1] if each.attempt and each.attempt.step == held.step)
+        if any(is_pinned or saved < each.began for each in lent):
+            return True
+    return False
 
 
 def _count_needed(calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_mirrored: bool) -> int:
@@ -149,9 +185,8 @@ class SnapshotChecks:
         """By run, when an operator last asked for a flush."""
         self._unreachable = defaultdict[str, list[_Sample]](list)
         """For each host, the samples that found a fault there."""
-        self._cannot_commit: list[float] = []
-        self._kept_until: dict[tuple[str, int], float] = {}
-        """By run and step, until when an operator has kept it."""
+        self._shut_out = defaultdict[str, list[float]](list)
+        """For each host, when it was cut off from most nodes while some other host was not."""
         self._copies = defaultdict[tuple[str, Attempt | None, int], dict[str, float]](dict)
         """For each launch, snapshot and rank, the hosts that have had a whole copy, and since when."""
         self._garbled = defaultdict[int, list[tuple[int, bytes]]](list)
@@ -164,7 +199,6 @@ class SnapshotChecks:
         """Take note of a change in the catalog."""
         now, launches = self._cluster.loop.now, {each.name: each for each in self._history.launches}
         for kept, until in (before, now), (run, math.inf):
-            self._kept_until |= {(run.name, step): until for step in set(kept.kept_steps) - set(kept.periodic_steps)}
             for record in (each for each in kept.launches if each.token in launches):
                 launches[record.token].epoch = record.epoch
                 self._history.pinned_until |= {(launches[record.token], pin.number): until for pin in record.pins}
@@ -394,16 +428,11 @@ class SnapshotChecks:
         said = [text for time, _, text in cluster.trace if began <= time <= restore.ended]
         left_out = (old.hosts - restore.launch.hosts) & cluster.slowed_down if call.status == "staged" else ()
         needs_slow_host = any(f"needs host {host!r}, which is slow" in text for host in left_out for text in said)
-        is_kept = self._kept_until.get((old.run, version.step), -math.inf) >= began
-        is_kept = is_kept and any(f"An operator has kept step {version.step} " in text for text in said)
-        unable_seconds = _SAMPLE_SECONDS * len(_between(self._cannot_commit, began, restore.ended))
         is_taken_back = restore.is_held and old.failed > restore.began and self._was_taken_back(restore)
         return (
             cluster.excuses("staged snapshot needs a slow host that is left out", needs_slow_host)
             or cluster.excuses("a live job took its snapshot back from a reader", is_taken_back)
             or cluster.excuses("every copy of a part lost or out of reach", self._is_lost(restore, version, call))
-            or cluster.excuses("snapshot would replace a kept step", is_kept)
-            or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
         )
 
     def _is_lost(self, restore: Restore, version: Version, call: SaveCall) -> bool:
@@ -422,7 +451,9 @@ class SnapshotChecks:
             copies = min(len(launch.hosts), 2 if call.status == "held" else 1)
             is_as_safe = all(holders) and min(map(len, holders)) >= (2 if launch is old else copies)
             if is_as_safe or (launch, attempt) == (old, call.attempt):
-                lost = wiped | {host for host in launch.hosts if self._was_out_of_reach(host, launch, began, restore)}
+                silences = {host: self._seconds_out_of_reach(host, launch, began, restore) for host in launch.hosts}
+                lost = wiped | {host for host, seconds in silences.items() if seconds >= _SILENCE_SECONDS[call.status]}
+                lost |= {host for host in launch.hosts if self._was_shut_out(host, began, restore.ended)}
                 if any(self._count_racks(lost & each, launch) >= copies for each in holders):
                     return True
         return False
@@ -431,29 +462,43 @@ class SnapshotChecks:
         said = (text for time, _, text in self._cluster.trace if restore.began <= time <= restore.ended)
         return any("lost or taken back" in text for text in said)
 
-    def _was_out_of_reach(self, host: str, old: Launch, since: float, restore: Restore) -> bool:
-        """Only a restore or an agent that must stop may give up a silent host, and only while it reaches the store."""
-        samples = [each for each in self._unreachable[host] if since <= each.at <= restore.ended]
-        counts = [sum(other in each.stopping - each.unserved for each in samples) for other in old.hosts]
-        for call in (each for each in self._history.restores if each.launch.run == old.run and each.launch is not old):
-            # A reader gives a host up only for that restore.
-            if not call.launch.read_only or (call.launch, call.number) == (restore.launch, restore.number):
-                waiting = (each for each in samples if call.began <= each.at <= call.stopped)
-                counts.append(sum(not call.launch.hosts & each.unserved for each in waiting))
-        return _SAMPLE_SECONDS * max(counts, default=0) >= _SILENCE_SECONDS
+    def _seconds_out_of_reach(self, host: str, old: Launch, since: float, restore: Restore) -> float:
+        """Time counts only while the store serves a restore, a flush, or an agent that must stop."""
+        waits = [each for each in self._history.restores if each.launch.run == old.run and each.launch is not old]
+
+        def counts(sample: _Sample) -> bool:
+            waiting = (each.launch for each in waits if each.began <= sample.at <= each.stopped)
+            is_awaited = old.run in sample.flushed or any(not each.hosts & sample.unserved for each in waiting)
+            return is_awaited or bool(old.hosts & sample.stopping - sample.unserved)
+
+        return _SAMPLE_SECONDS * sum(
+            counts(each) for each in self._unreachable[host] if since <= each.at <= restore.ended
+        )
+
+    def _was_shut_out(self, host: str, since: float, until: float) -> bool:
+        return _SAMPLE_SECONDS * sum(since <= each <= until for each in self._shut_out[host]) >= _PATIENCE_SECONDS
 
     def _was_catalog_lost(self, since: float, until: float) -> bool:
         return self._cluster.excuses("catalog lost under a snapshot", since <= self.catalog_lost_at <= until)
 
     def _sample(self) -> None:
         cluster = self._cluster
-        if faulty := self._faulty_machines().intersection(cluster.hosts):
-            unserved = set(filter(self._is_unserved, cluster.hosts))
+        if faulty := self._faulty_machines().intersection(hosts := {*cluster.hosts, *cluster.living_agents()}):
+            unserved = set(filter(self._is_unserved, hosts))
             stopping = {agent.machine for agent in cluster.told_to_stop if agent.is_alive}
+            flushed = {run for run, at in self._flushed.items() if cluster.loop.now - at < 1}
             for host in faulty:
-                self._unreachable[host].append(_Sample(cluster.loop.now, unserved, stopping))
-        self._sample_storage()
+                self._unreachable[host].append(_Sample(cluster.loop.now, unserved, stopping, flushed))
+        if cluster.network.cuts:
+            self._sample_ways_to_nodes()
         cluster.loop.call_later(_SAMPLE_SECONDS, self._sample, context=cluster.loop.outside.context)
+
+    def _sample_ways_to_nodes(self) -> None:
+        cluster, servers = self._cluster, set(self._cluster.nodes.values())
+        hosts = cluster.living_agents().keys()
+        cut = {host for host in hosts if 2 * sum(cluster.network.passes(host, each) for each in servers) < len(servers)}
+        for host in cut if hosts - cut else ():
+            self._shut_out[host].append(cluster.loop.now)
 
     def _is_unserved(self, host: str) -> bool:
         """Whether it is certain that no leader serves this host, since it reaches none, or none reaches a node."""
@@ -474,16 +519,6 @@ class SnapshotChecks:
             if not {*these, *those}.isdisjoint(cluster.coordinators):
                 faulty |= these | those
         return faulty
-
-    def _sample_storage(self) -> None:
-        """Note a moment at which most domains answer, but too few for a commit have a disk that takes writes."""
-        cluster, ailments = self._cluster, ("is_hung", "is_full", "is_read_only", "fails_syncs")
-        living = {name: machine for name, machine in cluster.nodes.items() if cluster.is_alive(name)}
-        sick = {living[name] for name in living if any(getattr(cluster.drives[name], each) for each in ailments)}
-        well = {living[name] for name in living if not any(getattr(cluster.drives[name], each) for each in ailments)}
-        needed = 4 if len(set(cluster.nodes.values())) >= 7 else 2
-        if len(sick) >= 2 and len(well) < needed and 2 * len(living) > len(cluster.nodes):
-            self._cannot_commit.append(cluster.loop.now)
 
     def _note_copies(self, sender: Process, _: str, message: Message) -> None:
         for launch in launches_on(self._cluster, sender.machine) if isinstance(message, HostStatus | Relay) else ():
@@ -527,7 +562,3 @@ def _got_an_import_after(restore: Restore, since: float) -> bool:
 
 def _from_memory(restores: Iterable[Restore]) -> list[Version]:
     return [each.version for each in restores if each.is_held and each.version]
-
-
-def _between(times: Iterable[float], since: float, until: float) -> list[float]:
-    return [each for each in times if since <= each <= until]

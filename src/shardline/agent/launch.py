@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
 from copy import copy
 from dataclasses import dataclass, field
 
@@ -81,8 +80,6 @@ class HostLaunch:
         self.view: LaunchView | None = None
         self.trouble: ShardlineError | None = None
         """Why the coordinator did not answer last time."""
-        self.is_displaced: Callable[[], bool] = lambda: False
-        """Whether another store serves at the address of this launch's."""
         self.absent = ""
         self.run_has_checkpoints = False
         self.changed = Notifier()
@@ -106,8 +103,8 @@ class HostLaunch:
         self._is_reporting = self._has_finished = False
         self._untold_since: float | None = None
         self._last_worker_left = clock.now()
-        self._seconds_counted = 0.0
-        """How much time has counted against the launch's snapshots since its last worker left this host."""
+        self._seconds_refused = 0.0
+        """For how long the store has refused this agent, since it last served it and the launch's last worker left."""
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -154,6 +151,7 @@ class HostLaunch:
         self._last_worker_left = clock.now()
 
     def add(self, member: LaunchMember, channel: WorkerChannel) -> Worker:
+        member.lacks_files = self.context.room.folders.memory is None
         self.workers[member.nonce] = worker = Worker(member, channel)
         others = (each.member for each in self.present() if each.member.rack and not each.refusal)
         other = next((each for each in others if each.rack != member.rack), None)
@@ -166,7 +164,7 @@ class HostLaunch:
     def remove(self, worker: Worker) -> None:
         worker.member.left, worker.restore = True, None
         worker.member.has_hung_up = worker.channel.has_failed and not worker.member.has_closed
-        self._last_worker_left, self._seconds_counted = clock.now(), 0.0
+        self._last_worker_left, self._seconds_refused = clock.now(), 0.0
         self.report_status(urgently=not self.present())
 
     def stage(self, worker: Worker, staging: Staging, trouble: Exception | None = None) -> None:
@@ -293,12 +291,11 @@ class HostLaunch:
             watch.untold_seconds = 0 if self._untold_since is None else clock.now() - self._untold_since
             if old and old.upload:
                 watch.uploaded = old.upload.serial, self.saves.bytes_uploaded(old.upload)
-            asked_at, time_counts = clock.now(), False
+            asked_at = clock.now()
             try:
                 watched = await self.context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partners, self.trouble = watched.view or old, watched.partners, None
-                answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
-                received_at = clock.now()
+                answered_at, received_at, self._seconds_refused = watched.answered_at, clock.now(), 0.0
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()
@@ -308,10 +305,9 @@ class HostLaunch:
                     await self._call_the_roll()
             except Exception as error:
                 self._note_trouble(error)
-                time_counts = isinstance(error, AuthenticationError | VersionError)  # it serves, but never this agent
                 await asyncio.sleep(self._pause(RETRY_SECONDS))
-            time_counts |= self.is_displaced()  # as when the store was deleted, and made anew
-            self._seconds_counted += min(clock.now() - asked_at, 2 * hold) if time_counts else 0
+                if isinstance(error, AuthenticationError | VersionError):  # it serves, but never this agent
+                    self._seconds_refused += min(clock.now() - asked_at, 2 * hold)
             self.changed.fire()
 
     async def _call_the_roll(self) -> None:
@@ -403,8 +399,8 @@ class HostLaunch:
         if self.present():
             return False
         parts, left = self.saves.parts(), self._last_worker_left
-        # A snapshot's commit begins only when the workers have gone, and an outage does not count.
-        if self._has_snapshots() and self._seconds_counted < self._seconds_to_keep():
+        # Only the leader gives a snapshot up, unless it will never speak to this agent.
+        if self._has_snapshots() and self._seconds_refused < self._seconds_to_keep():
             return False
         if self.workers and self.archiver and self.archiver.keeps_the_launch(left):
             return False

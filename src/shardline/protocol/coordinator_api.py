@@ -83,6 +83,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """How often the worker has called an agent. What an earlier agent says of it is out of date."""
     follows: bool = False
     """Whether the worker is in a loop over `follow`."""
+    lacks_files: bool = False
+    """Its agent has no memory folder."""
 
 
 class UploadGrant(msgspec.Struct, frozen=True):
@@ -146,6 +148,8 @@ class PartFailure(msgspec.Struct, frozen=True):
     outcome: SaveOutcome
     serial: int | None = None
     """The upload that has failed, or None if the host's copy is of no more use at all."""
+    is_shut_out: bool = False
+    """Whether the storage has not answered this host, or has refused its key."""
 
 
 class HostSave(msgspec.Struct, omit_defaults=True):
@@ -415,11 +419,6 @@ class Watched(Message):
     """The addresses that this host must try in turn with its part of the snapshot named in `view.mirroring`."""
     answered_at: float = 0
     """By the leader's clock."""
-    time_counts: bool = False
-    """Whether the store is serving, while nobody waits for the launch's snapshots and their commit gets no further.
-
-    It is false while a snapshot is stranded, since hosts that are cut off look the same as hosts that are lost.
-    """
 
 
 class GetUploadAssignment(Message):

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from shardline.agent.save import memory
-from simulation.cases.test_outages import SHAPE, cut_off, hold_step_2
+from simulation.cases.test_outages import SHAPE, cut_off, hold_step_2, restart, step_of
 from simulation.cases.test_snapshots import MODEL, outcomes, restored_step, start
 from simulation.cluster import Cluster
 from simulation.drills import Drill
@@ -56,7 +56,7 @@ def test_a_snapshot_with_a_damaged_mirror_is_kept_while_the_host_of_that_part_ma
             await asyncio.sleep(575)
             assert launches_on(cluster, "host0")  # the host may only be cut off
             cluster.hosts.remove("host1")
-            assert await restored_step(cluster, history) == 1
+            assert await step_of(restart(cluster, history), history, 65) == 1
 
     play(script, SHAPE)
 

@@ -136,6 +136,8 @@ def test_a_newer_launchs_snapshot_takes_the_place_of_an_adopted_one_before_any_r
         for host in lost:
             cluster.power_off(host)
         last = start(cluster, history, ["host0"], [HELD], read_only=True)
-        assert not third.outcomes and await step_of(last, history, 30) == (2 if len(lost) == 2 else 4)
+        assert not third.outcomes and await step_of(last, history, 30 + 50 * (len(lost) == 2)) == (
+            2 if len(lost) == 2 else 4
+        )
 
     play(script, Shape(domains=3, hosts=4))

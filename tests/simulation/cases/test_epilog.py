@@ -135,7 +135,8 @@ def test_damaged_files_cost_the_snapshot_only_if_both_copies_are_hit(harm: str, 
         for path in paths:
             HARMS[harm](path)
             cluster.memory_losses.append((cluster.loop.now, path.parts[-3]))
-        step = await step_of(new := restart(cluster, history), history, 30)
+        seconds = 80 if (hosts, name) == ("*", "description") else 30  # no agent knows that it has found the parts
+        step = await step_of(new := restart(cluster, history), history, seconds)
         assert (step, bool(warnings_of(cluster, new))) == ((1, True) if hosts == "*" else (2, False))
         await require_empty_folders(cluster)
 

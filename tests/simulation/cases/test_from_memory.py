@@ -125,7 +125,7 @@ def test_by_default_no_rank_returns_a_step_whose_commit_fails_for_good(upload_se
         new = start(cluster, history, SPARES, [Action("restore")])
         await asyncio.sleep(5)
         cluster.power_off("host0"), cluster.power_off("host2")
-        assert await restored(new, history, 20) == [1, 1] and len(warnings_of(cluster, new)) == 2
+        assert await restored(new, history, 70) == [1, 1] and len(warnings_of(cluster, new)) == 2
 
     play(script, SHAPE)
 
@@ -146,9 +146,9 @@ def test_a_part_that_is_lost_in_the_middle_makes_all_fall_back_or_all_raise(
             await asyncio.sleep(leader_changes_after)
             change_leader(cluster)
         if first == "save":
-            assert await restored(new, history, 40) == [1, 1] and len(warnings_of(cluster, new)) == 2
+            assert await restored(new, history, 90) == [1, 1] and len(warnings_of(cluster, new)) == 2
         else:
-            assert await restored(new, history, 40) == [None, None]
+            assert await restored(new, history, 90) == [None, None]
             assert ["make it anew" in each for each in new.errors + refusals(cluster)] == [True, True]
 
     play(script, SHAPE)

@@ -68,7 +68,7 @@ def test_a_reader_gives_up_the_silent_hosts_of_a_job_that_lives_on():
     async def script(cluster, history):
         await outcomes(start(cluster, history, OLD, [Action("save"), SNAPSHOT, FOR_GOOD]), 2)
         cluster.network.cuts.append((set(OLD), set(cluster.coordinators)))
-        assert await step_of(start(cluster, history, ["host2"], [HELD], read_only=True), history, 20) == 1
+        assert await step_of(start(cluster, history, ["host2"], [HELD], read_only=True), history, 70) == 1
         cluster.network.cuts.clear()
         assert await step_of(start(cluster, history, ["host2"], [HELD], read_only=True), history, 20) == 2
 

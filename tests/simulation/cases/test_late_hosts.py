@@ -90,7 +90,7 @@ def test_a_host_that_dies_on_its_way_is_given_up_as_any_other_is():
         assert not new.is_over
         for host in others:
             story.cluster.power_off(host)
-        await story.finish(new, 15)
+        await story.finish(new, 65)
         assert story.restored(new) == [1]
 
     tell(script, hosts=4)
@@ -137,7 +137,7 @@ def test_an_agent_at_another_address_that_cannot_use_the_storage_is_given_up_wit
         others, spare = await lose_the_coordinator(story)
         for host in others:
             story.cluster.kill(f"agent@{host}")
-        await story.finish(new := story.job(Action("restore"), hosts=[spare], **PATIENT), 30)
+        await story.finish(new := story.job(Action("restore"), hosts=[spare], **PATIENT), 80)
         assert story.restored(new) == [1]
         assert any("did not wait" in text and "do not answer" in text for *_, text in story.cluster.trace)
 

@@ -28,7 +28,7 @@ def test_a_dead_agent_s_last_status_takes_no_rank_from_its_successor():
         cluster.kill(f"agent@{SPARES[0]}")
         await asyncio.sleep(4)
         await call(cluster, last, HostStatusReply)
-        assert await restored(new, history, 20) == [1]
+        assert await restored(new, history, 70) == [1]
 
     play(script, Shape(domains=3, hosts=6))
 

@@ -6,6 +6,8 @@ import pytest
 
 from shardline.admin.client import until_committed
 from shardline.errors import ShardlineError, UnavailableError
+from shardline.protocol import operator_api
+from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import AwaitRescue, Flushed, GetStatus, Status
 from shardline.rpc.client import Client, LeaderClient
 from simulation.cases.test_drain import add_spare
@@ -13,7 +15,7 @@ from simulation.cases.test_kept import call
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.faults import fail_disks_in_the_next_commit, rot_snapshot, set_read_only
-from simulation.history import History
+from simulation.history import History, Rewind
 from simulation.outages import Outage, begin_outage, end_outage, play_outage
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
@@ -168,27 +170,39 @@ def test_a_restore_that_times_out_says_what_it_waits_for_and_the_next_one_finds_
     play(script, Shape(domains=6, hosts=2))
 
 
-@pytest.mark.parametrize(("timeout", "has_a_commit"), [(600, True), (15, True), (600, False)])
-def test_a_restart_goes_on_after_five_minutes_of_full_disks_and_says_so(timeout: float, has_a_commit: bool) -> None:
+@pytest.mark.parametrize(("timeout", "has_a_commit"), [(340, True), (15, True), (340, False)])
+def test_on_full_disks_a_restart_raises_at_its_timeout_and_names_the_ways_on(
+    timeout: float, has_a_commit: bool
+) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         job = start(cluster, history, [*[Action("save")] * has_a_commit, Action("snapshot"), FOR_GOOD])
         step = len(await outcomes(job, 1 + has_a_commit))
         set_full(cluster, True)
         job.kill()
-        began = cluster.loop.now
-        while True:
+        began, words = cluster.loop.now, (f"snapshot of step {step}", "No space", "shardline rewind")
+        while cluster.loop.now - began < 340:
             new = restart(cluster, history, timeout)
-            assert await new.changed.until(lambda new=new: new.is_over, 330)  # type: ignore[misc]
-            if not new.errors:
-                break
-            assert timeout < 600 and cluster.loop.now - began < 330
+            assert await new.changed.until(lambda new=new: new.is_over, timeout + 30)  # type: ignore[misc]
+            assert len(new.errors) == 2 and all(word in each for word in words for each in new.errors), new.errors
             await asyncio.sleep(5)
-        assert 300 < cluster.loop.now - began < 330 and await step_of(new, history, 0) == (1 if has_a_commit else None)
-        warnings, status = warnings_of(cluster, new), await call(cluster, GetStatus(), Status)
-        assert len(warnings) == 2 and all(
-            f"snapshot of step {step}" in each and "No space" in each for each in warnings
-        )
-        assert status.runs[0].given_up in warnings[0] and status.runs[0].given_up
+        set_full(cluster, False)
+        assert await restored_step(cluster, history) == step
+
+    play(script, SHAPE)
+
+
+def test_on_full_disks_a_rewind_lets_a_restart_go_on_and_frees_the_snapshot() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = await hold_step_2(cluster, history)
+        set_full(cluster, True)
+        job.kill()
+        new = restart(cluster, history)
+        await asyncio.sleep(30)
+        history.rewinds.append(Rewind(MODEL.run, 1, None, cluster.loop.now))
+        await call(cluster, operator_api.Rewind(MODEL.run, 1, False), Done)
+        assert await step_of(new, history, 5) == 1
+        await asyncio.sleep(5)
+        assert not any(launches_on(cluster, host) for host in cluster.hosts)
 
     play(script, SHAPE)
 
@@ -216,9 +230,11 @@ def test_every_rank_is_warned_of_a_snapshot_that_is_lost(loss: str) -> None:
         job.kill()
         await asyncio.sleep(100 if loss == "hosts, long ago" else 5)
         cluster.hosts = ["spare"]
-        for seconds in (2 if loss == "damage" else 12, 2):  # only the first restart waits for the hosts
+        for seconds in (2 if loss == "damage" else 62, 2):  # only the first restart waits for the hosts
             assert await step_of(new := restart(cluster, history), history, seconds) == 1
             assert ["snapshot of step 2" in each for each in warnings_of(cluster, new)] == [True, True]
+        given_up = (await call(cluster, GetStatus(), Status)).runs[0].given_up
+        assert given_up and given_up in warnings_of(cluster, new)[0]
 
     play(script, SHAPE)
 
@@ -254,8 +270,8 @@ def test_a_reader_that_lists_names_first_is_not_kept_waiting_by_lost_hosts() -> 
             cluster.power_off(host)
         await asyncio.sleep(20)
         began = cluster.loop.now
-        await asyncio.wait_for(cluster.new_process("reader", "laptop").spawn(wait()), 12)
-        assert cluster.loop.now - began > 10
+        await asyncio.wait_for(cluster.new_process("reader", "laptop").spawn(wait()), 62)
+        assert cluster.loop.now - began > 60
 
     play(script, SHAPE)
 
@@ -299,18 +315,5 @@ def test_a_flush_waits_for_the_save_that_a_stopped_job_has_in_flight() -> None:
         await asyncio.sleep(1.5)
         job.kill()
         assert len(history.commits) == 1 and await asyncio.wait_for(flush(cluster), 30) == 2
-
-    play(script, SHAPE)
-
-
-def test_the_agents_free_a_snapshot_that_a_serving_store_cannot_commit_and_nobody_comes_for() -> None:
-    async def script(cluster: Cluster, history: History) -> None:
-        job = await hold_step_2(cluster, history)
-        set_full(cluster, True)
-        job.kill()
-        await asyncio.sleep(590)
-        assert all(launches_on(cluster, host) for host in cluster.hosts)
-        await asyncio.sleep(45)
-        assert not any(launches_on(cluster, host) for host in cluster.hosts)
 
     play(script, SHAPE)

@@ -51,7 +51,7 @@ def test_a_node_that_keeps_restarting_does_not_keep_a_restart_waiting_for_lost_h
     async def script(cluster: Cluster, history: History) -> None:
         lose_the_hosts(cluster, await hold_step_2(cluster, history))
         new, node = restart(cluster, history), min(cluster.nodes)
-        for _ in range(4):
+        for _ in range(18):
             cluster.kill(node)
             await asyncio.sleep(1)
             cluster.start(node)
@@ -86,7 +86,7 @@ def test_a_store_with_a_bare_majority_serves_a_run_that_has_no_commit() -> None:
         job = start(cluster, history, [Action("snapshot"), FOR_GOOD])
         assert await outcomes(job, 1) == ["held"]
         lose_the_hosts(cluster, job)
-        assert await step_of(restart(cluster, history), history, 15) is None
+        assert await step_of(restart(cluster, history), history, 65) is None
 
     play(script, Shape(domains=6, hosts=2))
 
@@ -220,7 +220,7 @@ def test_a_flush_does_not_miss_a_save_whose_hosts_are_cut_off(hosts: list[str], 
 def test_a_flush_fails_if_the_snapshot_was_lost_before_it_came() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         lose_the_hosts(cluster, await hold_step_2(cluster, history))
-        assert await step_of(restart(cluster, history), history, 15) == 1
+        assert await step_of(restart(cluster, history), history, 65) == 1
         assert isinstance(await asyncio.wait_for(flush(cluster), 5), NotSavedError)
 
     play(script, SHAPE)

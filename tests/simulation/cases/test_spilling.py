@@ -149,7 +149,7 @@ def test_a_restart_gives_it_up_as_soon_as_ever_if_the_other_hosts_are_lost(monke
         cluster.hosts = STAYING
         await lack_memory(cluster, monkeypatch)
         assert cluster.host_folders.files("spill/*/*/bytes")
-        assert await step_of(new := restart(cluster, history), history, 15) == 1 and warnings_of(cluster, new)
+        assert await step_of(new := restart(cluster, history), history, 65) == 1 and warnings_of(cluster, new)
         await asyncio.sleep(5)
         assert not launches_on(cluster, "host0") and not cluster.host_folders.files("spill/*/*/bytes")
 

@@ -57,16 +57,14 @@ def test_an_agent_that_restarts_beside_a_stand_in_commits_to_the_real_store(paus
     tell(script)
 
 
-def test_agents_give_up_a_dead_job_s_snapshot_once_its_store_is_made_anew():
+def test_agents_keep_a_dead_job_s_snapshot_while_another_store_stands_in():
     async def script(story):
         job = story.job(Action("save"), Action("snapshot"), Action("save", 9999), ranks=2)
         await asyncio.sleep(10)
-        story.cluster.bucket.objects = dict(ANOTHER_STORE)
-        job.kill()
-        agents = story.cluster.living_agents().values()
-        await asyncio.sleep(SNAPSHOT_KEPT_SECONDS - 10)
-        assert [len(each._launches) for each in agents] == [1, 1]
-        await story.until(lambda: not any(each._launches for each in agents), 120, "giving up")
+        story.cluster.loop.call_soon(job.kill)
+        await stand_in(story, ANOTHER_STORE, SNAPSHOT_KEPT_SECONDS + 120)
+        await story.finish(new := story.job(Action("restore")), 90)
+        assert story.restored(new) == [2]
 
     tell(script)
 

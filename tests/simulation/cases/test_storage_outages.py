@@ -104,7 +104,7 @@ def test_a_job_that_was_replaced_during_its_outage_commits_nothing_more():
         begin(cluster, "out")
         await asyncio.sleep(60)
         cluster.training_hosts += FAR_HOSTS
-        await story.commit(2, seconds=60, hosts=FAR_HOSTS, overwrite=True)
+        await story.commit(2, seconds=110, hosts=FAR_HOSTS, overwrite=True)
         await asyncio.sleep(60)
         checkpoints = story.entry.run.checkpoints
         end(cluster)

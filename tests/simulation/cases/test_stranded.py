@@ -62,7 +62,7 @@ def test_it_is_freed_once_a_restart_gives_it_up_and_not_for_lack_of_memory(monke
         assert cluster.host_folders.files("spill/host0/*/bytes") and not has_a_snapshot(cluster)
         for host in ("host1", "host2"):
             cluster.power_off(host)
-        assert await step_of(new := restart(cluster, history), history, 15) == 1 and warnings_of(cluster, new)
+        assert await step_of(new := restart(cluster, history), history, 65) == 1 and warnings_of(cluster, new)
         await asyncio.sleep(5)
         assert not launches_on(cluster, "host0") and not cluster.host_folders.files("spill/host0/**/*")
 
@@ -176,7 +176,6 @@ def test_a_held_snapshot_outlasts_a_long_outage_of_some_hosts_though_the_others_
     play(script, Shape(domains=3, hosts=4))
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="A reader may choose the step for a restart.")
 def test_a_second_reader_does_not_wait_again() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         program = Program([Action("save"), Action("snapshot"), FOR_GOOD], 3, mirror=False, uses_all_hosts=True)
@@ -234,7 +233,6 @@ def test_one_reader_waits_only_once_for_hosts_that_stay_silent(has_called_again:
     tell(script, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A flush asks for no commit until every launch is heard.")
 def test_a_flush_commits_a_live_job_s_snapshot_beside_a_launch_whose_hosts_are_lost() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await outcomes(start(cluster, history, ["host0", "host1"], [Action("save"), Action("snapshot"), FOR_GOOD]), 2)

@@ -45,10 +45,6 @@ class _SnapshotChecks(SnapshotChecks):
         is_beside = self.guests.get(launch.name, math.inf) < restore.ended or cluster.may_lack_a_pin(launch)
         return super()._is_excused(restore, *rest) or cluster.excuses("reader beside the leader", is_beside)
 
-    def _sample_storage(self):
-        if self._cluster.bucket.write_error:
-            self._cannot_commit.append(self._cluster.loop.now)
-
 
 class BucketAuditor(Auditor):
     snapshot_checks = _SnapshotChecks

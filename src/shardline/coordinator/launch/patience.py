@@ -1,8 +1,7 @@
-"""The one rule for giving up a failed job's snapshot: time counts against it only while the store is serving.
+"""The clocks for the rule in timekeeper.py. Time counts against a snapshot only while the store is serving.
 
 The store is serving a run while the run's last commit could be read, and somebody who could read it reaches the leader.
-At any other time giving up gains nothing. Restores, `flush` and the agents all go by the clocks in this file, so an
-outage costs them time and never the snapshot. Nothing here does I/O, and the time is passed in.
+At any other time giving up gains nothing. Nothing here does I/O, and the time is passed in.
 """
 
 import math
@@ -30,12 +29,15 @@ class Streak:
     """
 
     def __init__(self) -> None:
-        self._since, self._last_look = 0.0, -math.inf
+        self.since, self._last_look = 0.0, -math.inf
         self._beginnings = 0
+        self.last_step = 0.0
+        """The time between the last two looks, if the store served throughout."""
 
     def look(self, is_serving: bool, now: float) -> None:
+        self.last_step = now - self._last_look if is_serving and now - self._last_look <= CONTROL_SECONDS else 0.0
         if now - self._last_look > CONTROL_SECONDS:
-            self._since = now
+            self.since = now
             self._beginnings += is_serving
         if self.is_long(now):
             self._beginnings = 1
@@ -43,7 +45,7 @@ class Streak:
 
     def is_long(self, now: float, seconds: float = LOST_HOST_SECONDS) -> bool:
         """Whether every host that lives has had the time to call."""
-        return now - self._last_look < CONTROL_SECONDS and self._last_look - self._since > seconds
+        return now - self._last_look < CONTROL_SECONDS and self._last_look - self.since > seconds
 
     @property
     def is_fitful(self) -> bool:
@@ -52,11 +54,31 @@ class Streak:
 
 
 class Flushing(Streak):
-    """One flush's wait for one launch. Another that comes later must give the hosts their time anew."""
+    """One flush's wait for one launch."""
 
     def __init__(self, now: float) -> None:
         super().__init__()
         self.began = self.asked_at = now
+        self.has_demanded = False
+        self.is_unanswered = False
+        """Whether the flush has gone on without knowing what the launch has staged. It must not report success then."""
+
+
+class Silence:
+    """For how long the store has served those who waited for a snapshot, while no holder of some part was heard.
+
+    All waits add to it, so neither a job that restarts in a loop nor a second reader begins it anew.
+    """
+
+    def __init__(self, now: float) -> None:
+        self.began = self._counted_until = now
+        self.seconds = 0.0
+        self.has_ended_a_wait = False
+
+    def add(self, streak: Streak, now: float) -> None:
+        """Count the time for which that wait has just been served, unless another wait has counted it."""
+        if seconds := min(streak.last_step, now - self._counted_until):
+            self.seconds, self._counted_until = self.seconds + seconds, now
 
 
 class Patience:
@@ -81,10 +103,6 @@ class Patience:
         elif is_serving and now - self._last_look < CONTROL_SECONDS:
             self._seconds += now - self._last_look
         self._last_look = now
-
-    @property
-    def is_advancing(self) -> bool:
-        return self._furthest > 0 and self._seconds < LOST_HOST_SECONDS
 
     def has_run_out(self, kind_of_waiter: Hashable) -> bool:
         """The first of each kind waits for one more try, since the trouble may have ended just before it came."""

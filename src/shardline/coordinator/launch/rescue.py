@@ -2,7 +2,7 @@
 
 At full size an upload takes most of a minute. A job that restored before it committed would redo all the work since the
 previous checkpoint. Only the launch that restores has to wait. A launch that is still running is not disturbed.
-patience.py has the rule by which a wait for a snapshot ends.
+timekeeper.py has the rule by which a wait for a snapshot ends.
 """
 
 import asyncio
@@ -35,6 +35,10 @@ _SILENT = "No host that has some part of it answers."
 _IF_GONE = "If no agent runs on those hosts any more, what they held is gone, and waiting longer will not help."
 _UNREADABLE = "Too few storage nodes answer, so the last commit cannot be read either."
 _UNHEARD = "Some host of the launch that restores does not reach the leader, or the storage nodes."
+_WAYS_ON = (
+    "The hosts keep the snapshot, so mend that and restore again. To go on without it, use `shardline rewind`, or "
+    "`shardline rm --all` if the run has no step."
+)
 _FITFUL = "The store keeps going out of reach, so the hosts have not had the time to call."
 
 
@@ -80,7 +84,7 @@ class Rescue:
         hosts = own.membership.hosts.values() if own and not own.ledger.record.read_only else ()
         for token, wait in list(self._waits.items()):
             if launches.get(token, wait.saves) is not wait.saves:  # its hosts must report everything again
-                self._waits[token] = wait = _Wait(launches[token], self._own, wait.step, wait.is_read_only, now)
+                self._waits[token] = wait = wait.renewed(launches[token], now)
             wait.own_agents = own.membership.addresses if own else frozenset
             wait.wants_held = wants_held
             if not wait.goes_on(is_heard, hosts, now):
@@ -97,7 +101,7 @@ class _Wait:
 
     def __init__(self, saves: Saves, own: str, step: int | None, is_read_only: bool, now: float) -> None:
         self.saves, self._own, self.step, self.is_read_only = saves, own, step, is_read_only
-        self.hindrance = ""
+        self.hindrance, self._kind = "", "reader" if is_read_only else "writer"
         self._began = self._news_due_at = now
         self._streak = Streak()
         self.deadlines: dict[LeaderSave, float] | None = None
@@ -111,11 +115,18 @@ class _Wait:
         self._given_up: Unsaved | None = None
         saves.missing.summon_hosts(now)
 
+    def renewed(self, saves: Saves, now: float) -> "_Wait":
+        """The leader has dropped the launch, as it does after a minute's silence, and has taken it up again."""
+        wait = _Wait(saves, self._own, self.step, self.is_read_only, now)
+        if saves.missing.are_holders_unheard:
+            wait._streak = self._streak
+        return wait
+
     def goes_on(self, is_heard: bool, hosts: Collection[str], now: float) -> bool:
         """`hosts` are those of a restart. There are none for a reader."""
         saves = self.saves
         is_readable = saves.timekeeper.is_readable(self.step)
-        self._streak.look(is_heard and is_readable, now)
+        saves.timekeeper.note_wait(self._streak, is_heard and is_readable, now)
         saves.timekeeper.pass_time(now, is_awaited=is_heard)
         if self.deadlines is None and not self._awaits_hosts(now):
             wanted = saves.ledger.in_flight()
@@ -129,7 +140,10 @@ class _Wait:
             self.deadlines = {each: end for each, end in self.deadlines.items() if self._awaits_save(each, end, now)}
         if awaits_more := awaits_snapshot or self.deadlines is None:
             about_hosts = _FITFUL if self._streak.is_fitful else saves.search.hindrance(now)
-            trouble = saves.timekeeper.trouble or ("" if saves.timekeeper.is_uploading else about_hosts)
+            # The minute for silent holders ends by itself, so it must not fail a restore with a shorter timeout.
+            are_silent = all(each.lost_ranks(now, FALLBACK_SECONDS) for each in saves.ledger.uncommitted_snapshots())
+            failure = "" if are_silent else saves.timekeeper.trouble
+            trouble = f"{failure} {_WAYS_ON}" if failure else "" if saves.timekeeper.is_uploading else about_hosts
             self.hindrance = self._describe(_UNREADABLE if not is_readable else trouble if is_heard else _UNHEARD)
         else:
             self.hindrance = ""
@@ -165,12 +179,12 @@ class _Wait:
         elif may_hide_a_save and self._own:
             saves.missing.spare_reader(self._own)
         if saves.missing.are_holders_unheard and not saves.ledger.uncommitted_snapshots():
-            why = saves.search.why_given_up(now) or "Its hosts do not answer."
+            why = saves.timekeeper.why_given_up(now) or "Its hosts do not answer."
             self._given_up = saves.missing.give_up_hosts(why, for_good=not self.is_read_only)
         return False
 
     def _has_waited(self, now: float) -> bool:
-        return self.saves.search.is_over(self._streak, now, self.own_agents)
+        return self.saves.timekeeper.has_waited(self._streak, now, not self.is_read_only, self.own_agents)
 
     def _have_others_told_all(self) -> bool:
         """Whether the hosts that have called have a whole snapshot, and show that the silent ones have no better one.
@@ -243,14 +257,14 @@ class _Wait:
         is_in_doubt = any(each.lost_ranks(now, DOUBT_SECONDS) for each in wanted)  # Ask while an older one commits.
         is_held_safe = saves.mirroring.newest_held <= saves.ledger.record.committed_sequence
         if is_gone := is_in_doubt and self._has_waited(now) and all(is_lost(each, now) for each in wanted):
-            why = saves.search.why_given_up(now) or _SILENT
+            why = saves.timekeeper.why_given_up(now) or _SILENT
         elif why := saves.why_too_slow(wanted, hosts):
             is_gone = True
         elif is_held_safe and all(each.needs_a_spent_notice(membership, hosts) for each in wanted):
             is_gone, why = True, "It is not held, and needs a host that must stop and is not among the restart's hosts."
         elif hosts and is_heard and self._has_the_held_one(wanted, now):
             why = "It is not held, and needs a host that is silent."
-        elif not is_heard or not (why := saves.timekeeper.why_hopeless("reader" if self.is_read_only else "writer")):
+        elif not is_heard or not (why := saves.timekeeper.why_hopeless(self._kind, now)):
             return True
         self._given_up = Unsaved(newest.attempt.step, newest.sequence, why)
         if is_gone and not self.is_read_only:  # the restart needs that memory
@@ -295,16 +309,20 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
         raise NotFoundError(f"There is no run {run.name!r}. `shardline ls` lists those that have checkpoints.")
     waits = {token: saves.timekeeper.flushing(request, now) for token, saves in launches.items()}
     for token, saves in launches.items():
-        waits[token].look(saves.timekeeper.is_readable() and hears_a_host, now)
+        saves.timekeeper.note_wait(waits[token], saves.timekeeper.is_readable() and hears_a_host, now)
         saves.timekeeper.pass_time(now, is_awaited=hears_a_host)
     for token, saves in launches.items() if request.target is None else ():
-        if not stands_by(saves, launches.values(), now) and (why := _why_too_early(run, saves, waits[token], now)):
+        if not stands_by(saves, launches.values(), now) and (why := _why_too_early(saves, waits[token], now)):
+            _commit_meanwhile(launches, waits, now)
             return Flushed(False, reason=why)
     target = request.target or _choose_target(launches, now)
     for lost in filter(None, (each.missing.lost_snapshot() for each in launches.values())) if target is None else ():
         raise _not_saved(run, lost.reason)
     record = rules.find_launch(run, target[0]) if target else None
     if target is None or (record and record.committed_sequence >= target[1]):
+        for token in (token for token, wait in waits.items() if wait.is_unanswered):
+            done = f"Step {run.checkpoints[-1].step} is committed. " if target and run.checkpoints else ""
+            raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer. {done}{_IF_GONE}")
         return Flushed(True, target, run.checkpoints[-1].step if run.checkpoints else None)
     if (owner := launches.get(target[0])) is None:
         raise _not_saved(run, rules.why_fenced(run, record))
@@ -314,12 +332,12 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     wanted = [each for each in candidates if each.sequence >= target[1] or each.state is StateOnLeader.COLLECTING]
     is_out_of_reach = all(is_lost(each, now) for each in wanted)
     is_in_doubt = all(each.lost_ranks(now, DOUBT_SECONDS) for each in wanted)
-    has_waited = is_in_doubt and owner.search.is_over(waits[target[0]], now)
+    has_waited = is_in_doubt and owner.timekeeper.has_waited(waits[target[0]], now)
     may_return = (wanted or owner.missing.may_hide_work(now)) and not has_waited
     if is_out_of_reach and not may_return:
         cause = f"{_SILENT} {_IF_GONE}" if wanted else owner.missing.why_last_failed()
         raise _not_saved(run, cause if record and record.adopted else rules.why_fenced(run, record) or cause)
-    if not later and (why := owner.timekeeper.why_hopeless("flush")):
+    if not later and (why := owner.timekeeper.why_hopeless("flush", now)):
         raise _not_saved(run, why)
     if not later and not owner.schedule.is_requested:  # the leader has changed, or the save has failed
         owner.schedule.demand(target[1], False, now)
@@ -335,21 +353,32 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     return Flushed(False, target, reason=hindrance if owner.timekeeper.is_readable() else _UNREADABLE)
 
 
-def _why_too_early(run: Run, saves: Saves, wait: Flushing, now: float) -> str:
+def _commit_meanwhile(launches: Mapping[str, Saves], waits: Mapping[str, Flushing], now: float) -> None:
+    """A flush that times out for one launch's silent hosts must still have committed what the others hold."""
+    for token, saves in launches.items():
+        if not waits[token].has_demanded and (snapshots := saves.ledger.uncommitted_snapshots()):
+            waits[token].has_demanded = True
+            saves.schedule.demand(snapshots[-1].sequence, False, now)
+
+
+def _why_too_early(saves: Saves, wait: Flushing, now: float) -> str:
     """Say why a flush cannot tell yet what this launch has staged, if so."""
     has_waited, token = wait.is_long(now), saves.ledger.record.token
+    wait.is_unanswered = False
     if saves.missing.may_hide_work(now):
-        if not saves.search.is_over(wait, now):
+        if not saves.timekeeper.has_waited(wait, now):
             return f"The hosts of launch {token!r} have not told this leader what they hold. {_IF_GONE}"
         if saves.missing.are_holders_unheard:
-            raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer. {_IF_GONE}")
+            wait.is_unanswered = True
+            return ""
     partial = (each.barrier for each in saves.ledger.in_flight() if not each.is_whole)
     is_untold = any(saves.membership.may_have_untold_news(each.unstaged_ranks, wait.began) for each in partial)
     if is_untold or saves.missing.may_hide_a_save(wait.began):
         if not has_waited:
             return f"Some hosts of launch {token!r} have not told the leader what they have staged. {_IF_GONE}"
         if not (saves.ledger.uncommitted_snapshots() or any(each.is_whole for each in saves.ledger.in_flight())):
-            raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer. {_IF_GONE}")
+            wait.is_unanswered = True
+            return ""
     # A host that was lost will never send its layout, and would keep a flush waiting until the deadline.
     unplanned = (
         each for each in saves.ledger.live.values() if each.state is StateOnLeader.COLLECTING and each.is_whole

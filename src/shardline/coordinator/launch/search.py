@@ -12,13 +12,14 @@ from collections.abc import Callable, Set
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.membership import Membership
-from shardline.coordinator.launch.patience import Patience, Streak
+from shardline.coordinator.launch.save import LeaderSave
 from shardline.coordinator.records import hosts
-from shardline.errors import ShardlineError
-from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, RESCUE_PATIENCE_SECONDS
+from shardline.errors import AuthenticationError, ShardlineError
+from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS
 from shardline.protocol.peer_api import HasWork, Work
 from shardline.rpc.auth.tokens import roster_token
 from shardline.rpc.client import Client
+from shardline.rpc.config import split_named
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
 
@@ -33,58 +34,89 @@ class Search:
         self.answered_at = -math.inf
         """When a host that does not call last said that it has work."""
         self._ledger, self._membership, self._context = ledger, membership, context
-        self._late = ""
+        self.late = ""
         """That host's address."""
-        self._in_vain_at = -math.inf
+        self._asked_at = self._in_vain_at = -math.inf
+        """When the last round of questions began, and the last that found no such host."""
+        self._ended_at = -math.inf
+        """When the latter ended."""
         self._asking: asyncio.Task[None] | None = None
-        self._patience = Patience()
+        self._emptied: set[str] = set()
+        """The addresses at which, when they were last asked, nothing of the launch was left."""
 
-    def is_over(self, streak: Streak, now: float, others: Callable[[], Set[str]] = frozenset) -> bool:
-        """Whether this wait may go on without the hosts that do not call. They are asked only while this is called.
+    def go_on(self, since: float, others: Callable[[], Set[str]]) -> None:
+        """The hosts are asked only while this is called, and at once if they have not been asked `since`.
 
         `others` gives the addresses of agents that may have found the parts of a dead one.
         """
-        if not streak.is_long(now, DOUBT_SECONDS):
-            return False
-        if not (record := self._ledger.record).hosts:
-            return streak.is_long(now)
-        if not self._asking or self._asking.done():
+        if self._ledger.record.hosts and (not self._asking or self._asking.done() or self._asked_at < since):
+            self._asked_at = clock.now()
             self._asking = self._context.background.spawn(self._ask(others))
-        self._patience.look(record.committed_sequence, len(self._membership.members), self._is_awaited(now), now)
-        if self._is_awaited(now):
-            return streak.is_long(now) and self._patience.has_run_out(None)
-        return streak.is_long(now) and now - self._in_vain_at < LOST_HOST_SECONDS
+
+    def has_an_answer(self, now: float) -> bool:
+        return now - self.answered_at <= LOST_HOST_SECONDS
+
+    def is_in_vain(self, since: float, now: float) -> bool:
+        return not self._ledger.record.hosts or (since <= self._in_vain_at and now - self._ended_at < LOST_HOST_SECONDS)
+
+    def is_a_part_gone(self, snapshot: LeaderSave) -> bool:
+        """Whether it is known that no host can return with some part of it."""
+        barrier, membership = snapshot.barrier, self._membership
+
+        def is_gone(agent: int) -> bool:
+            return membership.is_replaced(agent) or split_named(membership.address(agent))[1] in self._emptied
+
+        if not barrier.is_complete and self.have_the_unheard_nothing():
+            return True
+        # The partner of a part may be among the hosts that this leader has not heard.
+        parts = barrier.unreported(snapshot.upload).values() if self.have_the_unheard_nothing() else ()
+        return any(all(is_gone(each.agent) for each in barrier.able_holders(part)) for part in parts)
+
+    def have_the_unheard_nothing(self) -> bool:
+        """Whether it is known that no host has a part of which it has yet to tell this leader."""
+        record, membership = self._ledger.record, self._membership
+        if membership.digest == record.roster:
+            return True
+        unheard = hosts.recorded(record) - membership.addresses()
+        return bool(unheard) and unheard <= self._emptied
 
     def hindrance(self, now: float) -> str:
         late = (
-            f"The agent at {self._late} has a part of it, but has not found the leader. Check its way to the store. "
+            f"The agent at {self.late} has a part of it, but has not found the leader. Check its way to the store. "
             "A folder that was moved needs a link at its old path."
         )
-        return late if self._is_awaited(now) else ""
-
-    def why_given_up(self, now: float) -> str:
-        late = f"The agent at {self._late} answers, but has not found the leader for {RESCUE_PATIENCE_SECONDS:g} s."
-        return late if self._is_awaited(now) else ""
-
-    def _is_awaited(self, now: float) -> bool:
-        return now - self.answered_at <= LOST_HOST_SECONDS
+        return late if self.has_an_answer(now) else ""
 
     async def _ask(self, others: Callable[[], Set[str]]) -> None:
         """One host is enough to wait for, so all are asked only when that one no longer is."""
-        if not (self._is_awaited(clock.now()) and await self._is_late(self._late)):
+        began = clock.now()
+        if not (self.has_an_answer(clock.now()) and await self._is_late(self.late, frozenset())):
             with contextlib.suppress(ShardlineError):  # while the storage fails, no search is in vain
                 left = await self._context.addresses_left(self._ledger.launch)
                 known = hosts.recorded(self._ledger.record) | others() | left
-                silent = sorted(known - self._membership.addresses(in_touch_at=clock.now()))
-                if not any(await run_all(map(self._is_late, silent), len(silent))):
-                    self._in_vain_at = clock.now()
+                in_touch = self._membership.addresses(in_touch_at=clock.now())
+                silent, machines = sorted(known - in_touch), set(map(_machine_of, in_touch | others()))
+                if not any(await run_all((self._is_late(each, machines) for each in silent), len(silent))):
+                    self._in_vain_at, self._ended_at = max(self._in_vain_at, began), clock.now()
         await asyncio.sleep(_PAUSE_SECONDS)
 
-    async def _is_late(self, address: str) -> bool:
-        client = Client(roster_token(self._ledger.record.roster or 0))
-        with contextlib.closing(client), contextlib.suppress(ShardlineError):
-            work = await client.call(address, HasWork(self._ledger.launch, self._context.asker()), Work)
-            if work.has_work and self._membership.silence(work.agent, clock.now()) >= CONTROL_SECONDS:
-                self._late, self.answered_at = address, clock.now()
-                return True
-        return False
+    async def _is_late(self, address: str, machines_in_touch: Set[str]) -> bool:
+        record = self._ledger.record
+        try:
+            with contextlib.closing(Client(roster_token(record.roster or 0))) as client:
+                work = await client.call(address, HasWork(self._ledger.launch, self._context.asker()), Work)
+            is_emptied = not work.has_work
+        except ShardlineError as error:
+            # A firewall refuses connections too. So that shows a dead agent only on a machine that is in touch.
+            is_closed = (
+                isinstance(error.__cause__, ConnectionRefusedError) and _machine_of(address) in machines_in_touch
+            )
+            work, is_emptied = Work(), record.dies_with_agents and (is_closed or isinstance(error, AuthenticationError))
+        (self._emptied.add if is_emptied else self._emptied.discard)(address)
+        if is_late := work.has_work and self._membership.silence(work.agent, clock.now()) >= CONTROL_SECONDS:
+            self.late, self.answered_at = address, clock.now()
+        return is_late
+
+
+def _machine_of(address: str) -> str:
+    return address.rpartition(":")[0]

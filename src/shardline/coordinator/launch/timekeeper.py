@@ -1,44 +1,65 @@
-"""Runs the clocks of patience.py for one launch, and says why its snapshot's commit gets no further."""
+"""The one rule by which a restore or a flush goes on without a launch's held snapshot: no copy of a part can be had.
+
+- The part's holders are known not to have it any more.
+- Or they have all been silent for a minute in which the store served somebody who waited.
+- Or they show signs of life, but for five minutes have not found the leader, or have been shut out of the storage.
+
+Nothing else counts. In an outage, and full storage is one, a wait ends with an error at its caller's timeout, and the
+agents keep the snapshot. Work that was never held gets only the time that a live host needs to call.
+"""
 
 import math
+from collections.abc import Callable, Set
 
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.mirroring import Mirroring
 from shardline.coordinator.launch.missing import Missing
-from shardline.coordinator.launch.patience import Flushing, Patience, Streak
+from shardline.coordinator.launch.patience import Flushing, Patience, Silence, Streak
 from shardline.coordinator.launch.save import LeaderSave
+from shardline.coordinator.launch.search import DOUBT_SECONDS, Search
 from shardline.coordinator.launch.snapshots import Schedule
-from shardline.coordinator.records import rules
+from shardline.coordinator.records import hosts, rules
 from shardline.format.records import SaveId
 from shardline.limits import (
     CONTROL_SECONDS,
+    FALLBACK_SECONDS,
     RESCUE_PATIENCE_SECONDS,
     RETRY_SECONDS,
+    SILENT_HOLDER_SECONDS,
 )
 from shardline.protocol.operator_api import Flush
+
+_SILENCES_KEPT = 1024
 
 
 class Timekeeper:
     def __init__(
-        self, ledger: Ledger, missing: Missing, membership: Membership, schedule: Schedule, context: LeaderContext
+        self,
+        ledger: Ledger,
+        missing: Missing,
+        search: Search,
+        mirroring: Mirroring,
+        membership: Membership,
+        schedule: Schedule,
+        context: LeaderContext,
     ) -> None:
-        self.time_counts = False
-        """Whether the hosts should count the time against the snapshots that they keep."""
         self.is_stranded = False
         """Whether a snapshot cannot be tried, since some of its hosts do not reach the store."""
-        self.is_put_off = False
-        """Whether a snapshot is not tried, since a newer launch may yet replace it."""
         self.hearing = Streak()
         """For how long the leader has been hearing some host of the launch."""
         self._ledger = ledger
         self._missing = missing
+        self._search = search
+        self._mirroring = mirroring
         self._membership = membership
         self._schedule = schedule
         self._context = context
         self._records = context.records
-        self._patience = Patience()
+        self._patience, self._patience_with_late_hosts = Patience(), Patience()
+        self._stalled_seconds = 0.0
         self._flushes: dict[int, Flushing] = {}
         self._looked_at = self._awaited_at = -math.inf
         self._was_readable = True
@@ -53,6 +74,7 @@ class Timekeeper:
         if now - self._looked_at < max(RETRY_SECONDS / 2, 2 * self._membership.pause_seconds):
             return
         self._looked_at, is_awaited = now, now - self._awaited_at < CONTROL_SECONDS
+        self._end_silence_if_broken(now)
         is_readable, newest, opened = (
             self.is_readable(),
             self._ledger.uncommitted_snapshots()[-1:],
@@ -62,14 +84,50 @@ class Timekeeper:
             self._schedule.note_end_of_outage(now)
         self._was_readable = is_readable
         self.hearing.look(self._membership.hears_a_host(now), now)
-        # While some of the hosts are cut off and nobody waits, no try can get anywhere, and none has had its chance.
-        is_due = self._schedule.is_requested and (is_awaited or any(self._can_be_tried(each, now) for each in newest))
+        # Unless somebody who waits reaches the store, holders that are shut out look the same as an outage.
+        is_due = is_awaited and self._schedule.is_requested and self._are_holders_at_fault(now)
         rescued = newest[0].sequence if newest and self._schedule.is_rescue else 0
         subject = self._ledger.record.committed_sequence, self._schedule.is_requested, rescued
         self._patience.look(subject, opened.mark if opened else 0, is_readable and is_due, now)
         self.is_stranded = not all(self._can_be_tried(each, now) for each in self._ledger.uncommitted_snapshots())
-        is_advancing = opened and self._patience.is_advancing
-        self.time_counts = is_readable and not (is_awaited or is_advancing or self.is_stranded or self.is_put_off)
+
+    def note_wait(self, streak: Streak, is_serving: bool, now: float) -> None:
+        """Call this in every round of a wait for this launch."""
+        streak.look(is_serving, now)
+        self._end_silence_if_broken(now)
+        silences = self._context.silences
+        if is_serving and not self._silence and self._are_holders_silent(FALLBACK_SECONDS, now):
+            silences[self._ledger.launch] = Silence(now)
+            if len(silences) > _SILENCES_KEPT:
+                del silences[next(iter(silences))]
+        if self._silence:
+            self._silence.add(streak, now)
+
+    def has_waited(
+        self, streak: Streak, now: float, is_restart: bool = False, others: Callable[[], Set[str]] = frozenset
+    ) -> bool:
+        """Whether this wait may go on without the hosts that do not call. For `others`, see `Search.go_on`.
+
+        A restart frees the snapshot, so it always gives hosts that have just returned the time to find the leader.
+        """
+        search, silence = self._search, self._silence or Silence(now)
+        is_long = streak.is_long(now) or (silence.has_ended_a_wait and not is_restart and streak.is_long(now, 0))
+        if not (is_long or streak.is_long(now, DOUBT_SECONDS)):
+            return False
+        search.go_on(streak.since, others)
+        patience, is_answered = self._patience_with_late_hosts, search.has_an_answer(now)
+        patience.look(self._ledger.record.committed_sequence, len(self._membership.members), is_answered, now)
+        if is_answered:
+            return is_long and patience.has_run_out(None)
+        if not (is_long and search.is_in_vain(streak.since, now)):
+            return False
+        silence.has_ended_a_wait = silence.seconds > SILENT_HOLDER_SECONDS or not self._may_a_held_one_return(now)
+        return silence.has_ended_a_wait
+
+    def why_given_up(self, now: float) -> str:
+        """Say why `has_waited`, unless the hosts are simply silent."""
+        late = f"answers, but has not found the leader for {RESCUE_PATIENCE_SECONDS:g} s"
+        return f"The agent at {self._search.late} {late}." if self._search.has_an_answer(now) else ""
 
     def flushing(self, request: Flush, now: float) -> Flushing:
         """Return that flush's wait. It begins anew if the flush has not asked for a while."""
@@ -104,14 +162,60 @@ class Timekeeper:
             else ""
         )
 
-    def why_hopeless(self, kind_of_waiter: str) -> str:
+    def why_hopeless(self, kind_of_waiter: str, now: float) -> str:
         """Say why nobody should wait any longer for the newest snapshot, though its hosts may well answer."""
         if self._ledger.commit_failure and self._ledger.barred_sequence():
             return self._ledger.commit_failure.outcome.reason
-        if not (self._patience.has_run_out(kind_of_waiter) and self.is_readable()):
+        if not (self._patience.has_run_out(kind_of_waiter) and self.is_readable() and self._are_holders_at_fault(now)):
             return ""
-        why = f"The store cannot commit it, and has got no further for {RESCUE_PATIENCE_SECONDS:g} s. {self.trouble}"
+        why = f"Its hosts cannot upload it, and have got no further for {RESCUE_PATIENCE_SECONDS:g} s. {self.trouble}"
         return why.strip()
+
+    @property
+    def _silence(self) -> Silence | None:
+        return self._context.silences.get(self._ledger.launch)
+
+    def _end_silence_if_broken(self, now: float) -> None:
+        before, self._stalled_seconds = self._stalled_seconds, self._membership.stalled_seconds(now)
+        if silence := self._silence:
+            silence.began += self._stalled_seconds - before  # the leader's stalls are no part of a host's silence
+            if not self._are_holders_silent(max(now - silence.began, FALLBACK_SECONDS), now):
+                del self._context.silences[self._ledger.launch]
+
+    def _are_holders_silent(self, seconds: float, now: float) -> bool:
+        if now - self._search.answered_at <= seconds:
+            return False
+        wanted = self._held_out_of_reach(now) or self._ledger.uncommitted_snapshots()
+        return all(each.lost_ranks(now, seconds) for each in wanted) if wanted else self._missing.are_holders_unheard
+
+    def _may_a_held_one_return(self, now: float) -> bool:
+        if self._missing.are_holders_unheard:
+            return not self._search.have_the_unheard_nothing()
+        return not all(map(self._search.is_a_part_gone, self._held_out_of_reach(now)))
+
+    def _held_out_of_reach(self, now: float) -> list[LeaderSave]:
+        """An earlier leader may have said "held" only to the two hosts of a part, of which this one has no word."""
+
+        def may_be_held_unheard(snapshot: LeaderSave) -> bool:
+            if snapshot.outcome or snapshot.barrier.is_complete or self._mirroring.newest_held:
+                return False
+            unheard = hosts.recorded(self._ledger.record) - self._membership.addresses()
+            return self._membership.wants_mirror and len(unheard) > 1
+
+        held = (each for each in self._ledger.uncommitted_snapshots() if each.may_be_held or may_be_held_unheard(each))
+        return [each for each in held if each.lost_ranks(now, FALLBACK_SECONDS)]
+
+    def _are_holders_at_fault(self, now: float) -> bool:
+        """Whether it is the hosts that keep the snapshots from committing, and not the storage."""
+        wanted, opened, last = self._ledger.uncommitted_snapshots(), self._ledger.opened(), self._ledger.commit_failure
+        if not any(self._can_be_tried(each, now) for each in wanted):
+            return True
+        if any(each.disk_trouble for each in self._context.keeper.targets().rows.values()):
+            return False
+        if not (last and self._patience.is_failing):
+            return opened is not None and opened.stands_still(now)
+        failures = (failure for each in wanted for failure in each.barrier.failures.values())
+        return any(each.is_shut_out and each.outcome == last.outcome for each in failures)
 
     def _can_be_tried(self, snapshot: LeaderSave, now: float) -> bool:
         return snapshots.is_at_hand(snapshot, now) and not self._membership.is_cut_off_from_nodes(now)
