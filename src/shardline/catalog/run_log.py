@@ -54,8 +54,6 @@ class RunLog:
         self.run = check_run_name(run)
         self.attempt: Attempt = lambda step: step()
         """Carries out each step that asks the storage. Any of them may be repeated, however it has failed."""
-        self.is_displaced = False
-        """Whether the last look has found another store."""
         self._folder = layout.records(run)
         self._known = Entry(Run(run))
         self._offered: tuple[int, ...] = ()
@@ -92,9 +90,7 @@ class RunLog:
 
     async def require_store(self) -> str:
         """Return the id of the store, unless it is absent or another is in its place."""
-        self.is_displaced = False
         if self.store_id not in ("", found := await require_store(self.objects)):
-            self.is_displaced = True
             raise UnavailableError(
                 f"Another store has taken the place of the one at {self.objects.address}. "
                 "Check that it is mounted, and was not moved or deleted."

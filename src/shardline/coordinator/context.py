@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
+from shardline.coordinator.launch.patience import Silence
 from shardline.coordinator.launch.warm import WarmLookup
 from shardline.coordinator.manifests import ManifestStore
 from shardline.coordinator.records.interface import RunRecords
@@ -42,6 +43,8 @@ class LeaderContext:
         """By run, the tokens of the launches that had not ended as the term began, while their hosts may find it."""
         self.steps_being_kept: dict[object, tuple[str, int]] = {}
         """The run and step of each `keep` that is decided, but is not stored yet."""
+        self.silences: dict[LaunchId, Silence] = {}
+        """They are kept here since the leader drops all else that it knows of a launch whose hosts have vanished."""
         self.background = background
         self.warm_lookup = WarmLookup(client.as_job(), background)
         self.recent_traces = RecentTraces()

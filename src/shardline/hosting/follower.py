@@ -131,11 +131,6 @@ class Follower(LeaderClient):
     def doubt(self) -> None:
         self._doubt.set()
 
-    @property
-    def is_displaced(self) -> bool:
-        """Whether another store was in the place of the launch's own at the last look."""
-        return self._run_log.is_displaced and (not self._seat or self._party().is_hindered)
-
     async def note_if_of_a_copy(self, asker: Asker) -> None:
         """A copy of the store names this launch and its hosts too, but its leaders are not in our records.
 

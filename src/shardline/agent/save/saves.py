@@ -15,7 +15,7 @@ from shardline.agent.save.memory import require_room_for_snapshots
 from shardline.agent.save.sealed import TAKEN, CopyLostError, Lost, require_not_overwritten
 from shardline.agent.save.state import HostSaveState, Staging, StateOnHost
 from shardline.agent.save.upload import Standing, Uploader, fingerprints
-from shardline.errors import ShardlineError, StagingError
+from shardline.errors import AuthenticationError, DiskError, ShardlineError, StagingError, UnavailableError
 from shardline.format.records import Attempt, SaveId, SaveOutcome, Status
 from shardline.format.timeline import HostTrace
 from shardline.limits import ARENAS, JOB_REQUEST_BYTES_MAX, MIB
@@ -325,7 +325,9 @@ class HostSaves:
                 part.uploading, serial = None, None if isinstance(error, CopyLostError) else upload.serial
                 part.move(StateOnHost.PACKED)
                 reason = f"The upload of {name_ranks(part.ranks)} failed. {_explain(error)}"
-                self._give_up(part, reason, serial=serial)
+                is_shut_out = isinstance(error, AuthenticationError | UnavailableError)
+                is_shut_out &= not isinstance(error.__cause__, DiskError)
+                self._give_up(part, reason, serial=serial, is_shut_out=is_shut_out)
             else:
                 part.move(StateOnHost.REPORTED)
                 part.report, part.may_have_reported = report, True
@@ -412,6 +414,7 @@ class HostSaves:
         status: Status = "failed",
         is_invalid: bool = False,
         serial: int | None = None,
+        is_shut_out: bool = False,
     ) -> None:
         """Abort a save here if that is safe, and otherwise report the failure and let the leader decide.
 
@@ -419,7 +422,7 @@ class HostSaves:
         """
         outcome = SaveOutcome(part.attempt, status, reason, is_invalid=is_invalid).abridged()
         if part.attempt.is_snapshot or part.may_have_reported:
-            part.failure = PartFailure(outcome, serial)
+            part.failure = PartFailure(outcome, serial, is_shut_out)
             self._report_status(True)
         else:
             self._refuse_and_conclude(part, outcome)

@@ -48,7 +48,7 @@ class Saves:
         self.ledger = ledger = Ledger(launch, membership, context)
         self.missing = Missing(ledger, membership, wake)
         self.search = Search(ledger, membership, context)
-        self.timekeeper = Timekeeper(ledger, self.missing, membership, schedule, context)
+        self.timekeeper = Timekeeper(ledger, self.missing, self.search, self.mirroring, membership, schedule, context)
         self.intake = Intake(ledger, self.missing, membership, schedule, planner)
         self.uploads = Uploads(ledger, self.timekeeper, membership, schedule, planner, context, wake)
         self.lending = Lending(ledger, membership, planner, self.mirroring)
@@ -216,7 +216,8 @@ class Saves:
 
     def _accept(self, first: LeaderSave, intent: rules.Intent, run: Run) -> bool:
         is_accepted = rules.accept(run, self.ledger.launch.token, first.attempt, intent)
-        hosts.note(run, self.ledger.launch.token, self.membership.addresses() if is_accepted else set())
+        addresses = self.membership.addresses() if is_accepted else set()
+        hosts.note(run, self.ledger.launch.token, addresses, self.membership.members.values())
         return is_accepted
 
     async def _record_new_hosts(self) -> None:
@@ -227,7 +228,7 @@ class Saves:
         membership.has_new_address = False
         if not (addresses := membership.addresses()) <= (known := hosts.recorded(record)):
             addresses |= known if membership.digest is None else set()
-            await self.ledger.update(lambda run: hosts.note(run, record.token, addresses))
+            await self.ledger.update(lambda run: hosts.note(run, record.token, addresses, membership.members.values()))
 
     def _mirror_snapshots(self) -> None:
         now, whole, opened = clock.now(), self.ledger.snapshots(), self.ledger.opened()
@@ -268,7 +269,6 @@ class Saves:
         )
         self.schedule.restores = self.ledger.record.restores
         candidates = self._to_commit(stands_by)
-        self.timekeeper.is_put_off = stands_by and candidates != self.ledger.uncommitted_snapshots()
         if self.ledger.record.adopted and not (self.schedule.is_requested and self.schedule.is_rescue):
             for newest in candidates[-1:]:
                 self.schedule.request(newest.sequence, True, now)

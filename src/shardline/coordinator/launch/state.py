@@ -185,9 +185,9 @@ class LaunchState:
         self.saves.timekeeper.pass_time(now)
         seen = {(each.session, each.version) for each in watches}
         has_changed = await self._changed.until(lambda: seen != {(self._view.session, self._view.version)}, hold)
-        view, now, time_counts = self._view if has_changed else None, clock.now(), self.saves.timekeeper.time_counts
+        view, now = self._view if has_changed else None, clock.now()
         self._membership.note_answers(watches, now)
-        return [Watched(view, self._partners.get(each.agent, []), now, time_counts) for each in watches]
+        return [Watched(view, self._partners.get(each.agent, []), now) for each in watches]
 
     async def demand(self, demand: Demand) -> Owners:
         owner_assignment = self._owner_assignment(demand.restore)

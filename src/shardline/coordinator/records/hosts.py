@@ -1,22 +1,24 @@
 """Where the agents of a launch that takes snapshots listen, as the run's record has it."""
 
 import zlib
-from collections.abc import Set
+from collections.abc import Collection, Set
 from functools import lru_cache
 
 from shardline.coordinator.records import rules
 from shardline.format.records import Launch, Run
+from shardline.protocol.coordinator_api import LaunchMember
 
 
 def recorded(launch: Launch) -> frozenset[str]:
     return _unpack(launch.hosts)
 
 
-def note(run: Run, token: str, addresses: Set[str]) -> None:
+def note(run: Run, token: str, addresses: Set[str], members: Collection[LaunchMember] = ()) -> None:
     """The launches that can have no snapshot any more lose theirs, so the record stays small."""
     for launch in run.launches:
         if launch.token == token:
             launch.hosts = zlib.compress("\n".join(sorted(addresses)).encode()) if addresses else b""
+            launch.dies_with_agents = sum(each.lacks_files for each in members) == launch.world_size
         elif not (rules.may_have_staged_work(run, launch) or rules.has_left_unsaved(run, launch)):
             launch.hosts = b""
 

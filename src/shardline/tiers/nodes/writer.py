@@ -11,7 +11,7 @@ from itertools import chain
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.errors import NotFoundError, NotSavedError, ShardlineError, UnavailableError
+from shardline.errors import DiskError, NotFoundError, NotSavedError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import (
     M_MAX,
@@ -127,7 +127,8 @@ class SegmentWriter:
                 continue  # with fewer nodes than before
             give_up = give_up or clock.now() + _OUTAGE_SECONDS
             if clock.now() > give_up:
-                raise self._why_too_few()
+                of_disks = (each for each in self._failed.values() if isinstance(each, DiskError))
+                raise self._why_too_few() from next(of_disks, None)
             await asyncio.sleep(4 * _LOOK_SECONDS)
             if clock.now() < give_up:
                 self._failed.clear()
