@@ -1,17 +1,18 @@
 """Answers those who copy a checkpoint into this store. They write its bytes and its manifest themselves."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 
 from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.records import arrivals, rules
 from shardline.errors import DataLossError, RefusedError, UnavailableError
 from shardline.format.manifest import head_size
 from shardline.format.records import Run, check_run_name
 from shardline.limits import RETRY_SECONDS
-from shardline.protocol.copy_api import CommitCopy, CopyState, NoteCopy, OpenCopy, ToTarget
+from shardline.protocol.copy_api import CommitCopy, CopyState, NoteCopy, Offer, OpenCopy, ToTarget
 from shardline.runtime import clock
 
 _ENDING_SECONDS = 1.5
@@ -20,11 +21,16 @@ _ENDING_SECONDS = 1.5
 
 class Arrivals:
     def __init__(
-        self, context: LeaderContext, write_off: Callable[[Run], set[str]], call_roll: Callable[[], Awaitable[None]]
+        self,
+        context: LeaderContext,
+        write_off: Callable[[Run], set[str]],
+        call_roll: Callable[[], Awaitable[None]],
+        launches: Callable[[str], Mapping[str, Saves]],
     ) -> None:
         """`write_off` names the launches whose jobs are known to be gone, and `call_roll` looks for more."""
         self._context, self._records = context, context.records
         self._write_off, self._call_roll = write_off, call_roll
+        self._launches = launches
 
     async def serve(self, request: ToTarget) -> CopyState:
         match request:
@@ -51,9 +57,21 @@ class Arrivals:
                 await self._call_roll()
                 break
             await asyncio.sleep(RETRY_SECONDS)
-        return await self._records.update(
-            name, lambda run: arrivals.open_copy(run, offer, self._write_off(run)), caller_repeats=True
-        )
+
+        def open_copy(run: Run) -> int:
+            serial = arrivals.open_copy(run, offer, self._write_off(run))
+            self._require_no_later_snapshot(run, offer)
+            return serial
+
+        return await self._records.update(name, open_copy, caller_repeats=True)
+
+    def _require_no_later_snapshot(self, run: Run, offer: Offer) -> None:
+        """The record names a dead job's snapshot only once all its hosts are silent, and only if they told of it."""
+        is_ending_them = offer.purpose == "copy" and arrivals.becomes_latest(run, offer)
+        for token, saves in self._launches(run.name).items() if is_ending_them else ():
+            left, step = saves.missing.unsaved(), offer.checkpoint.step
+            if left and not left.reason and not rules.is_void(run, saves.ledger.record):
+                arrivals.require_not_ended_by(run, token, left, step)
 
     async def _commit(self, request: CommitCopy) -> None:
         context, save, original = self._context, request.save, request.offer.checkpoint
@@ -80,6 +98,7 @@ class Arrivals:
         def commit(run: Run) -> None:
             if not nodes <= context.node_addresses().keys():  # a drain waits for no copy
                 raise UnavailableError("a node has been drained since the copy was checked")
+            self._require_no_later_snapshot(run, request.offer)
             arrivals.commit(run, request.offer, checkpoint, self._write_off(run))
 
         await self._records.update(save.run, commit, caller_repeats=True)

@@ -105,7 +105,7 @@ class Handlers(abc.ABC):
         self._tickets = Tickets()
         self._turns = Turns()
         self._branches = branches.Branches(context.records)
-        self._arrivals = Arrivals(context, self._write_off, self._call_roll)
+        self._arrivals = Arrivals(context, self._write_off, self._call_roll, self._launches)
 
     @abc.abstractmethod
     async def _describe_all(self) -> list[query_api.CheckpointInfo]:

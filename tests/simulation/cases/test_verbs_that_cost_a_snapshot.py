@@ -1,9 +1,9 @@
-"""A verb may be refused, but must not cost a held snapshot that it cannot see. These are open bugs."""
+"""A verb may be refused, but must not cost a held snapshot that it cannot see."""
 
 import asyncio
 import contextlib
 
-from open_bugs import beside_a_control, demand
+import pytest
 
 from shardline.admin.access import Storage, open_access
 from shardline.admin.transfer.copying import copy
@@ -22,7 +22,7 @@ from simulation.serverless.cluster import FAR_DESK, NEAR_DESK
 from simulation.serverless.story import RUN, tell
 
 
-@beside_a_control("desk", NEAR_DESK, FAR_DESK, reason="The record does not show that the job has gone back.")
+@pytest.mark.parametrize("desk", [NEAR_DESK, FAR_DESK])
 def test_keep_from_a_machine_that_cannot_reach_the_job_costs_no_held_snapshot(desk):
     async def script(story):
         again = Action("restore older", step=1), Action("snapshot"), Action("snapshot"), FOR_GOOD
@@ -35,7 +35,19 @@ def test_keep_from_a_machine_that_cannot_reach_the_job_costs_no_held_snapshot(de
         job.kill()
         await story.finish(story.job(Action("restore")), 120)
         got = story.history.restores[-1].version
-        demand(got is held, f"{held} was held, and the restart got {got}")
+        assert got is held
+
+    tell(script)
+
+
+@pytest.mark.parametrize("has_gone_back", [False, True])
+def test_such_a_keep_works_beside_a_job_that_is_past_the_step(has_gone_back):
+    async def script(story):
+        again = [Action("restore older", step=1), *[Action("save")] * 3] if has_gone_back else [Action("restore")]
+        job = story.job(*[Action("save")] * 3, *again, Action("snapshot"), FOR_GOOD, ranks=2, keep_last=5)
+        await story.until(lambda: "held" in job.outcomes, 60, "the snapshot")
+        await story.operator.run(lambda router: router.call(Keep(RUN, 3, True), Done), FAR_DESK)
+        assert story.entry.run.kept_steps == [3]
 
     tell(script)
 
@@ -50,7 +62,7 @@ async def copy_step_2(cluster, bucket, is_back):
     await cluster.new_process(f"copy{cluster.loop.now}", "desk").spawn(command())
 
 
-@beside_a_control("hosts", "heard", "unheard", "one answers", reason="The run's record does not know of the snapshot.")
+@pytest.mark.parametrize("hosts", ["heard", "unheard", "one answers"])
 def test_a_copy_of_an_earlier_step_does_not_end_a_dead_job_s_snapshot(hosts):
     async def script(story):
         cluster, history = story.cluster, story.history
@@ -71,6 +83,6 @@ def test_a_copy_of_an_earlier_step_does_not_end_a_dead_job_s_snapshot(hosts):
         heal(cluster)
         await asyncio.sleep(20)
         step = await step_of(restart(cluster, history), history, 120)
-        demand(step == 5, f"step 5 was held, and the restart got {step}")
+        assert step == 5
 
     stories.tell(script, Shape(domains=3, hosts=3), is_audited=False)

@@ -11,7 +11,7 @@ import msgspec
 from shardline.coordinator.records import rules
 from shardline.errors import NotSavedError, RefusedError
 from shardline.format import ancestry
-from shardline.format.records import Arrival, Checkpoint, Retention, RetentionChange, Run
+from shardline.format.records import Arrival, Checkpoint, Retention, RetentionChange, Run, Unsaved
 from shardline.protocol.copy_api import Copied, History, Offer
 
 _ARRIVALS_MAX = 4
@@ -90,6 +90,17 @@ def becomes_latest(run: Run, offer: Offer) -> bool:
     return offer.purpose != "copy" or not run.checkpoints or offer.checkpoint.step > run.checkpoints[-1].step
 
 
+def require_not_ended_by(run: Run, token: str, left: Unsaved, step: int) -> None:
+    """A copy of this step must not end a snapshot that is further on, or that may be."""
+    if left.step is None or left.step > step:
+        what = "may have left a later snapshot" if left.step is None else f"has left a snapshot of step {left.step}"
+        raise RefusedError(
+            f"In the target, launch {token!r} {what} of run {run.name!r}, which step {step} would end. Commit it with "
+            "`shardline flush`. If its hosts are gone, give it up with `shardline rewind`, or with "
+            "`shardline rm --all` if the run has no step."
+        )
+
+
 def _spared_after(run: Run, offer: Offer) -> list[int]:
     """An archive spares what its source spares now, so no release can miss it.
 
@@ -120,4 +131,6 @@ def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
             "its latest. Stop that job first. If its hosts are gone, try again in a minute."
         )
     if offer.purpose == "copy" and becomes_latest(run, offer):
-        rules.require_no_later_snapshot(run, step)
+        for launch in (each for each in run.launches if rules.may_return_with_a_snapshot(run, each)):
+            assert launch.unsaved
+            require_not_ended_by(run, launch.token, launch.unsaved, step)
