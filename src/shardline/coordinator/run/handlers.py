@@ -10,7 +10,7 @@ from functools import partial
 from shardline.coordinator import branches, handlers
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.state import IDLE_SECONDS
-from shardline.coordinator.records import retention, rules
+from shardline.coordinator.records import remaking, retention, rules
 from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.run import roll_call
 from shardline.coordinator.run.records import LogRecords
@@ -113,8 +113,8 @@ class RunHandlers(handlers.Handlers):
     async def _keep(self, request: operator_api.Keep) -> None:
         """As launch/keeping.py explains, a step must not be kept while a job may hold a snapshot of it."""
         run = self._records.run(request.run)
-        is_ahead = bool(rules.find_step(run, request.step)) and request.step > run.checkpoints[-1].step
-        if is_ahead and not self._records.is_leader and any(each.takes_snapshots for each in self._records.unseen()):
+        is_apart = rules.find_step(run, request.step) and not self._records.is_leader
+        if is_apart and any(remaking.may_make_again(run, each, request.step) for each in self._records.unseen()):
             await roll_call.call_roll(self._records, [self._records.entry.leader])
             if self._records.entry.leader not in roll_call.silent_in(self._records.entry):
                 raise RefusedError(

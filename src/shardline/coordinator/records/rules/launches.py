@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from shardline.errors import LaunchError, RefusedError
+from shardline.errors import LaunchError
 from shardline.format.records import (
     Launch,
     Run,
@@ -103,17 +103,6 @@ def has_left_unsaved(run: Run, launch: Launch) -> bool:
 def may_return_with_a_snapshot(run: Run, launch: Launch) -> bool:
     """Whether its hosts have fallen silent with one that nobody has given up."""
     return launch.unsaved is not None and not launch.unsaved.reason and has_left_unsaved(run, launch)
-
-
-def require_no_later_snapshot(run: Run, step: int) -> None:
-    """A copy of this step must not end a snapshot that is further on."""
-    for launch in (each for each in run.launches if may_return_with_a_snapshot(run, each)):
-        if launch.unsaved and launch.unsaved.step is not None and launch.unsaved.step > step:
-            raise RefusedError(
-                f"In the target, launch {launch.token!r} has left a snapshot of step {launch.unsaved.step} of run "
-                f"{run.name!r}, which step {step} would end. Commit it with `shardline flush`. If its hosts are gone, "
-                "give it up with `shardline rewind`, or with `shardline rm --all` if the run has no step."
-            )
 
 
 def outcomes(launch: Launch) -> list[SaveOutcome]:

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import msgspec
 
+from shardline.coordinator.records import remaking
 from shardline.coordinator.records.rules.branching import find_branched
 from shardline.coordinator.records.rules.following import follow
 from shardline.coordinator.records.rules.launches import find_launch, job_of, may_have_staged_work, seniority
@@ -54,6 +55,7 @@ def pin_restore(
     pin = Pin(number, step, None, rewinds, refusal, is_refused_by_store=bool(store_refusal), want=want)
     pin = msgspec.structs.replace(pin, cursor=cursor, warning=warning)
     _add_pin(run, launch, _answered(run, launch, pin, checkpoint, held))
+    remaking.note_restore(run, launch, checkpoint.step if checkpoint else None)
     unasked = [*launch.unasked, *range(launch.restores, number)[-_UNASKED_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_UNASKED_MAX:]
     launch.restores = max(launch.restores, number + 1)
