@@ -89,17 +89,15 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | pin shorter than a change of route | One more launch for a restore that must succeed, if the seed's pin is 4 s and one of its hosts is cut off from a coordinator | That launch begins. It gets no more time. |
 | wait for a job's own limit | A call that takes more than 45 s (see below) | That job is killed. |
 | drain held up by a save | A drain that is not done | No save is open. |
-| every copy of a part lost or out of reach | A restart from an older step | It covers a snapshot only if holders of one part in two racks (one holder, if it is not mirrored) lost their memory after it began, or were out of reach for 5 s in which that restore, a writer's or an agent that was told to stop was still waiting and could reach the store. A later snapshot that was as safe may stand in for it. |
+| every copy of a part lost or out of reach | A restart from an older step | It covers a snapshot only if holders of one part in two racks (one holder, if it is not mirrored) lost their memory after it began, were cut off from the nodes for five minutes while another host was not, or were out of reach for 55 s (5 s, if it is only staged) in which a restore, a flush or an agent that was told to stop was still waiting and could reach the store. A later snapshot that was as safe may stand in for it. |
 | a live job took its snapshot back from a reader | An older step for `"held"` | It needs the job to have been alive, and the restore to have warned of it. |
 | a replaced snapshot is still kept | A skipped save | No agent may have given back any of the rank's three arenas, and some snapshot must lack its outcome or its mirror. |
 | staged snapshot needs a slow host that is left out | The same, but never for a held snapshot | It needs a fault to have slowed that host, the restart to do without it, and a warning that names it. |
-| no commit possible for five minutes | The same | It needs five minutes in which most nodes ran, the disks of two domains took no writes, and the rest were too few for a commit. |
-| snapshot would replace a kept step | The same | It needs the catalog to have listed that step as kept since the snapshot began, and the leader to have refused its commit for that reason before the restore ended. |
 | catalog lost under a snapshot | A commit out of order, but never a restart from an older step | It covers only what began before the loss. |
 | snapshot kept for an operator | A dead job's snapshot that stays in memory, since its commit would replace a kept step | The agent's ten minutes are over. |
 | snapshot pinned by a silent reader | A dead job's older snapshot that stays in memory | The catalog no longer has the pin. It needs the reader to have lost an agent, or the leader to have changed. |
 | skip after a mirror that failed | A skip with no snapshot in flight | A later snapshot is held. |
-| an arena is kept for a second writer | A skipped snapshot or save | It needs a newer launch that may save to have asked for `"held"` beside the job, and ends with the job's first commit after that restore and its pin. |
+| an arena is kept for a second writer | A skipped snapshot or save | The catalog must have lent an older snapshot of the job to a newer launch that may save. It ends with the first whole snapshot after that pin. |
 | snapshot kept while a lost host may return | Memory that is not given back | The missing part is back. If the snapshot was never whole, also once 35 s have passed beyond ten minutes, or beyond the job's `save_deadline` if that is longer. |
 | stopping agent keeps a last copy | An agent that has not exited as a drill begins, and is then killed | It needs a held snapshot that lacks a part, and of which only stopping agents have another. |
 | checkpoint set aside | A dead save on a node | It needs a file in that node's `aside/` that lists the save as committed. |

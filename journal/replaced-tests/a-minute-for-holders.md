@@ -30,4 +30,5 @@ a launch that took snapshots has lost two hosts or agents, or its only one, and 
 | A restart goes on after five minutes of full disks. | It raises at its timeout, names the cause and the ways on, and later gets the snapshot. The check of `given_up` in `status` moved to the test that every rank is warned. |
 | The agents free a snapshot after ten minutes of full disks. | They keep it, and a rewind on full disks frees it. |
 | The agents give a snapshot up beside another store. | They keep it, and the restart gets it. |
+| In `test_two_writers.py`, the excuse `has_heir` lasts until the job commits. | It ends with the writer's pin. |
 | In the history checker's stories, 6 s of pause or 300 s of full disks excuse a loss. | 50 s of pause do not, 56 s do, and full disks never do. |

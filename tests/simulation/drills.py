@@ -255,7 +255,7 @@ class Drill:
                     cluster.power_off(each)
             case "slow host":
                 # A restart waits for the only copy of a save, or of a snapshot with no recent held one before it.
-                is_needed = plot.save_every or plot.prelude or plot.leader_fault or not plot.mirror
+                is_needed = plot.save_every or plot.prelude or not plot.mirror
                 slow_down(cluster, host, random.choice(WAYS), random.choice([3, 10 if is_needed else 300]))
                 await asyncio.sleep(random.choice([0, 3, 20]) * random.random())
             case "host cut off":

@@ -275,7 +275,7 @@ class Job:
         finally:
             self._hear_outcomes(rank)
         if (call.status, call.heard) == ("skipped", call.began):
-            heir = has_heir(self._history, self.launch, rank.calls)
+            heir = has_heir(self._history, self.launch, rank.number)
             check_skip(self._cluster, rank.calls, in_flight, self._program.mirror, heir, len(worker.unreleased))
         if is_one_in_flight and (call.status, call.heard) != ("skipped", call.began):
             self._cluster.violate("safety", "never queued", f"{version} was not skipped, though a save was in flight")

@@ -114,23 +114,20 @@ def check_skip(
             cluster.violate("progress", "needless skip", f"rank {last.rank} had heard every outcome, and {last}")
 
 
-def has_heir(history: History, launch: Launch, calls: Sequence[SaveCall]) -> bool:
-    """Whether a newer writer keeps an arena of this launch that the rank with these `calls` would otherwise have back.
+def has_heir(history: History, launch: Launch, rank: int = 0) -> bool:
+    """Whether a newer writer keeps an arena of this launch that this rank would otherwise have back.
 
     That is the snapshot which the catalog has lent it, unless it is the rank's newest. It is kept while it is pinned,
-    and then until it or a later one commits.
+    and the rank has the arena back by the outcome of its next snapshot.
     """
+    own = (call for each in history.versions.values() if each.launch is launch for call in each.calls)
+    calls = sorted((each for each in own if each.rank == rank), key=lambda each: each.began)
     whole = [each for each in calls if each.status in _WHOLE and each.attempt]
-    heard = (each for each in calls if each.status == "committed" or each.confirmed < math.inf)
-    # A rank hears of a commit just before it gets the arena back, so one call may fall between the two.
-    last_call = calls[-2].began if len(calls) > 1 else -math.inf
-    saved = max((each.began for each in heard if each.confirmed < last_call), default=-math.inf)
     for (heir, number), held in history.lent.items():
         if heir.read_only or heir.seniority <= launch.seniority or (heir.run, held.epoch) != (launch.run, launch.epoch):
             continue
-        is_pinned = history.pinned_until[heir, number] >= last_call
-        lent = (each for each in whole[:-1] if each.attempt and each.attempt.step == held.step)
-        if any(is_pinned or saved < each.began for each in lent):
+        is_older = any(each.attempt and each.attempt.step == held.step for each in whole[:-1])
+        if is_older and history.pinned_until[heir, number] >= whole[-1].began:
             return True
     return False
 

@@ -57,7 +57,7 @@ def test_the_job_keeps_no_arena_for_a_writer_that_has_read_it(ending):
         assert await restored(new, history, 1) == [2, 2]
         assert await outcomes(old, 4) == ["committed", *["held"] * 3] and not keeps_step_2()
         if ending == "the job commits":
-            assert has_heir(history, old.launch) and await flush(cluster) == 4
+            assert not has_heir(history, old.launch) and await flush(cluster) == 4
         elif ending == "the other dies":
             new.kill()
         await asyncio.sleep(15)
