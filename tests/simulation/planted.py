@@ -175,7 +175,7 @@ _BREACHES = {
     ),
     "an-outage-counts-as-silence": (
         "test_an_outage_is_no_part_of_the_minute",
-        Bug("assert", "coordinator/launch/patience.py", {"self._last_look if is_serving and": "self._last_look if"}),
+        Bug("assert", _TIMEKEEPER, {"streak.look(is_serving, now)": "streak.look(True, now)"}),
     ),
     "dead-agents-get-a-minute": (
         "test_a_restart_does_not_wait_the_minute_for_agents_that_died_on_its_hosts_with_no_memory_folder",
