@@ -68,6 +68,8 @@ assert FALLBACK_SECONDS < SILENT_MIRROR_SECONDS < LOST_HOST_SECONDS
 
 VANISHED_SECONDS = 60.0
 """A launch whose hosts have all been silent for this long has vanished."""
+PIN_SECONDS = 600.0
+"""How long a silent reader keeps its checkpoint, unless a server is told otherwise."""
 
 # These two count only while the store is serving (coordinator/launch/patience.py).
 RESCUE_PATIENCE_SECONDS = 300.0

@@ -25,7 +25,14 @@ from shardline.coordinator.records import rules
 from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.status.traces import TraceBuilder
 from shardline.coordinator.tickets import Tickets
-from shardline.errors import InvalidInputError, LaunchError, NotFoundError, PinExpiredError, UnavailableError
+from shardline.errors import (
+    InvalidInputError,
+    LaunchError,
+    NotFoundError,
+    PinExpiredError,
+    RefusedError,
+    UnavailableError,
+)
 from shardline.format.manifest import SEGMENT_PAGES, Manifest
 from shardline.format.migration import OBSOLETE_KEYS
 from shardline.format.records import (
@@ -39,7 +46,7 @@ from shardline.format.records import (
     check_run_name,
 )
 from shardline.format.timeline import pack_timeline
-from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
+from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS, TRANSFER_SECONDS
 from shardline.protocol import archive_api, copy_api, group_api, operator_api, query_api, restore_api
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
@@ -84,8 +91,6 @@ _OfGroup = group_api.Batch | group_api.FindCombiner
 JobRequest = _OfLaunch | _OfGroup | _JobsChange | _OfManifest | _Listing | _OfCopy | archive_api.Request
 Request = JobRequest | _OfOperator
 
-PIN_SECONDS = 600.0
-"""How long a silent reader keeps its checkpoint, unless a server is told otherwise."""
 _CRASHED_SECONDS = 3.0
 """After a launch's `LaunchState` crashes, its hosts get the error for this long. Then a new one replaces it."""
 
@@ -187,6 +192,8 @@ class Handlers(abc.ABC):
                     # leader admitted it. So check that we still lead before we tell the host that it is fenced.
                     await self._confirm()
                 return await self._launch_state(launch).report_status(request)
+            case api.Watch() if self._has_missed_the_end(request):
+                return api.Watched(None, is_over=True)
             case api.Watch():
                 return (await self._launch_state(request.launch).watch([request]))[0]
             case api.GetUploadAssignment():
@@ -201,6 +208,12 @@ class Handlers(abc.ABC):
                 record = rules.find_launch(self._records.run(operation.launch.run), operation.launch.token)
                 self._context.recent_traces.hear(request, record, self._save_in_flight(operation), clock.now())
                 return Done()
+
+    def _has_missed_the_end(self, watch: api.Watch) -> bool:
+        """Such a host must not have the launch taken up again."""
+        launch = watch.launch
+        is_dropped = watch.is_done and launch not in self._launch_states
+        return is_dropped and rules.is_over(self._records.run(launch.run), launch.token)
 
     async def _read_manifest(self, request: _OfManifest) -> Message:
         save, keepers, loan = request.save, self._context.warm_lookup, None
@@ -293,6 +306,7 @@ class Handlers(abc.ABC):
                 )
             case operator_api.Remove():
                 await branches.release_ended(self._records, request.run, is_for_a_verb=True)
+                await self._hear_those_in_the_way(request)
                 await self._remove(request)
             case operator_api.Keep(is_kept=True):
                 await self._keep(request)
@@ -331,6 +345,28 @@ class Handlers(abc.ABC):
     async def _keep(self, request: operator_api.Keep) -> None:
         keeping = Keeping(request, partial(self._launches, request.run), self._context)
         await keeping.carry_out(partial(self._guarded, request, request.run))
+
+    async def _hear_those_in_the_way(self, request: operator_api.Remove) -> None:
+        """The record learns only later that a reader or a job has closed, and much later if the leader has changed."""
+
+        def states() -> dict[str, LaunchState]:
+            return {launch.token: state for launch, state in self._launch_states.items() if launch.run == request.run}
+
+        def is_refused(without: set[str]) -> bool:
+            rules.release_all_pins(run := copy_of(self._records.run(request.run)), without)
+            try:
+                apply_removal(request, run, self._write_off(run) | without)
+            except (RefusedError, NotFoundError) as error:
+                return isinstance(error, RefusedError)
+            return False
+
+        began = clock.now()
+        for state in states().values() if is_refused(set()) else ():
+            state.saves.missing.summon_holders()
+        while is_refused(set()) and clock.now() - began < min(request.wait_seconds, TRANSFER_SECONDS) / 2:
+            if is_refused({token for token, state in states().items() if state.may_have_let_go(began)}):
+                return
+            await asyncio.sleep(RETRY_SECONDS)
 
     async def _remove(self, request: operator_api.Remove) -> None:
         name, serials = request.run, request.serials

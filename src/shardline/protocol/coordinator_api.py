@@ -275,6 +275,8 @@ class Watch(Message):
     """The host finds this out only while a rescue depends on it."""
     untold_seconds: Seconds = 0
     """The age of the host's oldest news that no `HostStatus` has delivered yet."""
+    is_done: bool = False
+    """The host has no workers, work or news any more, and only waits for `Watched.is_over`."""
 
 
 class Use(enum.IntEnum):
@@ -420,6 +422,8 @@ class Watched(Message):
 
     It is false while a snapshot is stranded, since hosts that are cut off look the same as hosts that are lost.
     """
+    is_over: bool = False
+    """The record has the launch's end, so no later leader needs to hear that its workers have left."""
 
 
 class GetUploadAssignment(Message):

@@ -19,7 +19,7 @@ from shardline.coordinator.launch.snapshots import parts_for_partners
 from shardline.coordinator.records import rules
 from shardline.errors import LaunchError
 from shardline.format.records import Launch, Pin
-from shardline.limits import VANISHED_SECONDS
+from shardline.limits import LOST_HOST_SECONDS, VANISHED_SECONDS
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -68,7 +68,7 @@ class LaunchState:
         self._background = TaskScope()
         self._restores = Restores(self.saves, launches, context)
         self._began = self._agents_heard = self._workers_heard = clock.now()
-        self._is_known_to_hosts = self._has_had_workers = self._is_watched = False
+        self._is_known_to_hosts = self._has_had_workers = self._is_watched = self._has_finished = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
         self._partners: dict[int, list[str]] = {}
@@ -175,8 +175,9 @@ class LaunchState:
 
     async def watch(self, watches: Sequence[Watch]) -> list[Watched]:
         """Answer them all once any has news. A combiner sends those of its group together."""
-        self._agents_heard = now = clock.now()
-        hold = min(_HOLD_SECONDS_MAX, *(each.hold_seconds for each in watches))
+        now, hold = clock.now(), min(_HOLD_SECONDS_MAX, *(each.hold_seconds for each in watches))
+        if not all(each.is_done for each in watches):
+            self._agents_heard = now
         if any(each.workers_are_alive for each in watches):
             self._workers_heard = now
         self._is_watched |= any(each.session == self._view.session for each in watches)
@@ -184,10 +185,22 @@ class LaunchState:
         self.saves.intake.hear_watches(watches, now)
         self.saves.timekeeper.pass_time(now)
         seen = {(each.session, each.version) for each in watches}
-        has_changed = await self._changed.until(lambda: seen != {(self._view.session, self._view.version)}, hold)
-        view, now, time_counts = self._view if has_changed else None, clock.now(), self.saves.timekeeper.time_counts
+
+        def has_changed() -> bool:
+            return seen != {(self._view.session, self._view.version)}
+
+        await self._changed.until(lambda: has_changed() or self._has_finished, hold)
+        view, now, time_counts = self._view if has_changed() else None, clock.now(), self.saves.timekeeper.time_counts
         self._membership.note_answers(watches, now)
-        return [Watched(view, self._partners.get(each.agent, []), now, time_counts) for each in watches]
+        is_over = rules.is_over(self.saves.ledger.run, self._id.token)
+        return [Watched(view, self._partners.get(each.agent, []), now, time_counts, is_over) for each in watches]
+
+    def may_have_let_go(self, before: float) -> bool:
+        """Whether its workers may have finished a restore or have left by then, which the record will soon show."""
+        membership, launch = self._membership, self.saves.ledger.record
+        if membership.may_have_untold_news(range(launch.world_size), before):
+            return membership.seconds_awake(min(before, self._agents_heard), clock.now()) < LOST_HOST_SECONDS
+        return self._is_idle() or any(membership.have_finished_restore(pin.number, launch) for pin in launch.pins)
 
     async def demand(self, demand: Demand) -> Owners:
         owner_assignment = self._owner_assignment(demand.restore)
@@ -232,6 +245,8 @@ class LaunchState:
             await self._publish()
             if is_end_recorded := self._is_idle():
                 await self._set_ended(True)
+        self._has_finished = True
+        self._changed.fire()
 
     async def _keep_holding_snapshots(self) -> None:
         await asyncio.sleep(_TICK_SECONDS)

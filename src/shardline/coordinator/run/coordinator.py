@@ -11,7 +11,7 @@ import msgspec
 
 from shardline.catalog.run_log import RunLog
 from shardline.coordinator.context import LeaderContext
-from shardline.coordinator.handlers import PIN_SECONDS, JobRequest, require_waiting
+from shardline.coordinator.handlers import JobRequest, require_waiting
 from shardline.coordinator.launch.state import IDLE_SECONDS
 from shardline.coordinator.manifests import ManifestStore
 from shardline.coordinator.records import rules
@@ -26,6 +26,7 @@ from shardline.format.store import RecordCopy
 from shardline.hosting import cards
 from shardline.hosting.offices import GiveWay
 from shardline.hosting.seats import unpack_seat
+from shardline.limits import PIN_SECONDS
 from shardline.objects.interface import Listing, Objects
 from shardline.objects.opening import require_conditional_creation, require_store
 from shardline.objects.patient import PATIENCE_SECONDS

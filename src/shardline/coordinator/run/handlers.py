@@ -47,6 +47,8 @@ class RunHandlers(handlers.Handlers):
 
     async def serve(self, request: Request) -> Message:
         match request:
+            case api.Watch() if self._has_missed_the_end(request):
+                pass
             case api.HostStatus(launch) | api.Watch(launch) | FindCombiner(launch) | Batch([api.Watch(launch), *_]):
                 await self._take_on(launch, request.members if isinstance(request, api.HostStatus) else [])
             case operator_api.GetStatus():
@@ -135,9 +137,12 @@ class RunHandlers(handlers.Handlers):
                 request.run,
                 self._pin_seconds if readers else IDLE_SECONDS,
             )
-            await roll_call.call_roll(records, readers | writers)
+            # Their hosts may take the launches to another coordinator meanwhile, and end them there.
+            is_needless = partial(self._could_remove, request, silent, gone)
+            call_roll = partial(roll_call.call_roll, records, is_needless=is_needless)
+            await call_roll(readers | writers)
             if readers and readers | writers <= roll_call.silent_in(records.entry):
-                await roll_call.call_roll(records, readers, self._pin_seconds - IDLE_SECONDS, GONE)
+                await call_roll(readers, self._pin_seconds - IDLE_SECONDS, GONE)
         await super()._remove(request)
 
     async def _call_roll(self) -> None:
@@ -159,7 +164,7 @@ class RunHandlers(handlers.Handlers):
         return self._write_off_those(run, roll_call.silent_in(entry), roll_call.silent_in(entry, GONE))
 
     def _write_off_those(self, run: Run, silent: Collection[int], gone: Collection[int]) -> set[str]:
-        roll_call.release_all_pins(run, roll_call.launches_of(self._records.entry, gone))
+        rules.release_all_pins(run, roll_call.launches_of(self._records.entry, gone))
         return roll_call.launches_of(self._records.entry, silent) | super()._write_off(run)
 
     async def _describe_all(self) -> list[query_api.CheckpointInfo]:

@@ -6,13 +6,12 @@ So the waits are those of a store with servers: a minute for a job, and as long 
 """
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 
 from shardline.coordinator.launch.state import IDLE_SECONDS
 from shardline.coordinator.records import rules
 from shardline.coordinator.run.records import LogRecords
-from shardline.format.records import Run
 from shardline.format.run_log import GONE, SILENT, Entry
 from shardline.runtime import clock
 
@@ -25,6 +24,7 @@ async def call_roll(
     seconds: float = IDLE_SECONDS,
     verdict: int = SILENT,
     is_binding: bool = True,
+    is_needless: Callable[[], bool] = lambda: False,
 ) -> bool:
     """Wait until each has answered, or the records have that verdict on it. One that is `GONE` is `SILENT` too.
 
@@ -50,6 +50,8 @@ async def call_roll(
     while unanswered(records.entry) and clock.now() < deadline:
         await asyncio.sleep(max(_LOOK_SECONDS, seconds / 300))
         await records.confirm()
+        if is_needless():
+            return False
     return await records.change(conclude)
 
 
@@ -60,13 +62,6 @@ def silent_in(entry: Entry, verdict: int = SILENT) -> set[int]:
 
 def launches_of(entry: Entry, coordinators: Collection[int]) -> set[str]:
     return {each.token for each in entry.run.launches if entry.coordinator_of(each.token) in coordinators}
-
-
-def release_all_pins(run: Run, tokens: Collection[str]) -> None:
-    for launch in run.launches:
-        if launch.token in tokens:
-            rules.release_pins(run, launch.token, [pin.number for pin in launch.pins])
-            rules.stop_following(run, launch.token)
 
 
 async def watch_guest(records: LogRecords, guest: int, pin_seconds: float) -> None:
@@ -81,5 +76,5 @@ async def watch_guest(records: LogRecords, guest: int, pin_seconds: float) -> No
 
 def _dismiss_if_silent(guest: int, entry: Entry) -> None:
     if guest in silent_in(entry, GONE):
-        release_all_pins(entry.run, tokens := launches_of(entry, [guest]))
+        rules.release_all_pins(entry.run, tokens := launches_of(entry, [guest]))
         entry.guests = {token: each for token, each in entry.guests.items() if token not in tokens}

@@ -37,6 +37,13 @@ def may_have_staged_work(run: Run, launch: Launch) -> bool:
     return launch.roster is not None and not (launch.read_only or launch.has_ended or is_void(run, launch))
 
 
+def is_over(run: Run, token: str) -> bool:
+    """Whether the record keeps nothing for this launch's workers, and has nobody wait for them."""
+    if (launch := find_launch(run, token)) is None:
+        return True
+    return (launch.has_ended or is_void(run, launch)) and not (launch.pins or launch.follower)
+
+
 def successors(run: Run, launch: Launch) -> list[Launch]:
     """The launches of newer jobs that have joined, and that will fence this one when they save."""
     return [each for each in run.launches if job_of(each) > job_of(launch) and may_have_staged_work(run, each)]

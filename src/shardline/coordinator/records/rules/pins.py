@@ -6,7 +6,7 @@ from itertools import pairwise
 import msgspec
 
 from shardline.coordinator.records.rules.branching import find_branched
-from shardline.coordinator.records.rules.following import follow
+from shardline.coordinator.records.rules.following import follow, stop_following
 from shardline.coordinator.records.rules.launches import find_launch, job_of, may_have_staged_work, seniority
 from shardline.coordinator.records.rules.rewinds import is_stale, rewind_launch
 from shardline.coordinator.records.rules.steps import find_step
@@ -107,6 +107,13 @@ def release_pins(run: Run, token: str, numbers: Collection[int], have_ended: boo
         launch.pins = [pin for pin in launch.pins if pin.number not in numbers]
         if have_ended:
             launch.marks = b""
+
+
+def release_all_pins(run: Run, tokens: Collection[str]) -> None:
+    for launch in run.launches:
+        if launch.token in tokens:
+            release_pins(run, launch.token, [pin.number for pin in launch.pins])
+            stop_following(run, launch.token)
 
 
 def find_held(run: Run, serial: int) -> Pin | None:
