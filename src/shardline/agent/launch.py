@@ -25,7 +25,7 @@ from shardline.errors import (
 )
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
-from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
+from shardline.limits import MIB, PIN_SECONDS, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
 from shardline.protocol.agent_api import ArchiveSettings, Contents, Decided, Fenced, LaunchNews, Resolve, RollCall
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -103,7 +103,7 @@ class HostLaunch:
         self._abridger = Abridger()
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
-        self._is_reporting = self._has_finished = False
+        self._is_reporting = self._has_finished = self._is_end_recorded = False
         self._untold_since: float | None = None
         self._last_worker_left = clock.now()
         self._seconds_counted = 0.0
@@ -134,7 +134,7 @@ class HostLaunch:
         self._background.keep_running(self._keep_watching)
         self._background.keep_running(lambda: self._reach.run(self._nodes_in_doubt))
         self._background.keep_running(lambda: self.group.send_heartbeats(self._hold_seconds, self.group.count_hosts))
-        while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
+        while not await self.changed.until(lambda: self._is_finished() and not self._awaits_end(), _LINGER_SECONDS):
             self._fail_stranded_saves()
             if self.saves.keeper.notice_deaths():
                 self.report_status(urgently=True)
@@ -167,6 +167,7 @@ class HostLaunch:
         worker.member.left, worker.restore = True, None
         worker.member.has_hung_up = worker.channel.has_failed and not worker.member.has_closed
         self._last_worker_left, self._seconds_counted = clock.now(), 0.0
+        self._is_end_recorded = False
         self.report_status(urgently=not self.present())
 
     def stage(self, worker: Worker, staging: Staging, trouble: Exception | None = None) -> None:
@@ -289,7 +290,7 @@ class HostLaunch:
             silence = {member.rank: seconds for member, seconds in silences if member.epoch}
             session, version = (old.session, old.version) if old else (0, 0)
             watch = Watch(self.id, session, version, hold, are_alive, self.agent_id, silence, answered_at)
-            watch.is_cut_off_from_nodes = self._reach.is_cut_off
+            watch.is_cut_off_from_nodes, watch.is_done = self._reach.is_cut_off, self._is_finished()
             watch.untold_seconds = 0 if self._untold_since is None else clock.now() - self._untold_since
             if old and old.upload:
                 watch.uploaded = old.upload.serial, self.saves.bytes_uploaded(old.upload)
@@ -298,7 +299,7 @@ class HostLaunch:
                 watched = await self.context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partners, self.trouble = watched.view or old, watched.partners, None
                 answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
-                received_at = clock.now()
+                received_at, self._is_end_recorded = clock.now(), watched.is_over
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()
@@ -392,6 +393,13 @@ class HostLaunch:
 
         if (hindrance := self.view.hindrance if self.view else "") or self.trouble:
             self.saves.give_up_unreported(reason)
+
+    def _awaits_end(self) -> bool:
+        """Until the record has the launch's end, only its hosts can tell a new leader that the workers have left."""
+        if self._is_end_recorded or not any(each.has_closed or each.read_only for each in self._admitted()):
+            return False
+        is_reading = self.view is not None and bool(self.view.pins)
+        return clock.now() - self._last_worker_left < (PIN_SECONDS if is_reading else _ABANDON_SECONDS)
 
     def _has_snapshots(self) -> bool:
         return bool(self.saves.keeper.found) or any(part.attempt.is_snapshot for part in self.saves.parts())

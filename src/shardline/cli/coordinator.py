@@ -8,9 +8,9 @@ import typer
 
 from shardline.catalog import Catalog, EtcdCatalog, SqliteCatalog
 from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, advertised, begin_logging, run_server
-from shardline.coordinator.handlers import PIN_SECONDS
 from shardline.coordinator.leader import LeaderSettings
 from shardline.coordinator.server import Coordinator
+from shardline.limits import PIN_SECONDS
 from shardline.rpc import server
 from shardline.rpc.auth.tokens import server_token_from_environment
 from shardline.runtime.files import close_to_others

@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 from shardline.errors import NotFoundError, ShardlineError, UnavailableError
 from shardline.format.records import Checkpoint, check_run_name
+from shardline.limits import LOST_HOST_SECONDS
 from shardline.protocol.coordinator_api import (
     HostStatus,
     HostStatusReply,
@@ -94,6 +95,20 @@ class AgentlessLaunch:
             for member in self._members:
                 member.left = True
             with contextlib.suppress(ShardlineError):  # pins and open saves also expire
+                await self._leader.call(self.news, HostStatusReply)
+        with contextlib.suppress(ShardlineError, TimeoutError):
+            async with asyncio.timeout(LOST_HOST_SECONDS):
+                await self._until_over()
+
+    async def _until_over(self) -> None:
+        """A leader may die between hearing that the launch has left and recording it."""
+        view = self._view
+        assert view
+        while True:
+            watch = Watch(self.news.launch, view.session, view.version, _HOLD_SECONDS, False, is_done=True)
+            if (watched := await self._leader.call(watch, Watched, _HOLD_SECONDS)).is_over:
+                return
+            if (view := watched.view or view).session != watch.session:
                 await self._leader.call(self.news, HostStatusReply)
 
 
