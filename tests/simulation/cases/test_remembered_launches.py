@@ -127,7 +127,18 @@ def test_a_new_leader_admits_a_rank_after_the_others_have_exited_but_no_stranger
     play(script, Shape(domains=3, hosts=2))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A launch of over 16,384 ranks gets no marks.")
-def test_a_new_leader_admits_a_late_rank_of_a_very_large_launch(monkeypatch: pytest.MonkeyPatch) -> None:
+NO_MARKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A launch of over 16,384 ranks gets no marks.")
+
+
+@pytest.mark.parametrize("agents_exit_too", [False, pytest.param(True, marks=NO_MARKS)])
+def test_a_new_leader_admits_a_late_rank_of_a_very_large_launch(
+    agents_exit_too: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def change_leader_without_the_agent(cluster: Cluster, change: Any = change_leader) -> None:
+        cluster.kill("agent@host0")
+        change(cluster)
+
+    if agents_exit_too:
+        monkeypatch.setitem(globals(), "change_leader", change_leader_without_the_agent)
     monkeypatch.setattr(membership, "_MARKED_RANKS_MAX", 1)
     test_a_new_leader_admits_a_rank_after_the_others_have_exited_but_no_stranger(reuses_the_name=False)
