@@ -1,11 +1,15 @@
-# A reader on full storage is forgotten after its agent's death
+# A reader on full storage was forgotten after its agent's death
 
-The history checker found this, once, in a folder. **It is open.**
+The history checker found this, once, in a folder.
 
-**How it shows.** Two ranks joined while the disk was full, and so as a launch each. Their agent was killed a second later. One rank's next restore raised `LaunchError`, saying that the store had forgotten its launch. The new agent had begun two private coordinators and a leader within 0.1 s.
+**How it showed.** Two ranks joined while the disk was full, and so as a launch each. Their agent was killed a second later. One rank's next restore raised `LaunchError`, saying that the store had forgotten its launch.
 
-**Cause.** It was not traced to its end. A private coordinator lays only its own launches over the stored record, so the new leader may have dropped this one from under it. That code is as it was in 2221d449.
+**Cause.** A new private coordinator let a reader begin again only if the run had issued its epoch, which was to rule out a deleted run. But the second launch of a private coordinator gets an epoch that the stored record has never reached. So it was refused unless the first had called the same new coordinator before it. The first guess, that a new leader had dropped the launch, was wrong.
 
-**What to try.** Script that order in the simulator, and begin only one private coordinator for a run.
+**Fix.** A reader says which checkpoint it was last given. Serials begin at a random origin, so that names its run. Any coordinator of that run lets a reader of one rank begin again.
 
-**Test.** There is none yet.
+**Found beside it,** by reading. A lone rank could join a job's leader if room came free between its two tries to join. With `"held"` it could then read a snapshot, which the ranks took for no checkpoint as they agreed. Such ranks now always stay private. And a lone rank that had to ask again for rank 0's step still said `"held"`, which was refused.
+
+**Test.** `test_readers_that_shared_a_private_coordinator_all_outlast_their_agent` in `tests/simulation/cases/test_readers_apart.py`.
+
+**Cost.** None that is known.

@@ -1,10 +1,15 @@
-# One refused write leaves a reader on old steps for good
+# One refused write left a reader on old steps for good
 
-**Open.** An independent tester found it on real processes, with a proxy before MinIO.
+An independent tester found it on real processes, with a proxy before MinIO. It is fixed for a reader of one rank, and **open for one of several**.
 
-**How it shows.** A job has committed step 1 and holds later ones. A reader with a full key joins on another host, and the PUT of its proof is refused once. Over the next 14 s on sound storage, `restore("held")` gives 1, 1 and 1 with a warning, while 51, 52 and 53 are held. Its `keep` says that the bucket "is read-only". The manual allows this only while the storage is full.
-It struck 2 of 2 times with 507, and 1 of 1 with a 400. A 503 is tried again, and does no harm.
+**How it showed.** A job had committed step 1 and held later ones. A reader joined on another host, and the PUT of its proof was refused once. Over the next 14 s on sound storage, `restore("held")` gave step 1 with a warning, while 51 to 53 were held. Its `keep` said that the bucket "is read-only".
 
-**Cause,** by reading. `Follower._find` turns to `_host_privately` at any error in `_MAY_NOT_WRITE`, and `_has_joined_privately` keeps it there, since no other coordinator knows of its launch.
+**Cause.** The launch turned to a private coordinator and stayed there, since no other knew of it.
 
-**Test,** expected to fail. `test_a_reader_that_joined_on_full_storage_sees_snapshots_once_there_is_room` in `tests/simulation/cases/test_refused_writes.py`.
+**Fix.** [Any coordinator now lets such a reader begin again.](a-lone-reader-is-forgotten.md) So before each restore or `keep`, its agent tries a write, and looks for the leader if that succeeds. It tries only once for each, since full storage may take a proof and refuse a record.
+
+**What is open.** The ranks of a larger reader have each joined as a launch of their own. They cannot know whether all the others may write by now, and the record has no room for thousands of launches. They would have to join anew together. The reverse case needs the same: an open reader of several ranks raises once the storage has filled, since its ranks agree on a step through the record.
+
+**Tests.** `test_a_reader_that_joined_on_full_storage_sees_snapshots_once_there_is_room` in `tests/simulation/cases/test_refused_writes.py`, and one for `keep` in `test_readers_apart.py`. There, `test_an_open_reader_restores_once_the_storage_has_filled` is expected to fail for two ranks.
+
+**Cost.** A reader with a read-only key makes one refused request for each restore.

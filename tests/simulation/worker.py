@@ -151,7 +151,7 @@ class Worker:
         want = "commit" if want == "early" and (step is not None or rewind or member.read_only) else want
         try:
             resolve = partial(api.Resolve, number=number, step=step, rewind=rewind, want=want)
-            pin = (await self._ask(resolve, api.Resolved)).pin
+            member.note_pin(pin := (await self._ask(resolve, api.Resolved)).pin)
             while pin.source and (read := await self._read(state, pin)).round != pin.round:
                 self._cluster.note(f"falls back from step {pin.source.step}")
                 pin = read
@@ -169,7 +169,8 @@ class Worker:
         """Make one of the restores of `follow`."""
         self.protocol.set_follows(True)
         resolve = partial(api.Resolve, number=self.protocol.begin_restore(), step=None, cursor=cursor)
-        if (pin := (await self._ask(resolve, api.Resolved)).pin).source:
+        self.protocol.member.note_pin(pin := (await self._ask(resolve, api.Resolved)).pin)
+        if pin.source:
             await self._read(state, pin)
         self.protocol.end_restore(pin)
         return pin

@@ -87,7 +87,7 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
     while not await launch.changed.until(lambda: not launch.has_unaccepted_save(worker, request.number), _LOOK_SECONDS):
         if trouble := _passing_trouble(launch):
             call.still_waiting(trouble)
-    pin = _require_pin(launch, worker, request.number)
+    worker.member.note_pin(pin := _require_pin(launch, worker, request.number))
     ours, theirs = (
         "held" if want == "held" else step for want, step in ((request.want, request.step), (pin.want, pin.asked_step))
     )

@@ -29,9 +29,6 @@ class RunMeasurements:
 
 
 class LeaderContext:
-    is_private = False
-    """Whether its launches are recorded only in its own memory."""
-
     def __init__(
         self, records: RunRecords, keeper: Keeper, manifest_store: ManifestStore, client: Client, background: TaskScope
     ) -> None:
@@ -56,6 +53,10 @@ class LeaderContext:
     async def addresses_left(self, launch: LaunchId) -> Set[str]:
         """Where agents have said that they listen, without a leader. On servers they find one as quickly."""
         return frozenset()
+
+    def may_begin_again(self, last_serial: int) -> bool:
+        """Whether a reader of one rank that the record lacks can go on, having last read that checkpoint."""
+        return False
 
     def asker(self) -> Asker | None:
         """What lets an agent tell this leader from that of a copy of the store."""

@@ -3,6 +3,7 @@
 - A launch that saves follows the run's leader, and takes the lead if that does not answer.
 - A read-only launch never does. Its hosts meet at a post of their own, or, if they may not write, not at all.
   They give that post up at the first restore for which a job's leader is within reach.
+  One of a single rank gives its private coordinator up at the first restore or `keep` for which it may write.
 - A launch that can save no more is served like that too, since it may still restore.
 - One that the run has forgotten is told so by a private coordinator.
 - A leader that the storage fails is as good as gone, except to a launch that takes snapshots. That stays with it while
@@ -25,7 +26,6 @@ from shardline.errors import (
     UnavailableError,
 )
 from shardline.format.records import Launch, Run
-from shardline.format.run_log import Entry
 from shardline.hosting import door
 from shardline.hosting.cards import Card
 from shardline.hosting.network import ADDRESS_VARIABLE
@@ -34,7 +34,7 @@ from shardline.hosting.seats import Post, ReadersPost, Seat, unpack_seat
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.objects.opening import find_store, is_vacant, make_store, require_store
 from shardline.objects.patient import PATIENCE_SECONDS
-from shardline.protocol.coordinator_api import LaunchId
+from shardline.protocol.coordinator_api import HostStatus, HostStatusReply, KeepStep, LaunchId
 from shardline.protocol.door_api import Hailed
 from shardline.protocol.messages import Message
 from shardline.protocol.peer_api import Asker
@@ -72,6 +72,8 @@ class Party(NamedTuple):
     world_size: int
     lowest_rank: int
     read_only: bool
+    is_alone: bool
+    """Such ranks stay private. They must all see the same, and the record has no room for a launch for each."""
     is_joining: bool
     """Whether a worker waits to be admitted. Nothing else may bring back a run or a folder that was removed."""
     is_fenced: bool
@@ -98,6 +100,10 @@ class Follower(LeaderClient):
         self._trouble: ShardlineError | None = None
         self._denial: ShardlineError | None = None
         """Why the storage has refused this agent's own coordinator, which may have been let in at first."""
+        self._told: Seat | None = None
+        """The last coordinator that has taken the launch's status."""
+        self._last_need: int | None = None
+        """The number of the last restore, or the id of the last `keep`."""
         self.leaders_of_copies: set[Asker] = set()
         self._changed = Notifier()
         self._doubt = asyncio.Event()
@@ -107,10 +113,12 @@ class Follower(LeaderClient):
         if not (seat := self._seat):
             error = self._trouble or UnavailableError(f"The store at {self._objects.address} does not answer.")
             raise type(error)(*error.args)
+        if (party := self._party()).read_only and party.world_size == 1 and not party.is_alone:
+            await self._require_best_seat(seat, request)
         silence = CONTROL_SECONDS + self._spread() + held_seconds
         try:
             calling = self.client.call(seat.address, request, reply_type, silence_seconds=silence)
-            return await first_of(calling, self._fail_once_left(seat))
+            reply = await first_of(calling, self._fail_once_left(seat))
         except ShardlineError as error:
             if seat != self._seat:
                 raise UnavailableError(f"The coordinator on host {seat.host!r} has gone.") from error
@@ -120,6 +128,30 @@ class Follower(LeaderClient):
                 self._doubt.set()
                 raise UnavailableError(f"The coordinator on host {seat.host!r} has gone.") from error
             raise
+        if isinstance(reply, HostStatusReply) and not reply.wants_whole:
+            self._told = seat
+        return reply
+
+    async def _require_best_seat(self, seat: Seat, request: Message) -> None:
+        """Each restore or `keep` has one try, since the storage may take a small write and still refuse a record."""
+        moving = UnavailableError(f"The store at {self._objects.address} has yet to record this launch.")
+        if isinstance(request, KeepStep) and seat != self._told:
+            raise moving
+        if (need := _need_in(request)) in (None, self._last_need):
+            return
+        self._last_need = need
+        if (office := self._offices.find(seat)) and office.is_private and await self._may_write():
+            self._doubt.set()
+            await self._changed.until(lambda: self._seat != seat, CONTROL_SECONDS)
+            raise moving
+
+    async def _may_write(self) -> bool:
+        with contextlib.suppress(ShardlineError, TimeoutError):
+            async with asyncio.timeout(PATIENCE_SECONDS):
+                if (await self._run_log.newest()).number:
+                    await door.require_write_access(self._objects, self._launch.run)
+                    return True
+        return False
 
     async def _fail_once_left(self, seat: Seat) -> NoReturn:
         await self._changed.until(lambda: self._seat != seat, None)
@@ -256,7 +288,8 @@ class Follower(LeaderClient):
             self._offices.note_leader(self._launch.run, seat)
             return seat
         try:
-            return await self._find_for_readers()
+            if not self._party().is_alone:
+                return await self._find_for_readers()
         except _MAY_NOT_WRITE:
             if self._party().world_size > 1:  # each worker then joins again, as a launch of its own
                 raise
@@ -319,8 +352,6 @@ class Follower(LeaderClient):
         while True:
             post = await self._readers.look()
             entry = None if post.term else await self._run_log.newest()
-            if entry and self._has_joined_privately(entry):
-                return await self._host_privately()
             known = unpack_seat(entry.seat) if entry else post.seat
             if known and await self._reach(known):
                 return known
@@ -334,11 +365,6 @@ class Follower(LeaderClient):
             seen = Post(post.term, known)
             if seat := await self._offices.host_readers(self._launch, self._readers, seen, self._give_way):
                 return seat
-
-    def _has_joined_privately(self, entry: Entry) -> bool:
-        """The storage may take writes again by now, but no other coordinator knows of such a launch."""
-        party = self._party()
-        return party.world_size == 1 and entry.number > 0 and not (party.is_joining or self._record_in(entry.run))
 
     async def _give_way(self, leader: Seat) -> bool:
         """The post goes before its coordinator does, so that all hosts look for the leader next."""
@@ -419,6 +445,12 @@ class Follower(LeaderClient):
         """The hosts of the first ranks go one by one. Unless they are all lost, the rest then find the work done."""
         place = min(self._party().lowest_rank / _FIRST_RANKS, 1)
         await asyncio.sleep(place * _HEAD_START_SECONDS + (place == 1) * clock.random().uniform(0, self._spread()))
+
+
+def _need_in(request: Message) -> int | None:
+    if isinstance(request, HostStatus):
+        return max(request.restores, default=None)
+    return request.id if isinstance(request, KeepStep) else None
 
 
 def _may_need_a_rescue(run: Run) -> bool:

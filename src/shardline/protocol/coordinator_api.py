@@ -83,6 +83,13 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """How often the worker has called an agent. What an earlier agent says of it is out of date."""
     follows: bool = False
     """Whether the worker is in a loop over `follow`."""
+    is_alone: bool = False
+    """It is one rank of a reader that could not write to its folder or bucket, and has joined as a launch by itself."""
+    last_serial: int = 0
+    """That of the last checkpoint which it was given. It tells the worker's run from a later one with that name."""
+
+    def note_pin(self, pin: Pin) -> None:
+        self.last_serial = pin.point.serial or self.last_serial
 
 
 class UploadGrant(msgspec.Struct, frozen=True):

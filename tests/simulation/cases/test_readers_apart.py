@@ -3,10 +3,12 @@
 import asyncio
 
 import pytest
+from open_bugs import beside_a_control, demand
 
 from shardline.errors import LaunchError
 from shardline.format.following import Cursor
 from shardline.objects.opening import make_store
+from shardline.protocol.agent_api import AskToKeep
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from simulation.programs import Action
 from simulation.serverless.cluster import FAR_HOSTS, READ_ONLY_HOST
@@ -78,6 +80,58 @@ def test_a_reader_that_could_not_write_outlasts_its_agent(host):
         await story.commit(hosts=["host0"])
         await story.finish(reader)
         assert story.restored(reader) == [1, 2]
+
+    tell(script)
+
+
+@pytest.mark.parametrize("has_room_again", [False, True])
+def test_readers_that_shared_a_private_coordinator_all_outlast_their_agent(has_room_again):
+    """Their epochs are beyond those that the stored record has issued."""
+
+    async def script(story):
+        await story.commit(hosts=["host0"])
+        await asyncio.sleep(5)
+        story.cluster.quota_objects, readers = 1, []
+        for _ in range(3):
+            readers.append(story.job(Action("restore"), Action("restore", 15), hosts=["host1"], read_only=True))
+            await story.until(lambda: story.restored(readers[-1]) == [1], 10, "the first restore")
+        story.cluster.quota_objects = None if has_room_again else 1
+        story.cluster.kill("agent@host1")
+        for reader in readers:
+            await story.finish(reader)
+            assert story.restored(reader) == [1, 1]
+
+    tell(script)
+
+
+def test_a_reader_that_joined_on_full_storage_can_keep_a_step_once_there_is_room():
+    async def script(story):
+        async def read_and_keep():
+            worker = Worker(story.cluster, process, LaunchId(RUN, "evaluator"), LaunchMember(1, 0, 1, True), 60)
+            await worker.join()
+            assert await worker.restore(story.model.state(0, 0, 1, 0), None, False) == 1
+            story.cluster.quota_objects = None
+            await worker.change(lambda call: AskToKeep(call, step=1))
+
+        await story.commit(hosts=["host0"])
+        await asyncio.sleep(5)
+        story.cluster.quota_objects = 1
+        await (process := story.cluster.new_process("evaluator", "host1")).spawn(read_and_keep())
+        assert story.entry.run.kept_steps == [1]
+
+    tell(script)
+
+
+@beside_a_control("ranks", 1, 2, reason="The ranks can agree on a step only through the record.")
+def test_an_open_reader_restores_once_the_storage_has_filled(ranks):
+    async def script(story):
+        await story.commit(hosts=["host0"])
+        reader = story.job(Action("restore"), Action("restore older", 15, step=1), ranks=ranks, read_only=True)
+        await story.until(lambda: story.restored(reader) == [1] * ranks, 10, "the first restore")
+        await asyncio.sleep(5)
+        story.cluster.quota_objects = 1
+        assert await reader.changed.until(lambda: reader.is_over, 700)
+        demand(story.restored(reader) == [1, 1] * ranks, f"the reader ends with {reader.errors}")
 
     tell(script)
 

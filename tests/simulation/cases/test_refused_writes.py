@@ -1,4 +1,4 @@
-"""A bucket refuses one host's requests, for a moment or for good. Each bug here is open, and has its control."""
+"""A bucket refuses one host's requests, for a moment or for good. Each open bug has its control."""
 
 import pytest
 
@@ -43,7 +43,7 @@ def test_a_restart_with_a_new_key_gets_the_snapshot_that_agents_with_the_old_one
     tell(script, hosts=3)
 
 
-@pytest.mark.parametrize("is_full", [False, open_bug(True, "A reader never leaves its private coordinator.")])
+@pytest.mark.parametrize("is_full", [False, True])
 def test_a_reader_that_joined_on_full_storage_sees_snapshots_once_there_is_room(refusals, is_full):
     async def script(story):
         job = story.job(Action("restore"), Action("save"), Action("snapshot"), Action("save", 9999), hosts=["host0"])

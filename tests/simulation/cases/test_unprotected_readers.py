@@ -1,11 +1,10 @@
-"""Readers whose step or launch is taken from them. These are open bugs."""
+"""Readers whose step or launch could be taken from them."""
 
 import asyncio
 
 import pytest
-from open_bugs import OpenBugError, beside_a_control, demand
+from open_bugs import beside_a_control, demand
 
-from shardline.errors import LaunchError
 from shardline.format.following import Cursor
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from simulation.cases.test_from_memory import HELD, restored, start, upload_seconds  # noqa: F401 (a fixture)
@@ -66,7 +65,7 @@ def test_retention_spares_a_step_that_is_being_read(trouble):
     tell(script)
 
 
-@beside_a_control("host", "host1", READ_ONLY_HOST, reason="Only the dead agent knew of a launch that cannot write.")
+@pytest.mark.parametrize("host", ["host1", READ_ONLY_HOST])
 def test_a_follower_outlasts_its_agent(host):
     async def script(story):
         async def read_first():
@@ -79,10 +78,7 @@ def test_a_follower_outlasts_its_agent(host):
         worker, read = await process.spawn(read_first())
         story.cluster.kill(f"agent@{host}")
         await story.commit(hosts=["host0"])
-        try:
-            pin = await process.spawn(worker.follow(state, Cursor(1, read.number, read.step)))
-        except LaunchError as error:
-            raise OpenBugError(f"the follower ends with {error!r}") from error
+        pin = await process.spawn(worker.follow(state, Cursor(1, read.number, read.step)))
         assert pin.checkpoint.step == 2
 
     tell(script)

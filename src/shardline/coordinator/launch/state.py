@@ -57,7 +57,7 @@ class LaunchState:
         self._inherited_launches = context.inherited_launches
         self._records = context.records
         self._keeper = context.keeper
-        self._is_private = context.is_private
+        self._context = context
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
         self._membership = Membership(self._launch.world_size if self._launch else 0)
@@ -109,13 +109,9 @@ class LaunchState:
         return self.book([host_status])[0]
 
     def _may_begin_again(self, status: HostStatus) -> bool:
-        """A private record ends with its agent. A reader of one rank needs none of it, unless the run has gone too.
-
-        A follower does, since nothing else shows that its place is one in this run, and not in an earlier namesake.
-        """
-        first, run = status.members[0], self._records.run(self._id.run)
-        needs_no_record = first.read_only and first.world_size == 1 and not first.follows
-        return self._is_private and needs_no_record and status.epoch <= run.next_epoch
+        """A private coordinator's record is its own. A reader of one rank needs none of it, so it can go elsewhere."""
+        first = status.members[0]
+        return first.read_only and first.world_size == 1 and self._context.may_begin_again(first.last_serial)
 
     def book(self, statuses: Sequence[HostStatus]) -> list[HostStatusReply]:
         """Take statuses that need no change to the record. All that have no members get the very same reply."""

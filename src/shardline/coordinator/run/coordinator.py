@@ -81,7 +81,7 @@ class _Context(LeaderContext):
     ) -> None:
         super().__init__(records, keeper, ManifestStore(records, keeper), client, background)
         self._objects, self._give_way = run_log.objects, give_way
-        self.is_private = isinstance(run_log, PrivateLog)
+        self._is_private = isinstance(run_log, PrivateLog)
 
     async def addresses_left(self, launch: LaunchId) -> set[str]:
         return await cards.addresses_left(self._objects, launch)
@@ -120,6 +120,12 @@ class _Context(LeaderContext):
         if records.unseen() and leader and self._give_way and await self._give_way(leader):
             records.end(UnavailableError("the run's leader serves this launch from now on"))
             raise records.failure
+
+    def may_begin_again(self, last_serial: int) -> bool:
+        """It must not carry its place into a later run with this name, nor bring back a run that was deleted."""
+        entry = self.records.entry
+        is_same_run = not last_serial or entry.origin <= last_serial < entry.run.next_serial
+        return is_same_run and (self._is_private or entry.number > 0)
 
     def asker(self) -> Asker:
         return Asker(self._objects.address, self.records.entry.term, self.records.entry.leader)

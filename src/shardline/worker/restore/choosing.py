@@ -177,6 +177,7 @@ class Chooser:
         want: Want = "held" if isinstance(step, str) else "early" if is_early else "commit"
         resolve = partial(api.Resolve, number=number, step=named, rewind=bool(rewind), want=want, cursor=self.cursor)
         pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
+        self._link.protocol.member.note_pin(pin)
         if cursor := self.cursor:
             self.cursor = cursor.at(pin.checkpoint.number, pin.checkpoint.step) if pin.checkpoint else cursor.waiting()
         if pin.warning:
