@@ -45,7 +45,7 @@ class LoneClient(AgentClient):
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> bool:
         if isinstance(message, api.Hello):
-            member = msgspec.structs.replace(message.member, rank=0, world_size=1)
+            member = msgspec.structs.replace(message.member, rank=0, world_size=1, is_alone=True)
             message = msgspec.structs.replace(message, launch=self._own_launch, member=member)
         return super().send(message, memory)
 
@@ -83,7 +83,7 @@ class LoneClient(AgentClient):
             return Pin(pin.number, ask.step, None)
         if agreed != _FAILED:
             self.locked(self.protocol.end_description)
-            again = msgspec.structs.replace(ask, number=self.protocol.begin_restore(), step=agreed[0], cursor=None)
+            again = api.Resolve(ask.call, number=self.protocol.begin_restore(), step=agreed[0])
             if _choice_in(pin := self._resolve(again, timeout)) == agreed:
                 return pin
         why = "has failed to choose one" if agreed == _FAILED else f"has chosen step {agreed[0]}, which has gone since"
