@@ -15,3 +15,11 @@ The first version committed the old snapshot at once, and let it outlast the new
 - **The record now has the newcomer's first `held` before any rank hears it.** That write lowers `adopted` to `Launch.continued`, which is the snapshot that the run has gone on from, if any. A rule in the leader's memory would not do, since a commit may be on its way, and a new leader hears the two jobs in any order.
 - **The old snapshot stands by while a newer launch has a whole save or snapshot at hand.** Otherwise it would race with a first save or an import, and often win. A restore, a flush, a stopping agent or a lost mirror still commits it, and a rescue that has begun goes on. The wait does not count against the time for which the agents keep it.
 - **A live job no longer keeps the snapshot that another writer has read.** The fence keeps its newest one, and [the extra arena stopped saves](bugs/idle-reader-stops-saves.md).
+
+## A takeover may owe a commit
+
+That rule left two wrong rollbacks: [one behind a resume point that the old job had freed](bugs/a-takeover-commits-no-resume-point.md), and [one to the old job's snapshot](bugs/staged-newcomer-meets-the-old-snapshot.md) while the newcomer's were only staged. The newcomer's first commit ends both. So the leader asks for it at once, and the newcomer's own plain restore waits for it (`launch/succession.py`). An ordinary restart owes none, since its resume point is being committed.
+
+- **Committing what a launch that may save has restored** was not built. Each evaluator that forgets `read_only` would make the job commit, and during another upload the job has no arena for that snapshot.
+- **Having the newcomer's restore ignore the old snapshot** is not enough. Any reader can have that one committed, and it is then the latest step.
+- **The first version** let any commit of the old job end the debt. A new leader that heard the old job first committed its newest snapshot, and the rollback got that. Such a commit now sets `Launch.owes_commit`.

@@ -8,6 +8,6 @@
 
 **Test.** `tests/simulation/cases/test_remembered_launches.py`, which also shows that a job that reuses the name is still refused.
 
-**Cost.** The record has a new optional field in the unreleased format 3, which `test_record_format.py` now counts, of 12 kB for 3,072 ranks while it lasts. A launch of more than 16,384 ranks gets no marks, and keeps the old limit. **That part is open,** and a test in the same file, which is expected to fail, shows it.
+**Cost.** The record has a new optional field in the unreleased format 3, which `test_record_format.py` now counts, of 12 kB for 3,072 ranks while it lasts. A launch of more than 16,384 ranks gets no marks. Its late rank is admitted only while [the others' agents still keep the launch](a-pin-outlasts-its-reader-across-a-failover.md). **The rest is open,** and a test in the same file, which is expected to fail, shows it.
 
 **A check that was changed.** The simulator excused this wait as a "wait for a job's own limit". It no longer does.

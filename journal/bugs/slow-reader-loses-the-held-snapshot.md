@@ -1,11 +1,15 @@
-# A slow reader of a held snapshot gets an older step
-
-This is open. While a live job commits, a reader of `"held"` that is slower than its steps gets the last commit, or `None`.
+# A slow reader of a held snapshot got an older step
 
 **Who found it.** A reader of the documents, which admitted it.
 
-**How it showed.** Step 8 was held. The reader got step 1, or `None` in a run with no commit.
+**How it showed.** Step 8 was held while an older snapshot was being committed. A reader that took longer than a step got step 1, or an error in a run with no commit.
 
-**Cause.** The job needs one arena for its commit, one for its held snapshot and one for the next, so `Lending.spare` takes the reader's back. With no commit under way, the same reader got its snapshot.
+**Cause.** The job needs one arena for its commit, one for its held snapshot and one for the next, so `Lending.spare` takes the reader's back. After two such rounds the reader took the latest commit, however old.
 
-**Test.** `test_a_reader_that_is_slower_than_a_step_gets_a_step_as_new_as_the_held_one` in `tests/simulation/cases/test_unprotected_readers.py`, as a strict expected failure.
+**Fix.** A reader that has lost its snapshot waits until the older upload has ended. It then reads a snapshot that is being committed, which cannot be taken back, or else the newest, for which there is now an arena. If it loses that one too, the job commits a snapshot for it.
+
+**What was not built.** To let the reader keep its arena would make the job skip snapshots. To commit at the first loss would let each slow evaluator add commits, and so push others out of `keep_last`.
+
+**Test.** The first two in `tests/simulation/cases/test_unprotected_readers.py`.
+
+**Cost.** Such a reader waits for an upload or two. If the commits fail, it raises at its `timeout` and says why.

@@ -1,11 +1,13 @@
-# A newcomer that holds nothing still meets the fenced job's snapshot (open)
+# A newcomer that held nothing still met the fenced job's snapshot
 
-**Who found it.** The developer, as the rest of [an independent tester's finds](replaced-snapshot-commits-behind-the-fence.md).
+**Who found it.** The developer, as the rest of [an independent tester's finds](replaced-snapshot-commits-behind-the-fence.md). 2221d449 did not have it.
 
-**How it shows.** A new job has nothing held or committed yet, as with `mirror=False`. A plain restore, even its own, then waits for the fenced job's held snapshot and gets it. If that job's hosts are lost and the leader has changed, `keep` is refused. The new job's first commit ends both, so `flush` does.
+**How it showed.** A new job had nothing held or committed yet, as with `mirror=False`. A plain restore, even its own, then got the fenced job's held snapshot. If that job's hosts were lost and the leader had changed, `keep` was refused. Both lasted for `commit_every`.
 
-**Cause.** Only a held snapshot or a commit replaces a held snapshot.
+**Cause.** Only a held snapshot or a commit replaces a held snapshot. Ending it sooner would lose it with the newcomer's host.
 
-**Why it is open.** Ending the old snapshot sooner would lose it with the newcomer's host, which is the worse bug.
+**Fix.** [The newcomer commits its first snapshot at once,](../fences-end-no-snapshot.md#a-takeover-may-owe-a-commit) and its own restore waits for that.
 
-**Test.** The two expected failures in `tests/simulation/cases/test_replaced_jobs.py`.
+**Test.** `tests/simulation/cases/test_replaced_jobs.py`.
+
+**Cost.** One early commit. Until it is done, another launch's restore still gets the old snapshot.

@@ -2,13 +2,12 @@
 
 import secrets
 
-import pytest
 from harness import tensor_of
 
 from integration.save.test_snapshots import crashing, snapshot
 
 
-def test_a_rollback_after_a_takeover_goes_no_further_back_than_the_restored_step(healthy, request):
+def test_a_rollback_after_a_takeover_goes_no_further_back_than_the_restored_step(healthy):
     with crashing(healthy.launch(run := secrets.token_hex(8), 1)) as old:
         old.commit(1)
         assert snapshot(old, 50) == {"held"}
@@ -18,5 +17,4 @@ def test_a_rollback_after_a_takeover_goes_no_further_back_than_the_restored_step
             for step in range(51, 81):
                 snapshot(old, step)
             assert snapshot(new, 51) == {"held"}
-            request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="Step 50 has been freed."))
             assert new.ranks[0].restore({"w": tensor_of(0)}) >= 50

@@ -22,8 +22,6 @@ from simulation.scenario import play
 SHAPE = Shape(domains=3, hosts=3)
 OLD, NEW = ["host0", "host1"], ["host2"]
 RESTORE, SNAPSHOT, SAVE = Action("restore"), Action("snapshot"), Action("save")
-ONLY_STAGED = pytest.mark.xfail(strict=True, reason="A snapshot that is only staged replaces no held one.")
-MIRRORS = [True, pytest.param(False, marks=ONLY_STAGED)]
 
 
 @pytest.fixture
@@ -48,15 +46,57 @@ def replace(cluster, history, *actions, **options):
     return start(cluster, history, NEW, [*actions, FOR_GOOD], overwrite=True, first_step=6, **options)
 
 
-@pytest.mark.parametrize(
-    ("old_mirror", "new_mirror"), [(True, True), (False, False), pytest.param(True, False, marks=ONLY_STAGED)]
-)
+@pytest.mark.parametrize(("old_mirror", "new_mirror"), [(True, True), (False, False)])
 def test_a_rollback_does_not_get_the_snapshot_of_the_replaced_job(old_mirror, new_mirror):
     async def script(cluster, history):
         await hold_step_2(cluster, history, old_mirror)
         new = replace(cluster, history, SNAPSHOT, Action("restore", 2), mirror=new_mirror)
         assert await restored(new, history, 5) == [1]
         assert commits(history) == [1] and not snapshots_on(cluster, "host0")
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("upload_seconds", [0, 10])
+def test_a_staged_snapshot_replaces_a_held_one_by_its_commit_for_which_a_rollback_waits(delays, upload_seconds):
+    async def script(cluster, history):
+        delays[7] = upload_seconds
+        await hold_step_2(cluster, history)
+        new = replace(cluster, history, SNAPSHOT, Action("restore", 2), mirror=False)
+        assert await restored(new, history, 5 + upload_seconds) == [7]
+        await asyncio.sleep(1)
+        assert commits(history) == [1, 7] and not snapshots_on(cluster, "host0")
+
+    play(script, SHAPE)
+
+
+def test_the_held_one_stays_if_the_newcomer_s_host_is_lost_before_that_commit(delays):
+    async def script(cluster, history):
+        delays[7] = 10
+        await hold_step_2(cluster, history)
+        await outcomes(replace(cluster, history, SNAPSHOT, mirror=False), 1)
+        await asyncio.sleep(2)
+        cluster.power_off(*NEW)
+        assert await restored(start(cluster, history, OLD, [RESTORE]), history, 90) == [2, 2]
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+@pytest.mark.parametrize(("old_mirror", "new_mirror"), [(True, True), (True, False), (False, False)])
+def test_a_takeover_commits_its_first_snapshot_if_its_resume_point_has_gone(
+    delays, old_mirror, new_mirror, changes_leader
+):
+    async def script(cluster, history):
+        delays[3] = 10
+        actions = [SAVE, SNAPSHOT, *[Action("snapshot", 1)] * 4, FOR_GOOD]
+        await outcomes(start(cluster, history, OLD, actions, mirror=old_mirror), 2)
+        new = start(cluster, history, NEW, [HELD, Action("snapshot", 6), Action("restore", 2)], mirror=new_mirror)
+        assert await restored(new, history, 1) == [2]
+        await outcomes(new, 1)
+        if changes_leader:
+            change_leader(cluster)
+        assert await step_of(new, history, 30) == 3
 
     play(script, SHAPE)
 
@@ -118,7 +158,7 @@ def test_a_lost_job_does_not_fail_a_flush(mirror):
     play(script, SHAPE)
 
 
-@pytest.mark.parametrize("mirror", MIRRORS)
+@pytest.mark.parametrize("mirror", [True, False])
 def test_a_lost_job_does_not_fail_a_keep(mirror):
     async def script(cluster, history):
         await replace_a_lost_job(cluster, history, mirror)

@@ -8,6 +8,7 @@ from open_bugs import beside_a_control, demand
 from shardline.format.following import Cursor
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from simulation.cases.test_from_memory import HELD, restored, start, upload_seconds  # noqa: F401 (a fixture)
+from simulation.cases.test_outages import change_leader, flush
 from simulation.cases.test_slow_hosts import newest
 from simulation.cases.test_snapshots import outcomes
 from simulation.cluster import Shape
@@ -19,7 +20,7 @@ from simulation.worker import Worker
 
 
 @pytest.mark.parametrize("first", ["save", "snapshot"])
-@beside_a_control("delay", 0, 0.5, reason="A live job takes its snapshot back from a reader.")
+@pytest.mark.parametrize("delay", [0, 0.5])
 @pytest.mark.usefixtures("upload_seconds")
 def test_a_reader_that_is_slower_than_a_step_gets_a_step_as_new_as_the_held_one(delay, first):
     """An older snapshot is being committed meanwhile, so the job has no arena to spare."""
@@ -31,8 +32,31 @@ def test_a_reader_that_is_slower_than_a_step_gets_a_step_as_new_as_the_held_one(
         held = newest(history, job, "held")
         (step,) = await restored(reader := start(cluster, history, ["host2"], [HELD], read_only=True), history, 120)
         assert not reader.errors
-        demand(step and step >= held, f"step {held} was held, and the reader got {step}")
+        assert step and step >= held
 
+    play(script, Shape(domains=3, hosts=3))
+
+
+@pytest.mark.parametrize("rounds", [1, 2])
+@pytest.mark.parametrize("meanwhile", ["nothing", "the job dies", "the leader changes"])
+def test_nor_does_it_go_back_whatever_happens_while_it_waits(upload_seconds, monkeypatch, meanwhile, rounds):  # noqa: F811
+    """The job commits for the reader's sake only when that has no round left."""
+
+    async def script(cluster, history):
+        job = start(cluster, history, ["host0", "host1"], [Action("save"), *[Action("snapshot", 0.5)] * 200])
+        await outcomes(job, 2)
+        flush(cluster)
+        await outcomes(job, 6)
+        cluster.network.delays["host2"] = 0.5
+        held, reader = newest(history, job, "held"), start(cluster, history, ["host2"], [HELD], read_only=True)
+        await asyncio.sleep(12)
+        if meanwhile != "nothing":
+            job.kill() if meanwhile == "the job dies" else change_leader(cluster)
+        assert (await restored(reader, history, 80))[0] >= held
+        assert meanwhile != "nothing" or len(history.commits) == 4 - rounds
+
+    upload_seconds[0] = 20
+    monkeypatch.setattr("shardline.coordinator.launch.restores._ROUNDS_MAX", rounds)
     play(script, Shape(domains=3, hosts=3))
 
 

@@ -9,7 +9,7 @@ from shardline.coordinator.launch.save import LeaderSave
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import is_at_hand
 from shardline.coordinator.records import rules
-from shardline.format.records import Checkpoint, Want
+from shardline.format.records import Checkpoint, Held, Want
 from shardline.limits import FALLBACK_SECONDS, LOST_HOST_SECONDS, SILENT_MIRROR_SECONDS
 from shardline.protocol.query_api import HeldListing
 from shardline.runtime import clock
@@ -33,11 +33,15 @@ class Otherwise(Enum):
 class Choice:
     """One restore's wait for its answer."""
 
-    def __init__(self, launches: Launches, own: Saves, want: Want, step: int | None, now: float) -> None:
+    def __init__(
+        self, launches: Launches, own: Saves, want: Want, step: int | None, now: float, lost: Held | None
+    ) -> None:
+        """Ranks that have `lost` a snapshot prefer a later one that is being committed, which no job takes back."""
         record = own.ledger.record
         self.rescue = Rescue(launches, record.token, step, record.read_only, now)
         self._launches, self._own, self._want, self._began = launches, own, want, now
         self._warning = ""
+        self._lost = lost
         self._floors: dict[str, int] = {}
         """By launch, the sequence of the first snapshot that would have done. Any later one does too."""
         for saves in self._lenders() if want != "commit" else ():
@@ -129,6 +133,10 @@ class Choice:
     def _in_turn(self, newest: Offer, now: float) -> Offer | Otherwise:
         """A job lends one snapshot at a time, so readers join those who have a recent one, or else wait for them."""
         lender, run, own = newest.lender, self._own.ledger.run, self._own.ledger.record
+        lost, opened = self._lost, lender.ledger.opened()
+        is_later = lost and opened and lost.epoch == lender.ledger.record.epoch and opened.sequence > lost.sequence
+        if opened and is_later and opened.is_snapshot and lender.lending.is_at_hand(opened, self._began):
+            return newest._replace(snapshot=opened)
         floor = self._floors.setdefault(lender.ledger.record.token, newest.snapshot.sequence)
         if (described := rules.described_snapshot(run, own)) and described.epoch == lender.ledger.record.epoch:
             floor = described.sequence

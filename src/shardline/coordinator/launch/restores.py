@@ -15,6 +15,8 @@ from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.choice import Choice, Offer, Otherwise
 from shardline.coordinator.launch.rescue import Launches
 from shardline.coordinator.launch.saves import Saves
+from shardline.coordinator.launch.snapshots import is_lost
+from shardline.coordinator.launch.succession import owed_snapshots
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError, UnavailableError
 from shardline.format.following import Cursor
@@ -25,7 +27,7 @@ from shardline.protocol.coordinator_api import HostStatus
 from shardline.runtime import clock
 
 _ROUNDS_MAX = 2
-"""A restore that has lost this many snapshots takes the latest commit, which nothing can take from it."""
+"""A restore that has lost this many snapshots takes a commit, which nothing can take from it."""
 
 
 class _Asked(NamedTuple):
@@ -45,14 +47,18 @@ class Restores:
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._choices: dict[int, Choice] = {}
         """By number, for the restores that wait."""
+        self._awaited: dict[int, Saves] = {}
+        """By number, the running job for whose commit a restore waits before it chooses."""
         self._awaits_voters = False
 
     @property
     def is_waiting(self) -> bool:
-        return bool(self._waiting() or self._why_restores_wait())
+        return bool(self._waiting() or self._awaited or self._why_restores_wait())
 
     @property
     def hindrance(self) -> str:
+        for failure in filter(None, (each.ledger.commit_failure for each in self._awaited.values())):
+            return f"The restore waits for the commit of a snapshot. {failure.outcome.reason}"
         return next((each.rescue.hindrance for each in self._waiting() if each.rescue.hindrance), "")
 
     def hear(self, host_status: HostStatus) -> None:
@@ -79,6 +85,7 @@ class Restores:
                 await self._follow(pin)
         needed, unpinned = self._unanswered(), max([self._ledger.record.restores, *self._asked])
         self._choices = {each: choice for each, choice in self._choices.items() if each in needed or each >= unpinned}
+        self._awaited = {each: saves for each, saves in self._awaited.items() if each in needed}
 
     @property
     def _launch(self) -> Launch | None:
@@ -135,20 +142,52 @@ class Restores:
             return
         elif self._is_still_held(pin):
             self._choices.pop(number, None)
+            self._awaited.pop(number, None)
             return
-        elif (found := await self._look(number, next_want, None)) is Otherwise.WAIT:
+        elif (found := await self._look(number, next_want, None, pin.held)) is Otherwise.WAIT:
             return
         await self._record(number, found, lambda held, warning, run: rules.pin_anew(run, token, number, held, warning))
         self._choices.pop(number, None)
 
-    async def _look(self, number: int, want: Want, step: int | None) -> Offer | Otherwise:
+    async def _look(self, number: int, want: Want, step: int | None, lost: Held | None = None) -> Offer | Otherwise:
+        if awaited := self._lender_to_await(lost, want) if lost else self._own_job_to_await(want, step):
+            self._awaited[number] = awaited
+            self._choices.pop(number, None)  # that job may fail meanwhile, which only a new choice would notice
+            return Otherwise.WAIT
+        self._awaited.pop(number, None)
         if number not in self._choices:
             timeout = min((each.timeout for each in self._membership.members.values()), default=math.inf)
             why_apart = await self._context.why_apart(want == "held", step, timeout)
-            self._choices[number] = Choice(self._launches, self._saves, want, step, clock.now())
+            self._choices[number] = Choice(self._launches, self._saves, want, step, clock.now(), lost)
             if why_apart:
                 self._choices[number].warn(why_apart)
         return self._choices[number].look(clock.now())
+
+    def _own_job_to_await(self, want: Want, step: int | None) -> Saves | None:
+        is_rollback = want != "held" and step is None and not self._ledger.commit_failure
+        return self._saves if is_rollback and owed_snapshots(self._saves, self._launches, clock.now()) else None
+
+    def _lender_to_await(self, lost: Held, want: Want) -> Saves | None:
+        """A reader must not go back behind a snapshot that a running job has taken from it.
+
+        The job has an arena to spare once its upload ends. If the reader loses that one too, the job commits for it.
+        """
+        now = clock.now()
+        for saves in (each for each in self._launches().values() if each.ledger.record.epoch == lost.epoch):
+            record = saves.ledger.record
+            later = (each for each in saves.ledger.uncommitted_snapshots() if each.sequence > lost.sequence)
+            if record.committed_sequence >= lost.sequence or all(is_lost(each, now) for each in later):
+                return None
+            if rules.why_fenced(saves.ledger.run, record) or saves.membership.are_workers_failing(
+                record.world_size, now
+            ):
+                return None
+            if want == "held":
+                return saves if record.open and record.open.sequence < lost.sequence else None
+            if not saves.schedule.is_requested:
+                saves.schedule.request(lost.sequence, False, now)
+            return saves
+        return None
 
     async def _record(
         self, number: int, found: Offer | Otherwise, rule: Callable[[Held | None, str, Run], None]

@@ -16,6 +16,7 @@ from shardline.coordinator.launch.rescue import Launches, stands_by
 from shardline.coordinator.launch.restores import Restores
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import parts_for_partners
+from shardline.coordinator.launch.succession import request_if_owed
 from shardline.coordinator.records import rules
 from shardline.errors import LaunchError
 from shardline.format.records import Launch, Pin
@@ -238,6 +239,7 @@ class LaunchState:
                 await self._set_ended(False)
             await self._disown_if_needless()
             await self.saves.advance(self._why_fenced(), self._stands_by)
+            request_if_owed(self.saves, self._launches, clock.now())
             await self._publish()
             if is_end_recorded := self._is_idle():
                 await self._set_ended(True)

@@ -149,6 +149,7 @@ def unfenced(run: Run, token: str) -> Launch:
 def take_over(run: Run, job: int, epoch: int) -> None:
     for launch in run.launches:
         disown(run, launch.token)
+        launch.owes_commit = False
     fence(run, job, epoch)
 
 

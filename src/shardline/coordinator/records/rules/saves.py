@@ -155,6 +155,8 @@ def commit_save(
     launch.committed_sequence, launch.open = launch.open.sequence, None
     for each in run.launches:
         each.pins = [with_commit(pin, checkpoint, launch.committed_sequence, plan_digest) for pin in each.pins]
+        is_heir = each.is_accepted and seniority(each) > seniority(launch)
+        each.owes_commit = is_heir and launch.committed_sequence != launch.continued
         if seniority(each) < seniority(launch) or (each is launch and launch.committed_sequence >= launch.adopted):
             disown(run, each.token)
 
@@ -225,6 +227,7 @@ def _adopt(run: Run, heir: Launch, points: list[ResumePoint]) -> None:
         restored = [each.sequence for each in points if each.epoch == old.epoch and not is_void(run, old)]
         old.continued = max((each for each in restored if each > old.committed_sequence), default=0)
         if old.continued:
+            heir.owes_commit = True
             break
     for old in (each for each in older if each.takes_snapshots and not each.adopted):
         if old.continued or may_return_with_a_snapshot(run, old) or may_have_staged_work(run, old):
