@@ -10,6 +10,6 @@ An independent tester found it on real processes, with a proxy before MinIO. It 
 
 **What is open.** The ranks of a larger reader have each joined as a launch of their own. They cannot know whether all the others may write by now, and the record has no room for thousands of launches. They would have to join anew together. The reverse case needs the same: an open reader of several ranks raises once the storage has filled, since its ranks agree on a step through the record.
 
-**Tests.** `test_a_reader_that_joined_on_full_storage_sees_snapshots_once_there_is_room` in `tests/simulation/cases/test_refused_writes.py`, and one for `keep` in `test_readers_apart.py`. There, `test_an_open_reader_restores_once_the_storage_has_filled` is expected to fail for two ranks.
+**Tests.** `test_a_reader_that_joined_on_full_storage_sees_snapshots_once_there_is_room` in `tests/simulation/cases/test_refused_writes.py`, and one for `keep` in `test_readers_apart.py`. For two ranks, `test_an_open_reader_restores_once_the_storage_has_filled` there and `tests/integration/hosted/test_full_for_a_while.py` are expected to fail.
 
 **Cost.** A reader with a read-only key makes one refused request for each restore.

@@ -5,9 +5,11 @@ import asyncio
 import pytest
 
 from shardline.admin.client import remove_whole_run
+from shardline.coordinator.records import rules
 from shardline.errors import RefusedError
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
+from shardline.rpc.agentless import while_pinned
 from shardline.rpc.client import Client, LeaderClient
 from simulation.cases.test_from_memory import start
 from simulation.cases.test_outages import cut_off
@@ -89,6 +91,29 @@ def test_rm_is_refused_without_a_wait_while_one_rank_goes_on(read_only, why):
             await remove_run(cluster)
         assert cluster.loop.now - began < 1
 
+    play(script)
+
+
+def test_a_verb_leaves_no_pin_with_a_leader_that_hears_it_leave_but_dies_before_recording_that(monkeypatch):
+    async def script(cluster, history):
+        def change_leader():
+            cluster.kill("coordinator0"), cluster.start("coordinator0")
+            monkeypatch.setattr(rules, "release_pins", release_pins)
+
+        async def read(_):
+            monkeypatch.setattr(rules, "release_pins", lambda *_: None)
+            has_read.set()
+
+        assert await outcomes(start(cluster, history, HOSTS[:1], [Action("save")]), 1) == ["committed"]
+        leader, has_read = LeaderClient(Client(TOKEN), cluster.store, 30), asyncio.Event()
+        verb = cluster.new_process("export", "desk").spawn(while_pinned(leader, MODEL.run, 1, read))
+        await has_read.wait()
+        await asyncio.sleep(1)
+        change_leader()
+        await verb
+        assert await remove_run(cluster) == [1]
+
+    release_pins = rules.release_pins
     play(script)
 
 

@@ -14,7 +14,8 @@ from shardline.coordinator.records import rules
 def owed_snapshots(heir: Saves, launches: Launches, now: float) -> list[LeaderSave]:
     """Return those of which one must be committed, or be held, before the heir's own restore can be answered."""
     run, record = heir.ledger.run, heir.ledger.record
-    if rules.why_fenced(run, record) or not (record.owes_commit or rules.replaced_by(run, record)):
+    may_owe = record.takes_snapshots and (record.owes_commit or rules.replaced_by(run, record))
+    if not may_owe or rules.why_fenced(run, record):
         return []
     adopted = (each for each in launches().values() if each.ledger.record.adopted)
     older = [each for each in adopted if rules.seniority(each.ledger.record) < rules.seniority(record)]
