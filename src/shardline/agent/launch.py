@@ -24,7 +24,7 @@ from shardline.errors import (
 )
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
-from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
+from shardline.limits import MIB, PIN_SECONDS, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
 from shardline.protocol.agent_api import ArchiveSettings, Contents, Decided, Fenced, LaunchNews, Resolve, RollCall
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -100,7 +100,7 @@ class HostLaunch:
         self._abridger = Abridger()
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
-        self._is_reporting = self._has_finished = False
+        self._is_reporting = self._has_finished = self._is_end_recorded = False
         self._untold_since: float | None = None
         self._last_worker_left = clock.now()
         self._seconds_refused = 0.0
@@ -131,7 +131,7 @@ class HostLaunch:
         self._background.keep_running(self._keep_watching)
         self._background.keep_running(lambda: self._reach.run(self._nodes_in_doubt))
         self._background.keep_running(lambda: self.group.send_heartbeats(self._hold_seconds, self.group.count_hosts))
-        while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
+        while not await self.changed.until(lambda: self._is_finished() and not self._awaits_end(), _LINGER_SECONDS):
             self._fail_stranded_saves()
             if self.saves.keeper.notice_deaths():
                 self.report_status(urgently=True)
@@ -165,6 +165,7 @@ class HostLaunch:
         worker.member.left, worker.restore = True, None
         worker.member.has_hung_up = worker.channel.has_failed and not worker.member.has_closed
         self._last_worker_left, self._seconds_refused = clock.now(), 0.0
+        self._is_end_recorded = False
         self.report_status(urgently=not self.present())
 
     def stage(self, worker: Worker, staging: Staging, trouble: Exception | None = None) -> None:
@@ -287,7 +288,7 @@ class HostLaunch:
             silence = {member.rank: seconds for member, seconds in silences if member.epoch}
             session, version = (old.session, old.version) if old else (0, 0)
             watch = Watch(self.id, session, version, hold, are_alive, self.agent_id, silence, answered_at)
-            watch.is_cut_off_from_nodes = self._reach.is_cut_off
+            watch.is_cut_off_from_nodes, watch.is_done = self._reach.is_cut_off, self._is_finished()
             watch.untold_seconds = 0 if self._untold_since is None else clock.now() - self._untold_since
             if old and old.upload:
                 watch.uploaded = old.upload.serial, self.saves.bytes_uploaded(old.upload)
@@ -296,6 +297,7 @@ class HostLaunch:
                 watched = await self.context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partners, self.trouble = watched.view or old, watched.partners, None
                 answered_at, received_at, self._seconds_refused = watched.answered_at, clock.now(), 0.0
+                self._is_end_recorded = watched.is_over
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()
@@ -388,6 +390,13 @@ class HostLaunch:
 
         if (hindrance := self.view.hindrance if self.view else "") or self.trouble:
             self.saves.give_up_unreported(reason)
+
+    def _awaits_end(self) -> bool:
+        """Until the record has the launch's end, only its hosts can tell a new leader that the workers have left."""
+        if self._is_end_recorded or not any(each.has_closed or each.read_only for each in self._admitted()):
+            return False
+        is_reading = self.view is not None and bool(self.view.pins)
+        return clock.now() - self._last_worker_left < (PIN_SECONDS if is_reading else _ABANDON_SECONDS)
 
     def _has_snapshots(self) -> bool:
         return bool(self.saves.keeper.found) or any(part.attempt.is_snapshot for part in self.saves.parts())

@@ -85,6 +85,13 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """Whether the worker is in a loop over `follow`."""
     lacks_files: bool = False
     """Its agent has no memory folder."""
+    is_alone: bool = False
+    """It is one rank of a reader that could not write to its folder or bucket, and has joined as a launch by itself."""
+    last_serial: int = 0
+    """That of the last checkpoint which it was given. It tells the worker's run from a later one with that name."""
+
+    def note_pin(self, pin: Pin) -> None:
+        self.last_serial = pin.point.serial or self.last_serial
 
 
 class UploadGrant(msgspec.Struct, frozen=True):
@@ -279,6 +286,8 @@ class Watch(Message):
     """The host finds this out only while a rescue depends on it."""
     untold_seconds: Seconds = 0
     """The age of the host's oldest news that no `HostStatus` has delivered yet."""
+    is_done: bool = False
+    """The host has no workers, work or news any more, and only waits for `Watched.is_over`."""
 
 
 class Use(enum.IntEnum):
@@ -419,6 +428,8 @@ class Watched(Message):
     """The addresses that this host must try in turn with its part of the snapshot named in `view.mirroring`."""
     answered_at: float = 0
     """By the leader's clock."""
+    is_over: bool = False
+    """The record has the launch's end, so no later leader needs to hear that its workers have left."""
 
 
 class GetUploadAssignment(Message):

@@ -1,14 +1,14 @@
-"""Readers whose step or launch is taken from them. These are open bugs."""
+"""Readers whose step or launch could be taken from them."""
 
 import asyncio
 
 import pytest
-from open_bugs import OpenBugError, beside_a_control, demand
+from open_bugs import beside_a_control, demand
 
-from shardline.errors import LaunchError
 from shardline.format.following import Cursor
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from simulation.cases.test_from_memory import HELD, restored, start, upload_seconds  # noqa: F401 (a fixture)
+from simulation.cases.test_outages import change_leader, flush
 from simulation.cases.test_slow_hosts import newest
 from simulation.cases.test_snapshots import outcomes
 from simulation.cluster import Shape
@@ -20,7 +20,7 @@ from simulation.worker import Worker
 
 
 @pytest.mark.parametrize("first", ["save", "snapshot"])
-@beside_a_control("delay", 0, 0.5, reason="A live job takes its snapshot back from a reader.")
+@pytest.mark.parametrize("delay", [0, 0.5])
 @pytest.mark.usefixtures("upload_seconds")
 def test_a_reader_that_is_slower_than_a_step_gets_a_step_as_new_as_the_held_one(delay, first):
     """An older snapshot is being committed meanwhile, so the job has no arena to spare."""
@@ -32,8 +32,31 @@ def test_a_reader_that_is_slower_than_a_step_gets_a_step_as_new_as_the_held_one(
         held = newest(history, job, "held")
         (step,) = await restored(reader := start(cluster, history, ["host2"], [HELD], read_only=True), history, 120)
         assert not reader.errors
-        demand(step and step >= held, f"step {held} was held, and the reader got {step}")
+        assert step and step >= held
 
+    play(script, Shape(domains=3, hosts=3))
+
+
+@pytest.mark.parametrize("rounds", [1, 2])
+@pytest.mark.parametrize("meanwhile", ["nothing", "the job dies", "the leader changes"])
+def test_nor_does_it_go_back_whatever_happens_while_it_waits(upload_seconds, monkeypatch, meanwhile, rounds):  # noqa: F811
+    """The job commits for the reader's sake only when that has no round left."""
+
+    async def script(cluster, history):
+        job = start(cluster, history, ["host0", "host1"], [Action("save"), *[Action("snapshot", 0.5)] * 200])
+        await outcomes(job, 2)
+        flush(cluster)
+        await outcomes(job, 6)
+        cluster.network.delays["host2"] = 0.5
+        held, reader = newest(history, job, "held"), start(cluster, history, ["host2"], [HELD], read_only=True)
+        await asyncio.sleep(12)
+        if meanwhile != "nothing":
+            job.kill() if meanwhile == "the job dies" else change_leader(cluster)
+        assert (await restored(reader, history, 80))[0] >= held
+        assert meanwhile != "nothing" or len(history.commits) == 4 - rounds
+
+    upload_seconds[0] = 20
+    monkeypatch.setattr("shardline.coordinator.launch.restores._ROUNDS_MAX", rounds)
     play(script, Shape(domains=3, hosts=3))
 
 
@@ -66,7 +89,7 @@ def test_retention_spares_a_step_that_is_being_read(trouble):
     tell(script)
 
 
-@beside_a_control("host", "host1", READ_ONLY_HOST, reason="Only the dead agent knew of a launch that cannot write.")
+@pytest.mark.parametrize("host", ["host1", READ_ONLY_HOST])
 def test_a_follower_outlasts_its_agent(host):
     async def script(story):
         async def read_first():
@@ -79,10 +102,7 @@ def test_a_follower_outlasts_its_agent(host):
         worker, read = await process.spawn(read_first())
         story.cluster.kill(f"agent@{host}")
         await story.commit(hosts=["host0"])
-        try:
-            pin = await process.spawn(worker.follow(state, Cursor(1, read.number, read.step)))
-        except LaunchError as error:
-            raise OpenBugError(f"the follower ends with {error!r}") from error
+        pin = await process.spawn(worker.follow(state, Cursor(1, read.number, read.step)))
         assert pin.checkpoint.step == 2
 
     tell(script)
