@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
-from shardline.catalog.interface import Entry
+from shardline.catalog.interface import Entry, SoundnessCheck
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.runtime import clock
 
@@ -52,7 +52,16 @@ class EtcdCatalog:
     def get(self, key: str) -> Entry | None:
         return _entries(self._range({"key": _encode_key(key)})).get(key)
 
-    def scan(self, prefix: str) -> dict[str, Entry]:
+    def scan(self, prefix: str, is_sound: SoundnessCheck | None = None) -> dict[str, Entry]:
+        found = self._scan(prefix)
+        for _ in self._endpoints[1:]:
+            if not is_sound or all(is_sound(key, entry.value) for key, entry in found.items()):
+                break
+            self._preferred = (self._preferred + 1) % len(self._endpoints)  # etcd does not notice rot in its database
+            found = self._scan(prefix)
+        return found
+
+    def _scan(self, prefix: str) -> dict[str, Entry]:
         end = (PREFIX + prefix).encode() + b"\xff"  # a byte that UTF-8 never uses
         whole: dict[str, Any] = {"key": _encode_key(prefix), "range_end": encode(end)}
         first = page = self._page(prefix, whole)
@@ -145,4 +154,4 @@ def _encode_key(key: str) -> str:
 
 
 def _decode_key(encoded: str) -> str:
-    return b64decode(encoded).decode().removeprefix(PREFIX)
+    return b64decode(encoded).decode(errors="replace").removeprefix(PREFIX)

@@ -1,6 +1,6 @@
 """What a coordinator needs of a catalog: a small, linearizable key-value store with compare-and-swap."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple, Protocol
 
 from shardline.errors import InvalidInputError
@@ -19,13 +19,20 @@ class Entry(NamedTuple):
     """That of the transaction which last wrote the key."""
 
 
+SoundnessCheck = Callable[[str, bytes], bool]
+"""Says whether a key and its value are as they were written."""
+
+
 class Catalog(Protocol):
     """Calls block for a few seconds at most, from any thread, and raise `UnavailableError` on trouble."""
 
     def get(self, key: str) -> Entry | None: ...
 
-    def scan(self, prefix: str) -> dict[str, Entry]:
-        """Return every key that starts with `prefix`, as of one instant. With many keys, this may take long."""
+    def scan(self, prefix: str, is_sound: SoundnessCheck | None = None) -> dict[str, Entry]:
+        """Return every key that starts with `prefix`, as of one instant. With many keys, this may take long.
+
+        A catalog with several members gives the answer of one whose entries are all sound, if there is one.
+        """
 
     def transact(self, expect: Mapping[str, int | Entry], write: Mapping[str, bytes | None]) -> int | None:
         """Durably apply `write` (None deletes) if each key of `expect` is at that revision.

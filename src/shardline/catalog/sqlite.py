@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
-from shardline.catalog.interface import ABSENT, Entry
+from shardline.catalog.interface import ABSENT, Entry, SoundnessCheck
 from shardline.errors import UnavailableError
 from shardline.limits import KIB, MIB
 from shardline.runtime.files import make_durable_directory, sync_directory
@@ -50,7 +50,7 @@ class SqliteCatalog:
         with self._access():
             return self._get(key)
 
-    def scan(self, prefix: str) -> dict[str, Entry]:
+    def scan(self, prefix: str, is_sound: SoundnessCheck | None = None) -> dict[str, Entry]:
         first = prefix.encode()
         with self._access():
             rows = self._db.execute(

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from shardline.catalog import Catalog, Entry, TooLargeError
+from shardline.catalog.interface import SoundnessCheck
 from shardline.coordinator.status import problems
 from shardline.protocol.operator_api import Problem
 from shardline.runtime import clock
@@ -32,9 +33,9 @@ class MonitoredCatalog:
         with self._noting("read"):
             return self._catalog.get(key)
 
-    def scan(self, prefix: str) -> dict[str, Entry]:
+    def scan(self, prefix: str, is_sound: SoundnessCheck | None = None) -> dict[str, Entry]:
         with self._noting("read"):
-            return self._catalog.scan(prefix)
+            return self._catalog.scan(prefix, is_sound)
 
     def transact(self, expect: Mapping[str, int | Entry], write: Mapping[str, bytes | None]) -> int | None:
         with self._noting("write"):
