@@ -126,6 +126,21 @@ def test_a_power_cut_is_sure_to_keep_only_what_was_synced_along_with_every_name_
     assert set.union(*endings) == {"synced/whole", "synced/only-its-bytes", "unsynced/whole"}
 
 
+def test_a_file_that_has_been_replaced_is_written_over_under_its_second_name(disk: Disk) -> None:
+    files, root = disk[0](), disk[1]
+    files.overwrite(root / "record", b"first")
+    files.overwrite(root / "new", b"second")
+    files.link(root / "record", root / "spare")
+    with pytest.raises(FileExistsError):
+        files.link(root / "new", root / "spare")
+    with pytest.raises(FileNotFoundError):
+        files.link(root / "missing", root / "other")
+    files.rename(root / "new", root / "record")
+    assert files.read(root / "spare") == b"first"
+    files.overwrite(root / "spare", b"the third")
+    assert (files.read(root / "record"), files.read(root / "spare")) == (b"second", b"the third")
+
+
 def test_room_is_set_aside_and_given_back(disk: Disk) -> None:
     files, path = disk[0](), disk[1] / "reserve"
     for size in (8192, 65536, 100, 0):

@@ -190,6 +190,22 @@ class Mount(FileSystem):
 
     write = FileSystem.write  # it only calls `create`
 
+    def overwrite(self, path: Path, data: bytes) -> None:
+        self._begin_change("write", path)
+        if not self.exists(path):
+            self._link(path, File(b""))
+        if len(data) - (file := self._file(path)).size() > self._drive.usage().free:
+            raise _error(errno.ENOSPC)
+        file.data, file.is_synced, file.is_rotten, file.bad_sector = data + file.data[len(data) :], False, False, None
+        _OpenFile(self, path, file).sync()
+
+    def link(self, old: Path, new: Path) -> None:
+        self._begin_change("create", new)
+        file = self._file(old)
+        if self.exists(new):
+            raise _error(errno.EEXIST)
+        self._link(new, file)
+
     def allocate(self, path: Path, size: int) -> None:
         self._begin_change("write", path)
         if not self.exists(path):

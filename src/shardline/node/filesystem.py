@@ -121,6 +121,16 @@ class FileSystem:
             if sync:
                 file.sync()
 
+    def overwrite(self, path: Path, data: bytes) -> None:
+        """Write and sync, in the blocks that the file has. It need not exist, and must not be longer than `data`."""
+        with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+
+    def link(self, old: Path, new: Path) -> None:
+        os.link(old, new)
+
     def allocate(self, path: Path, size: int) -> None:
         """Make the file take exactly so much room. It need not exist. Shrinking it works on a full disk too."""
         with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0) as file:

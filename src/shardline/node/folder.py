@@ -54,14 +54,18 @@ class NodeFolder:
         incoming = self.new_incoming_path()
         try:
             self.files.write(incoming, memoryview(data), sync=True)
-            self.rename(incoming, path)
-            # A sync also succeeds on a folder that somebody has removed or replaced meanwhile. Without this check, the
-            # node would acknowledge a record copy that its disk has never held.
-            if self.files.read(path) != data:
-                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            self.install(incoming, path, data)
         except OSError:
             self.files.remove_file(incoming)
             raise
+
+    def install(self, incoming: Path, path: Path, data: bytes) -> None:
+        """`incoming` holds `data`, and has been synced."""
+        self.rename(incoming, path)
+        # A sync also succeeds on a folder that somebody has removed or replaced meanwhile. Without this check, the
+        # node would acknowledge a record copy that its disk has never held.
+        if self.files.read(path) != data:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
 
     def new_incoming_path(self) -> Path:
         with self._lock:  # whoever finds a folder there must be able to count on it

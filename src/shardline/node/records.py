@@ -15,7 +15,7 @@ import msgspec
 
 from shardline.errors import RefusedError
 from shardline.format import migration
-from shardline.format.checksums import with_crc
+from shardline.format.checksums import without_crc
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, SaveId
 from shardline.format.store import RecordCopy, Stamp, Store, Term
 from shardline.native.direct_io import round_up
@@ -133,7 +133,7 @@ class RecordFolder:
             held = self.copies.get(key := record_copy.key)
             if held and held.version >= record_copy.version and not self._must_yield(held, lead):
                 record_copy = held  # the request is late or repeated, and the file may have gone since
-            self._write(self._notes / key, record_copy)
+            self._reserve.write(self._notes / key, record_copy)
             if key == STORE_KEY:  # it says that the node has all other records
                 self.check_files()
             self._require_life(lead)
@@ -144,7 +144,7 @@ class RecordFolder:
         with self.lock, disk_errors():
             self._require(lead)
             if (held := self.copies.get(key)) and held.stamp == stamp:
-                self._write(self._aside / _aside_name(held), held)
+                self._reserve.write(self._aside / _aside_name(held), held)
                 self._note_set_aside(_aside_name(held), held)
                 if not is_replaced:
                     del self.copies[key]
@@ -161,16 +161,16 @@ class RecordFolder:
         """Write one of the `files` anew if it has rotted. At its next start, the node would lose its vote for that."""
         if (value := self._value_at(path)) is None:
             return
-        data = with_crc(msgspec.msgpack.encode(value))
-        with contextlib.suppress(OSError):
-            buffer = memoryview(mmap.mmap(-1, round_up(len(data) + 1)))
-            if bytes(self._files.read_ranges(path, [(0, len(data) + 1)], buffer)[0]) == data:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            size = self._files.size(path) + 1
+            (data,) = self._files.read_ranges(path, [(0, size)], memoryview(mmap.mmap(-1, round_up(size))))
+            if msgspec.msgpack.decode(without_crc(bytes(data)) or b"", type=type(value)) == value:
                 return
         with self.lock, disk_errors():
             self.check_files()
             if self._value_at(path) is value:
                 log.warning("%s is damaged, and is written again", path)
-                self._reserve.write(path, data)
+                self._reserve.write(path, value)
 
     def refill_reserve(self) -> None:
         with self.lock:
@@ -198,7 +198,7 @@ class RecordFolder:
 
     def _keep_promise(self, promise: Promise) -> None:
         if promise != self._promise or not self._has_term_file:
-            self._write(self._term_file, promise)
+            self._reserve.write(self._term_file, promise)
             self._has_term_file = True
             self._note_promise(promise)
             self._folder.identity.renew()
@@ -208,9 +208,6 @@ class RecordFolder:
 
     def _note_set_aside(self, name: str, record_copy: RecordCopy) -> None:
         self._set_aside[name] = SetAside(name, record_copy.run, record_copy.committed_serials)
-
-    def _write(self, path: Path, value: msgspec.Struct) -> None:
-        self._reserve.write(path, with_crc(msgspec.msgpack.encode(value)))
 
 
 def read_copies(files: FileSystem, notes: Path) -> dict[str, RecordCopy | None]:
