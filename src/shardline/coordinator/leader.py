@@ -194,6 +194,9 @@ class Leader:
     async def _until_refused(self, opening: Opening) -> None:
         """Return when nodes refuse this term. The next one outbids theirs, or finds that the catalog is behind."""
         while not (opening.is_confirmed and (self._voters.is_outbid() or self._voters.is_superseded())):
+            if put_back := self._voters.replicas.put_back:
+                log.warning("The disk of %s has been put back, so a new term checks all disks", min(put_back))
+                return
             self._leadership.has_no_successor = self._is_serving and self._voters.has_majority()
             await asyncio.sleep(5 * _LOOK_SECONDS)
         log.warning("A storage node has taken a later term than this leader's")

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from commands import shardline
-from harness import PATIENCE, Cluster
+from harness import PATIENCE, Cluster, eventually
 from hosted import Hosted
 
 from shardline import Admin
@@ -20,13 +20,13 @@ def back_up(cluster, folder):
     return nodes
 
 
-def put_back(cluster, folder, nodes):
-    for name in "coordinator-0", *nodes:
+def put_back(cluster, folder, nodes, coordinators=("coordinator-0",)):
+    for name in *coordinators, *nodes:
         cluster.local.kill(name)
     for name in nodes:
         shutil.rmtree(cluster.folder(name))
         shutil.move(folder / name, cluster.folder(name))
-    for name in "coordinator-0", *nodes:
+    for name in *coordinators, *nodes:
         cluster.local.start(name)
 
 
@@ -40,6 +40,26 @@ def test_the_store_waits_for_an_operator_and_the_backup_s_steps_stay(tmp_path):
         with pytest.raises(CatalogLostError):
             cluster.steps("run")
         assert cluster.stored_serials("run") == {1}
+        cluster.restart("coordinator-0", emptied=True)
+        shardline(cluster, "recover", "--timeout", PATIENCE)
+        cluster.assert_restores("run", 1)
+
+
+def test_a_leader_that_runs_on_deletes_nothing_either(tmp_path):
+    def is_stopped():
+        try:
+            cluster.steps("run")
+        except CatalogLostError:
+            return True
+        return False
+
+    with Cluster(tmp_path / "store") as cluster:
+        with cluster.launch("run", 1, keep_last=1) as job:
+            job.commit(1)
+            nodes = back_up(cluster, tmp_path)
+            job.commit(2)
+        put_back(cluster, tmp_path, nodes, coordinators=())
+        eventually(is_stopped)
         cluster.restart("coordinator-0", emptied=True)
         shardline(cluster, "recover", "--timeout", PATIENCE)
         cluster.assert_restores("run", 1)
@@ -60,7 +80,6 @@ def test_recover_asks_before_it_deletes_the_backup_of_a_removed_run(tmp_path):
         assert cluster.stored_serials("run") == {1}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/a-backup-after-rm-is-deleted.md")
 def test_the_store_waits_for_an_operator_if_the_backup_lacks_only_the_removal(tmp_path):
     with Cluster(tmp_path / "store") as cluster:
         with Hosted(tmp_path / "folder", tmp_path / "logs") as folder, folder.launch("run", 1, hosts=1) as job:

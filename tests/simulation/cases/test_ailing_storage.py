@@ -1,4 +1,4 @@
-"""Disks that stay full, rot in etcd, and disks from a backup. Each bug here is open, and has its control."""
+"""Disks that stay full, rot in etcd, and disks from a backup."""
 
 import asyncio
 import re
@@ -8,14 +8,13 @@ import pytest
 
 from shardline.catalog.gateway import encode
 from simulation import etcd
-from simulation.cases.test_refused_writes import open_bug
 from simulation.cluster import Shape
 from simulation.faults import commits_serial
 from simulation.programs import Action
 from simulation.stories import tell
 
 
-@pytest.mark.parametrize("goes_on", [False, open_bug(True, "The other writer takes what the reserve frees.")])
+@pytest.mark.parametrize("goes_on", [False, True])
 def test_restores_work_on_disks_that_another_writer_keeps_full(goes_on):
     async def script(story):
         await story.begin()
@@ -28,10 +27,7 @@ def test_restores_work_on_disks_that_another_writer_keeps_full(goes_on):
     tell(script, Shape(domains=3))
 
 
-@pytest.mark.parametrize(
-    "part",
-    [None, open_bug("value", "No other member is asked."), open_bug("key", "A key that is no text ends the leader.")],
-)
+@pytest.mark.parametrize("part", [None, "value", "key"])
 def test_a_flipped_bit_in_one_etcd_member_does_not_stop_the_store(monkeypatch, part):
     def read_with_rot(http):
         for entry in http._reply.get("kvs", ()) if part and http._member == etcd.MEMBERS[0] else ():
@@ -52,12 +48,7 @@ def test_a_flipped_bit_in_one_etcd_member_does_not_stop_the_store(monkeypatch, p
 
 
 @pytest.mark.parametrize(
-    "case",
-    [
-        "an earlier backup under a new leader",
-        open_bug("only the last change is lacking", "That looks like a leader's crash."),
-        open_bug("the leader runs on", "Only a new leader checks the voters."),
-    ],
+    "case", ["an earlier backup under a new leader", "only the last change is lacking", "the leader runs on"]
 )
 def test_a_current_catalog_deletes_nothing_on_disks_from_a_backup(case):
     async def script(story):

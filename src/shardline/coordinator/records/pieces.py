@@ -20,11 +20,12 @@ from shardline.coordinator.election.leadership import Leadership
 from shardline.format import RECORD_FORMAT
 from shardline.format.checksums import with_crc, without_crc
 from shardline.format.records import STORE_KEY
-from shardline.format.store import RecordCopy
+from shardline.format.store import RecordCopy, Stamp
 from shardline.limits import KIB, MIB
 from shardline.runtime.tasks import in_thread
 
 RECORDS_PREFIX, PIECES_PREFIX = "records/", "pieces/"
+_RECEIPTS_PREFIX = "receipts/"
 RECORD_BYTES_MAX = 16 * MIB
 """Every node gets a whole copy of each version of a record, so a record must still have a bound."""
 
@@ -77,20 +78,22 @@ class StoredRecords:
         self._leadership = leadership
         self._write_bytes = _WRITE_BYTES
         self._revisions: dict[str, int] = {}
-        """Of the records, and of the pieces that are damaged."""
+        """Of the records and their receipts, and of the pieces that are damaged."""
+        self._receipts: dict[str, bytes] = {}
         self._pieces: defaultdict[str, set[str]] = defaultdict(set)
         """By record, the names of the sound pieces that the catalog has, needed or not."""
 
     async def load(self) -> list[RecordCopy]:
         """A damaged record counts as lost, and the nodes' copies reveal that."""
-        records = await in_thread(self._leadership.catalog.scan, RECORDS_PREFIX)
-        self._revisions = {name: entry.revision for name, entry in records.items()}
+        records = await in_thread(self._leadership.catalog.scan, RECORDS_PREFIX, _is_sound_record)
+        receipts = await in_thread(self._leadership.catalog.scan, _RECEIPTS_PREFIX, _is_sound_receipt)
+        self._revisions = {name: entry.revision for name, entry in (records | receipts).items()}
+        self._receipts = {name: entry.value for name, entry in receipts.items()}
         pieces = {}
-        for name, entry in (await in_thread(self._leadership.catalog.scan, PIECES_PREFIX)).items():
-            key = name.removeprefix(PIECES_PREFIX).rpartition("/")[0]
-            if name == _name(key, _digest(entry.value)):
+        for name, entry in (await in_thread(self._leadership.catalog.scan, PIECES_PREFIX, _is_sound_piece)).items():
+            if _is_sound_piece(name, entry.value):
                 pieces[name] = entry.value
-                self._pieces[key].add(name)
+                self._pieces[_key_of(name)].add(name)
             else:
                 self._revisions[name] = entry.revision
         found: dict[str, RecordCopy] = {}
@@ -119,6 +122,15 @@ class StoredRecords:
                 # A piece has about a sixteenth of a write, and the head that lists them all must fit in one too.
                 self._write_bytes, self.bytes_max = less, min(self.bytes_max, less // _LISTED_BYTES * (less // 16))
 
+    async def write_receipt(self, record_copy: RecordCopy) -> None:
+        """Say that the voters have held this version. Otherwise only the record's next version would show that."""
+        name, value = _RECEIPTS_PREFIX + record_copy.key, _receipt(record_copy.stamp)
+        self._revisions[name] = await self._leadership.write(name, self._revisions.get(name, ABSENT), value)
+        self._receipts[name] = value
+
+    def has_receipt(self, record_copy: RecordCopy) -> bool:
+        return self._receipts.get(_RECEIPTS_PREFIX + record_copy.key) == _receipt(record_copy.stamp)
+
     async def _write_within(self, record_copy: RecordCopy, value: bytes, write_bytes: int) -> None:
         key = record_copy.key
         if len(value) <= write_bytes:
@@ -146,6 +158,27 @@ class StoredRecords:
     def _note_piece(self, key: str, name: str) -> None:
         self._pieces[key].add(name)
         self._revisions.pop(name, None)
+
+
+def _is_sound_record(name: str, value: bytes) -> bool:
+    body = without_crc(value)
+    return name == RECORDS_PREFIX + msgspec.msgpack.decode(body, type=_Head).key if body else False
+
+
+def _is_sound_receipt(_: str, value: bytes) -> bool:
+    return bool(without_crc(value))
+
+
+def _is_sound_piece(name: str, value: bytes) -> bool:
+    return name == _name(_key_of(name), _digest(value))
+
+
+def _key_of(piece_name: str) -> str:
+    return piece_name.removeprefix(PIECES_PREFIX).rpartition("/")[0]
+
+
+def _receipt(stamp: Stamp) -> bytes:
+    return with_crc(msgspec.msgpack.encode(stamp))
 
 
 def _digest(piece: bytes) -> bytes:

@@ -126,6 +126,10 @@ class Records:
                 log.warning("The catalog has refused the record %r: %s", record_copy.key, error)
             else:
                 await self.fence.make_durable(record_copy)
+                old = self.copies.get(record_copy.key, record_copy)
+                if not set(old.committed_serials) <= set(record_copy.live_serials):
+                    # Without it, a backup of the disks from just before this change would pass for a leader's crash.
+                    await self.stored.write_receipt(record_copy)
                 await self.delete_dead([] if record_copy.key == STORE_KEY else [record_copy])
                 return self._apply([record_copy])
         raise RefusedError(str(problems.record_full(record_copy.run)))

@@ -36,7 +36,8 @@ class Opening:
         self._context = context
         self._records = records = context.records
         self._registry, self._voters = context.registry, context.voters
-        self._verdict = Verdict(records.copies, records.store) if STORE_KEY in records.copies else None
+        is_blank = STORE_KEY not in records.copies
+        self._verdict = None if is_blank else Verdict(records.copies, records.store, records.stored.has_receipt)
         self._first_store: Store | None = None
         store_id = records.copies[STORE_KEY].store_id if self._verdict else None
         self._voters.inherit(records.copies, records.store, store_id)

@@ -57,16 +57,25 @@ class Replica:
     def has_caught_up_in(self, term: Term) -> bool:
         return self.has_taken(term) and STORE_KEY in self.stamps and self.stamps[STORE_KEY].term == term
 
+    def is_ahead_of(self, listing: api.RecordList) -> bool:
+        """Whether the node has held a version of a run's record that it now lacks, though it misses no file."""
+        held = ((key, each) for key, each in self.stamps.items() if key != STORE_KEY and key not in self.unknown)
+        lacks = any(key not in listing.stamps or listing.stamps[key].version < each.version for key, each in held)
+        return lacks and listing.origin.caught_up_in is not None
+
 
 class Replicas:
     def __init__(self, client: Client, registry: NodeRegistry, confirm: Callable[[], Awaitable[None]]) -> None:
         self.copies: dict[str, RecordCopy] = {}
         """The newest that the catalog has. Some may not be durable yet."""
         self.is_sending = False
+        self.put_back: set[str] = set()
+        """The nodes whose disks have gone back in this term. All others may have too, so only a new term can judge."""
         self._client = client
         self._registry, self._admission = registry, registry.admission
         self._confirm = confirm
         self._by_name: dict[str, Replica] = {}
+        self._last_lives: dict[str, Replica] = {}
         registry.keep_informed = self._keep_informed
 
     def of(self, names: Iterable[str]) -> list[Replica]:
@@ -137,12 +146,16 @@ class Replicas:
     async def _inform(self, node: NodeState) -> None:
         replica, term = self._by_name.get(node.name), self._registry.term
         if replica and (replica.node is not node or replica.origin.life != node.origin.life):
-            del self._by_name[node.name]
+            self._last_lives[node.name] = self._by_name.pop(node.name)
             replica, node.has_all_records, node.has_store_record_since = None, False, math.inf
         if replica is None or (replica.origin != node.origin and not self.is_sending):
             listing = await self._client.call(node.named_address, api.ListRecords(), api.RecordList)
             if listing.origin.life != node.origin.life:  # no poll has admitted that disk yet
                 return
+            if self.is_sending and node.name in self._last_lives and self._last_lives[node.name].is_ahead_of(listing):
+                self.put_back.add(node.name)
+                return
+            self._last_lives.pop(node.name, None)
             self._by_name[node.name] = replica = replica or Replica(node, listing.origin)
             self._take_listing(replica, listing)
             self._registry.changed.fire()

@@ -1,24 +1,25 @@
 """Judges a new leader's catalog by the records that the nodes have listed. Pure."""
 
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 
 from shardline.coordinator.records import lineage
 from shardline.coordinator.voters import majority
 from shardline.coordinator.voters.replicas import Replica
 from shardline.format import migration
 from shardline.format.records import STORE_KEY
-from shardline.format.store import Store
+from shardline.format.store import RecordCopy, Store
 
 
 class Verdict:
     """On a catalog that has the store's record."""
 
-    def __init__(self, catalog: lineage.Copies, store: Store) -> None:
+    def __init__(self, catalog: lineage.Copies, store: Store, has_receipt: Callable[[RecordCopy], bool]) -> None:
         self._store, self._store_copy = store, catalog[STORE_KEY]
         self._served = max((each.term.number for each in catalog.values() if each.is_term_known), default=0)
         """The last term that a majority has held, if the catalog is this store's."""
-        self._durable = {key: lineage.durable_before(each) for key, each in catalog.items() if key != STORE_KEY}
+        runs = (each for each in catalog.values() if each.key != STORE_KEY)
+        self._durable = {each.key: each.version if has_receipt(each) else lineage.durable_before(each) for each in runs}
 
     def is_lost(self, replicas: Sequence[Replica]) -> bool:
         """Whether the nodes know more than the catalog, or it is a clone's, or their disks come from a backup.
