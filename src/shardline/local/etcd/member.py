@@ -226,7 +226,7 @@ def _await_turn(
                 (source,) = (each for each in others if isinstance(sightings[each.name], RunningMember))
                 with suppress(UnavailableError):
                     _copy(source, data_dir, me, keys)
-                beacon.state = _read_state(data_dir)
+                beacon.state, needs_trial = _read_state(data_dir), True
             if verdict is StartDecision.REJOIN:
                 for other in others:
                     with (
