@@ -50,6 +50,18 @@ def test_etcd_outlasts_the_loss_of_one_disk_while_another_member_rejoins(
         assert [read(members, name) for name in EVERYONE] == [latest] * 3
 
 
+def test_etcd_outlasts_damage_to_one_directory_while_another_member_rejoins(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 3) as members:
+        kill_as_it_rejoins(members, B)
+        latest = write(members, b"latest")
+        members.kill(C)
+        database = members.members[C].dir / "member/snap/db"
+        database.write_bytes(b"\xff" * database.stat().st_size)
+        members.start(B, C)
+        wait_for(lambda: all(is_serving(url, TOKEN) for url in members.urls.values()))
+        assert [read(members, name) for name in EVERYONE] == [latest] * 3
+
+
 def test_after_the_loss_of_two_disks_nobody_copies_the_survivor_which_may_lack_writes(tmp_path: Path) -> None:
     with etcd_cluster(tmp_path, 3) as members:
         members.kill(B)

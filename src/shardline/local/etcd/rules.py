@@ -10,7 +10,8 @@ that was rolled back can look like any other, so a member relies on its own only
 - A member whose etcd cannot start on its directory has the one bad disk. It says so, and leaves the line
   until a later try succeeds. So does one whose disk is full, if a majority can start without it.
 - A member that has resigned holds no write that counts, so of three members the other two each have every
-  committed write. If one of those loses its disk, it copies the other's files, and only then enters the line.
+  committed write. If one of those loses its disk or finds it damaged, it copies the other's files, and only then
+  enters the line.
 
 A silent member is waited for, however long that takes. It may be the only one that has a committed write, since a
 snapshot of another's whole disk cannot be told from the disk itself.
@@ -85,13 +86,14 @@ def decide(name: str, me: WaitingMember, others: Mapping[str, Sighting]) -> Star
     roomy = {member: seen for member, seen in sound.items() if not seen.is_full}
     if len(running) + sum(seen.position != EMPTY for seen in roomy.values()) >= majority:
         sound = roomy
+    is_log_lost = not me.is_full if me.is_damaged else me.position == EMPTY
+    have_resigned = all(seen.has_resigned for member, seen in waiting.items() if member != name)
+    if is_log_lost and len(running) == 1 and running[0].has_served and have_resigned:
+        return StartDecision.AWAIT_ABDICATION if running[0].leads else StartDecision.COPY
     if name not in sound:
         return StartDecision.AWAIT_MAJORITY
     line = [(seen.position, member) for member, seen in sound.items()]
     if max(line)[0] == EMPTY:
-        have_resigned = all(seen.has_resigned for member, seen in waiting.items() if member != name)
-        if len(running) == 1 and running[0].has_served and have_resigned:
-            return StartDecision.AWAIT_ABDICATION if running[0].leads else StartDecision.COPY
         if len(running) == 1 and sum(not seen.has_resigned for seen in waiting.values()) == 1 and sound == waiting:
             return StartDecision.AWAIT_FRESHER  # it is the other that copies
         has_had_data = len(line) < len(waiting) or any(seen.has_served for seen in running)
