@@ -100,8 +100,6 @@ def test_a_server_outlasts_a_moment_in_which_asyncio_itself_has_no_memory() -> N
     assert ended.returncode == 0
 
 
-@pytest.mark.skipif(sys.version_info[:2] != (3, 11), reason="The fault is in asyncio, which a later Python may mend.")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`sock_accept` sets the result of a cancelled future.")
 def test_a_server_that_stops_just_as_a_client_connects_logs_no_error(caplog):
     async def stop_at_a_connection():
         with server.listen("127.0.0.1:0") as listener:

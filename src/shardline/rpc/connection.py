@@ -51,6 +51,11 @@ def limit_tcp_pauses(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _KEEPALIVES_MAX)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+    limit_retransmission_pauses(sock)
+
+
+def limit_retransmission_pauses(sock: socket.socket) -> None:
+    """Otherwise whoever sent during a bad spell of the link stays silent for long after it."""
     with contextlib.suppress(OSError):  # before Linux 6.15, the pause between repeats goes on doubling
         sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, _RETRANSMIT_MS_MAX)
 

@@ -22,7 +22,7 @@ from shardline.rpc.auth.permission import require_permission
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import is_guest_token
 from shardline.rpc.config import Tokens, family_of, parse_address
-from shardline.rpc.connection import Connection
+from shardline.rpc.connection import Connection, limit_retransmission_pauses
 from shardline.rpc.transport import TRANSPORT
 from shardline.runtime.tasks import TaskScope, cancel_all
 
@@ -74,7 +74,7 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
                     _unauthenticated.pop(asyncio.current_task(), None)
 
     async def accept_one() -> None:
-        sock, _ = await asyncio.get_running_loop().sock_accept(listener)
+        sock = await _accept(listener)
         if _has_given_up(sock):
             sock.close()
             return
@@ -102,6 +102,22 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
                     await asyncio.sleep(0)  # a flood of new clients must not starve the work already under way
     finally:
         await connections.close()
+
+
+async def _accept(listener: socket.socket) -> socket.socket:
+    """asyncio's `sock_accept` logs an error if it is cancelled just as a client connects."""
+    loop = asyncio.get_running_loop()
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            sock, _ = listener.accept()
+            sock.setblocking(False)
+            return sock
+        descriptor, has_client = listener.fileno(), asyncio.Event()
+        loop.add_reader(descriptor, has_client.set)
+        try:
+            await has_client.wait()
+        finally:
+            loop.remove_reader(descriptor)
 
 
 def _has_given_up(sock: socket.socket) -> bool:
@@ -183,6 +199,7 @@ async def serve(
 
     async def serve_one(sock: socket.socket) -> None:
         with contextlib.suppress(OSError), contextlib.closing(Connection(sock, TRANSFER_SECONDS)) as connection:
+            limit_retransmission_pauses(sock)
             await greet_client(connection, token, tls, identity, key)
             admit()
             await attend(connection)
