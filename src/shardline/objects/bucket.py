@@ -58,9 +58,13 @@ _NO_KEY = re.compile("/latest/api/token|/computeMetadata/|/metadata/identity/")
 _REFUSED = re.compile("400:? Bad Request|404:? Not Found|405:? Method|501:? Not Implemented|redirect without LOCATION")
 _THROTTLED = re.compile("503 Service Unavailable|429 Too Many")
 _PASSING = re.compile(
-    r"<Code>(RequestTimeout|IncompleteBody|OperationTimedOut|NoSuchUpload|InvalidPart<|[\w.]*Throttl)"
+    r"<Code>(RequestTimeout|IncompleteBody|OperationTimedOut|NoSuchUpload|InvalidPart<|InvalidBlockList"
+    r"|[\w.]*Throttl)"
 )
-"""Their status otherwise means that the request is wrong. An upload is gone if only its last answer was lost."""
+"""Their status otherwise means that the request is wrong. An upload is gone if only its last answer was lost.
+
+Azure drops an upload's blocks when an earlier try at the same object ends late.
+"""
 
 
 class Bucket:

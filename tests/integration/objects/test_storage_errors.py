@@ -200,7 +200,10 @@ def test_missing_credentials_are_named(bucket, proxy, monkeypatch):
     assert asked == ["/latest/api/token"]
 
 
-@pytest.mark.parametrize("answer", [(404, "NoRoute"), (400, "ThrottlingException"), (400, "KMS.ThrottlingException")])
+@pytest.mark.parametrize(
+    "answer",
+    [(404, "NoRoute"), (400, "ThrottlingException"), (400, "KMS.ThrottlingException"), (400, "InvalidBlockList")],
+)
 def test_a_passing_refusal_is_neither_a_loss_nor_a_failure(bucket, proxy, answer):
     async def script(objects, keeper):
         def refuse_twice():
