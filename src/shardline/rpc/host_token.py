@@ -28,6 +28,8 @@ _PROVIDERS = {"s3": ("AWS_",), "gs": ("GOOGLE_", "SERVICE_ACCOUNT"), "az": ("AZU
 _ACCESS = ("KEY", "TOKEN", "SECRET", "CREDENTIAL", "ACCOUNT", "ROLE", "CLIENT", "TENANT", "SIGNATURE", "REGION")
 _PLACE = ("ENDPOINT", "ACCOUNT_NAME", "BASE_URL")
 """The variables with these words say which server has the bucket. Others, such as AWS_BATCH_JOB_ID, do not matter."""
+_TERMS = ("SERVER_SIDE_ENCRYPTION", "REQUEST_PAYER")
+"""A bucket may refuse requests without these. Where a job does not set them, its agent's own apply."""
 
 
 def host_token(store: str) -> str:
@@ -51,7 +53,7 @@ def lasting_identity(store: str, token: str) -> object:
 
 def access_variables(store: str) -> dict[str, str]:
     """They keep their order, since the last of two names for one setting counts."""
-    found = dict(_variables(store, _ACCESS + _PLACE))
+    found = dict(_variables(store, _ACCESS + _PLACE + _TERMS))
     return {name: found[name] for name in os.environ if name in found}
 
 
@@ -62,7 +64,7 @@ def take_access_variables(store: str) -> dict[str, str]:
     """
     own = access_variables(store)
     for provider in _PROVIDERS:
-        for name in access_variables(provider):
+        for name, _ in _variables(provider, _ACCESS + _PLACE):
             del os.environ[name]
     return own
 
