@@ -73,3 +73,17 @@ def test_a_current_catalog_deletes_nothing_on_disks_from_a_backup(case):
         assert 1 in story.serials_on(*images)
 
     tell(script, Shape(domains=3), is_audited=False)
+
+
+def test_disks_that_go_back_one_at_a_time_catch_up_and_the_store_serves_on():
+    async def script(story):
+        await story.begin()
+        images = {name: story.image(name) for name in story.cluster.nodes}
+        await story.commit()
+        for name, image in images.items():
+            story.replace_disk(name, image)
+            story.start(name)
+            await asyncio.sleep(60)
+        assert await story.restore() == 2
+
+    tell(script, Shape(domains=3))

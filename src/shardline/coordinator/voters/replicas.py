@@ -16,6 +16,7 @@ from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.records import lineage
 from shardline.errors import ShardlineError, UnavailableError
+from shardline.format import migration
 from shardline.format.records import STORE_KEY
 from shardline.format.store import RecordCopy, Stamp, Term
 from shardline.limits import TRANSFER_SECONDS
@@ -69,8 +70,8 @@ class Replicas:
         self.copies: dict[str, RecordCopy] = {}
         """The newest that the catalog has. Some may not be durable yet."""
         self.is_sending = False
-        self.put_back: set[str] = set()
-        """The nodes whose disks have gone back in this term. All others may have too, so only a new term can judge."""
+        self.put_back: dict[str, float] = {}
+        """The nodes whose disks have gone back in this term and are left alone, and since when."""
         self._client = client
         self._registry, self._admission = registry, registry.admission
         self._confirm = confirm
@@ -153,8 +154,9 @@ class Replicas:
             if listing.origin.life != node.origin.life:  # no poll has admitted that disk yet
                 return
             if self.is_sending and node.name in self._last_lives and self._last_lives[node.name].is_ahead_of(listing):
-                self.put_back.add(node.name)
-                return
+                if not self._has_witness(listing, self.put_back.setdefault(node.name, clock.now())):
+                    return
+            self.put_back.pop(node.name, None)
             self._last_lives.pop(node.name, None)
             self._by_name[node.name] = replica = replica or Replica(node, listing.origin)
             self._take_listing(replica, listing)
@@ -171,6 +173,12 @@ class Replicas:
             await self._set_aside(replica, lead)
             await self._tell_dead(replica, term)  # first, since that may make the room for a copy
             await self._put(replica, lead)
+
+    def _has_witness(self, listing: api.RecordList, since: float) -> bool:
+        """Whether a voter has since shown a newer disk. If all come from a backup, its steps may be the only ones."""
+        voters = self.of(migration.store_in(self.copies[STORE_KEY]).voters)
+        heard = (each for each in voters if each.node.asked_at > since and each.origin.life == each.node.origin.life)
+        return any(each.is_ahead_of(listing) for each in heard)
 
     def _take_listing(self, replica: Replica, listing: api.RecordList) -> None:
         if listing.stamps != replica.stamps:
