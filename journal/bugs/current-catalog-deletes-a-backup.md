@@ -6,7 +6,7 @@
 
 **Fix.** A record's changes are made one after the other, so each proves that a majority held the one before. The leader asks of that version of every run what it asks of the last term. If no voter in reach holds it, the leader waits. If a recovery quorum lacks it, the store raises `CatalogLostError`.
 
-**What stays.** The catalog cannot show that its very last change was durable. So a backup that lacks only that one change of a run looks like a leader's crash. And only a new leader checks, so the coordinators must be stopped while the disks are put back.
+[A later fix](a-current-catalog-still-deletes-some-backups.md) covers a backup that lacks only the last change, and a leader that runs on.
 
 **Test.** `tests/integration/leader/test_disks_from_a_backup.py`.
 

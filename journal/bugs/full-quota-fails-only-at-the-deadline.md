@@ -6,6 +6,6 @@ This is open. Under a full quota, the `save` or `restore` of a job that takes sn
 
 **How it showed.** Neither call had ended after two minutes. With a deadline of 30 s, both failed and named the quota.
 
-**Cause.** Such a job waits out full storage as it does an outage.
+**Cause.** Such a job waits out full storage as it does an outage. Failing sooner would also fail the calls of a job whose quota is raised in time, and a shorter `save_deadline` or `timeout` already does that.
 
 **Test.** `test_a_call_under_a_full_quota_soon_fails` in `tests/simulation/cases/test_needless_waits.py`, as a strict expected failure.

@@ -12,6 +12,8 @@ The trial's logs led to another fault. If a connection had taken bytes from its 
 
 **What is left.** asyncio may have lost a task's wake-up by the time that its error reaches us. A server that ran on could then hang for good, which is worse than an exit, and a crash of the interpreter cannot be caught at all.
 
+A later trial allowed six nodes no new address space for 4 s of a save, five times. Five nodes exited, and all five saves committed. One node had no memory to format a traceback, and one none to load a module as it started. A selector that tries again would pass the test below, but would have saved neither, so it was not added.
+
 **Test.** `tests/unit/test_accepting.py`. Its last test shows the error from asyncio's own loop, and is expected to fail.
 
 **Cost.** None.

@@ -46,11 +46,11 @@ Seen once:
 
 Only read:
 
-- A backup of only two disks of three is not noticed. An older archive whose latest step came by `copy` refuses a run that has retired that step.
+- A backup of only two disks of three [cannot be noticed](../bugs/a-current-catalog-still-deletes-some-backups.md). An older archive whose latest step came by `copy` refuses a run that has retired that step.
 - If Lightning's save over `best.ckpt` fails and the job is then killed, the older step has no path. An old run's spared steps outlive `overwrite=True`.
 - torchtitan's `load_step` rewinds, and its saves are skipped while another is in flight. A restart that passes over three snapshots with NaN weights should be refused at its first save.
 - Megatron saves only rank 0's `optimizer.state_dict()`, so a frozen first stage may lose the others' step counter.
-- S3's directory buckets do not list in order, and are not refused. The Azure CLI's names for an account and its key are not read. Azure's `InvalidBlockList` counts as lasting.
-- An archive's agent is not given `AWS_SERVER_SIDE_ENCRYPTION` or `AWS_REQUEST_PAYER`. Any variable with `ENDPOINT` in its name is part of a memory folder's identity.
+- S3's directory buckets do not list in order, and are not refused. `Bucket.list` sorts, so only the search for unfinished uploads relies on the order. The Azure CLI's names for an account and its key are not read.
+- Any variable with `ENDPOINT` in its name is part of a memory folder's identity.
 
 Not tried by anybody: GCS, two real users of one folder, one disk that votes twice, and JAX on several processes.
