@@ -153,9 +153,10 @@ class Replicas:
             listing = await self._client.call(node.named_address, api.ListRecords(), api.RecordList)
             if listing.origin.life != node.origin.life:  # no poll has admitted that disk yet
                 return
-            if self.is_sending and node.name in self._last_lives and self._last_lives[node.name].is_ahead_of(listing):
-                if not self._has_witness(listing, self.put_back.setdefault(node.name, clock.now())):
-                    return
+            last_life = self._last_lives.get(node.name)
+            has_gone_back = self.is_sending and last_life and last_life.is_ahead_of(listing)
+            if has_gone_back and not self._has_witness(listing, self.put_back.setdefault(node.name, clock.now())):
+                return
             self.put_back.pop(node.name, None)
             self._last_lives.pop(node.name, None)
             self._by_name[node.name] = replica = replica or Replica(node, listing.origin)
