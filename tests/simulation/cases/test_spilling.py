@@ -271,11 +271,8 @@ def test_damage_on_the_disk_costs_it_only_if_both_copies_are_hit(harm, hosts, mo
     play(script, SHAPE)
 
 
-UNSEALED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a sealed part can be moved to disk.")
-
-
-@pytest.mark.parametrize("needs_memory", [False, pytest.param(True, marks=UNSEALED)])
-def test_a_host_keeps_a_part_which_the_leader_may_have_found_whole(needs_memory: bool) -> None:
+@pytest.mark.parametrize(("needs_memory", "ranks"), [(False, 2), (True, 2), (True, 6)])
+def test_a_host_keeps_a_part_which_the_leader_may_have_found_whole(needs_memory: bool, ranks: int) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         def cut_off_host0(self: Planner, *arguments: Any) -> bool:
             if arguments[0].is_snapshot and arguments[0].barrier.is_complete and not cluster.network.cuts:
@@ -284,7 +281,7 @@ def test_a_host_keeps_a_part_which_the_leader_may_have_found_whole(needs_memory:
 
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(Planner, "passes_by_earlier_plan", cut_off_host0)
-            program = Program([Action("save"), Action("snapshot"), FOR_GOOD], 2, uses_all_hosts=True)
+            program = Program([Action("save"), Action("snapshot"), FOR_GOOD], ranks, uses_all_hosts=True)
             job = Job(cluster, history, MODEL, program)
             assert await job.changed.until(lambda: "staged" in job.outcomes, 30)
         job.kill()
@@ -293,6 +290,7 @@ def test_a_host_keeps_a_part_which_the_leader_may_have_found_whole(needs_memory:
         if needs_memory:
             cluster.need_memory("host0")
         await asyncio.sleep(1)
+        assert bool(bytes_held_on(cluster, "host0", MODEL.run)) != needs_memory
         await require_the_snapshot(cluster, history)
 
     passes = Planner.passes_by_earlier_plan

@@ -49,7 +49,7 @@ class Description(msgspec.Struct):
     checksums: bytes
     generations: list[int] = []
     places: bytes = b""
-    """These two are as in `InMemory`. A part that has been spilled has neither."""
+    """These two are as in `InMemory`. A part that has been spilled has no generations."""
 
 
 def link_arenas(folder: HostFolder, content: InMemory) -> PartFolder:
@@ -80,7 +80,7 @@ async def copy_bytes(folder: HostFolder, content: InMemory) -> tuple[PartFolder,
                 raise OSError(errno.ENOMEM, "That folder is in memory too")
             for address in range(0, content.size, SECTION_BYTES):
                 await in_thread(write, address)
-        return home, OnDisk(_open(home.path / _BYTES))
+        return home, OnDisk(_open(home.path / _BYTES), np.array([[0, 0, content.size]], np.int64))
     except BaseException:
         home.remove()
         raise
@@ -90,7 +90,9 @@ def write_description(home: PartFolder, part: SealedPart, standing: Standing) ->
     assert part.checksums is not None
     description = Description(home.path.parent.name, standing, part.seal, part.checksums.tobytes())
     if isinstance(part.content, InMemory):
-        description.generations, description.places = part.content.generations, part.content.places.tobytes()
+        description.generations = part.content.generations
+    if not isinstance(part.content, Lost):
+        description.places = part.content.places.tobytes()
     draft = home.path / f"{_DESCRIPTION}.new"
     draft.write_bytes(with_crc(bytes([PROTOCOL_VERSION]) + msgspec.msgpack.encode(description)))
     draft.replace(home.path / _DESCRIPTION)
@@ -113,12 +115,13 @@ def read_description(home: PartFolder) -> Description:
 def open_part(home: PartFolder, description: Description) -> SealedPart:
     """The bytes are not checked yet."""
     content: InMemory | OnDisk | Lost
+    places = np.frombuffer(description.places, np.int64).reshape(-1, 3)
     try:
         if generations := description.generations:
             arenas = [freeing.take_over(_open(home.path / f"arena-{number}")) for number in range(len(generations))]
-            content = InMemory(arenas, np.frombuffer(description.places, np.int64).reshape(-1, 3), generations)
+            content = InMemory(arenas, places, generations)
         else:
-            content = OnDisk(_open(home.path / _BYTES))
+            content = OnDisk(_open(home.path / _BYTES), places)
     except CopyLostError as error:
         content = Lost(str(error))
     return SealedPart(description.seal, content, np.frombuffer(description.checksums, np.uint64))

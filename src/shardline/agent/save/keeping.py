@@ -6,11 +6,12 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from shardline.agent.save import files
 from shardline.agent.save.files import Description, Standing
 from shardline.agent.save.folder import HostFolder, PartFolder
-from shardline.agent.save.sealed import InMemory, SealedPart
+from shardline.agent.save.sealed import TAKEN, CopyLostError, InMemory, SealedPart
 from shardline.agent.save.state import HostSaveState
 from shardline.errors import ShardlineError
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
@@ -114,8 +115,8 @@ class Keeper:
                 self._has_warned = True
 
     async def spill(self, part: HostSaveState, folder: HostFolder) -> None:
-        """Move a sealed part to disk. This ends early if the part is dropped meanwhile, as after its commit."""
-        part.spilling = task = asyncio.create_task(self._spill(part, folder))
+        """Move a packed part to disk. This ends early if it is sealed or dropped meanwhile, as after its commit."""
+        part.spilling = task = asyncio.create_task((self._spill if part.sealed else self._spill_arenas)(part, folder))
         try:
             await asyncio.wait([task])
             if not task.cancelled():
@@ -137,6 +138,18 @@ class Keeper:
         part.let_go_of_arenas(content)
         part.home = home
         log.info("Moved a part of step %d of %r to %s", part.attempt.step, self._launch.run, home.path)
+
+    async def _spill_arenas(self, part: HostSaveState, folder: HostFolder) -> None:
+        """The file gets its description once the part is sealed. Until then it ends with this agent, as arenas do."""
+        assert part.layout is not None
+        arenas = part.in_arenas(np.array([[number, 0, size] for number, size in enumerate(part.layout.arena_sizes)]))
+        home, content = await files.copy_bytes(folder, arenas)
+        if arenas.is_overwritten:
+            home.remove()
+            raise CopyLostError(TAKEN)
+        part.let_go_of_arenas(content)
+        part.home = home
+        log.info("Moved an unsealed part of step %d of %r to %s", part.attempt.step, self._launch.run, home.path)
 
     def _absent(self) -> list[LaunchMember]:
         come = {each.nonce for each in self._members()} if self._inherited else ()

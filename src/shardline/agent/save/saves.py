@@ -106,17 +106,24 @@ class HostSaves:
         return sum(arena.capacity for arena in own) + self.mirrors.size
 
     async def spill(self, folder: HostFolder) -> None:
-        """Free the memory of a launch with no workers left. No snapshot is held until all its parts are sealed."""
+        """Free the memory of a launch with no workers left. A leader may count on any part that it has heard of."""
         for part in [each for each in self.mirrors.parts if each.state is StateOnHost.STAGING]:
             self.mirrors.drop(part)
         self.mirrors.drop_spare()
         for part in (each for each in self.parts() if each.attempt.is_snapshot):
-            if not (part.status or part.may_have_reported or part.is_unusable):
+            if not (part.status or part.may_be_whole or part.is_unusable):
                 self._give_up(part, "Its host needed the memory before all ranks had staged it.")
             if part.failure and part.is_unusable:
                 part.let_go_of_arenas(Lost(part.failure.outcome.reason))
-        while sealed := [each for each in self.parts() if each.is_sealed_snapshot and each.arenas]:
-            await self.keeper.spill(sealed[0], folder)
+        while movable := [each for each in self.parts() if each.can_be_spilled]:
+            part = min(movable, key=lambda each: not each.sealed)  # the disk may have room only for the held one
+            if not (part.sealed or part.fingerprints):
+                await self._take_fingerprints(part)
+                continue
+            try:
+                await self.keeper.spill(part, folder)
+            except CopyLostError as error:
+                self._give_up(part, str(error))
             self.mirrors.drop_spare()
             self._report_status(False)
 

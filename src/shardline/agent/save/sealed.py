@@ -86,24 +86,33 @@ class InMemory:
         return gathered.data
 
     def _places(self, address: int, size: int) -> Ints:
-        rows = slice(self._addresses.searchsorted(address, "right") - 1, self._addresses.searchsorted(address + size))
-        starts, (numbers, offsets, sizes) = self._addresses[rows], self.places[rows].T
-        lo, hi = np.maximum(starts, address), np.minimum(starts + sizes, address + size)
-        return np.column_stack([numbers, offsets + lo - starts, hi - lo])
+        return _cut(self.places, self._addresses, address, size)
 
 
 class OnDisk:
-    """A part's bytes in one file. It is not mapped, since a bad sector would then kill the agent."""
+    """A part's bytes in one file. It is not mapped, since a bad sector would then kill the agent.
+
+    `places` is as in `InMemory`, with the file as the only arena.
+    """
 
     is_overwritten = False
 
-    def __init__(self, file: SharedMemory) -> None:
-        self.arenas = list[Arena]()
-        self._file = file
+    def __init__(self, file: SharedMemory, places: Ints) -> None:
+        self.arenas, self.places = list[Arena](), places
+        self._file, self._addresses = file, starts_of(places[:, 2])
+
+    def select(self, places: Ints, arena_sizes: Sequence[int]) -> "OnDisk":
+        """Return the bytes at those places of the arenas, which lie end to end in the file."""
+        (numbers, offsets, sizes), starts = places.T, starts_of(np.array(arena_sizes, np.int64))
+        return OnDisk(self._file, np.column_stack([np.zeros_like(numbers), starts[numbers] + offsets, sizes]))
 
     async def read(self, address: int, size: int) -> Scattered:
+        def read_runs() -> bytes:
+            runs = _cut(self.places, self._addresses, address, size).tolist()
+            return b"".join(os.pread(self._file.fd, length, offset) for _, offset, length in runs)
+
         try:
-            data = await in_thread(os.pread, self._file.fd, size, address)
+            data = await in_thread(read_runs)
         except OSError as error:
             raise CopyLostError(f"Its copy on the host's disk cannot be read: {error.strerror}.") from None
         if len(data) < size:
@@ -157,3 +166,11 @@ class SealedPart:
 def require_not_overwritten(part: SealedPart) -> None:
     if part.content.is_overwritten:
         raise CopyLostError(TAKEN)
+
+
+def _cut(places: Ints, addresses: Ints, address: int, size: int) -> Ints:
+    """Return the places of these bytes. `addresses` has that of each run."""
+    rows = slice(addresses.searchsorted(address, "right") - 1, addresses.searchsorted(address + size))
+    starts, (numbers, offsets, sizes) = addresses[rows], places[rows].T
+    lo, hi = np.maximum(starts, address), np.minimum(starts + sizes, address + size)
+    return np.column_stack([numbers, offsets + lo - starts, hi - lo])

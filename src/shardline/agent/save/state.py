@@ -9,11 +9,12 @@ import msgspec
 
 from shardline.agent.save.folder import PartFolder
 from shardline.agent.save.host_layout import HostLayout
-from shardline.agent.save.sealed import Lost, OnDisk, SealedPart
+from shardline.agent.save.sealed import InMemory, Lost, OnDisk, SealedPart
 from shardline.agent.tracing import SpanRecorder
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.format.records import Attempt
 from shardline.format.timeline import HostTrace
+from shardline.plan.boxes import Ints
 from shardline.protocol.agent_api import News, Staged, Whole
 from shardline.protocol.coordinator_api import (
     Fingerprints,
@@ -80,6 +81,8 @@ class HostSaveState:
         self.fingerprints: Fingerprints | None = None
         self.sealed: SealedPart | None = None
         """A mirror, and a part that was found or spilled, have this in place of a layout."""
+        self.spilled_arenas: OnDisk | None = None
+        """All that the workers have staged, if it went to disk before a plan had said which bytes are the part's."""
         self.sealing_lock = asyncio.Lock()
         self.sealing: tuple[bytes, asyncio.Task[None]] | None = None
         """The plan for which it is being sealed, and the task that does so."""
@@ -129,6 +132,11 @@ class HostSaveState:
         return bool(self.sealed and self.status) and self.state is not StateOnHost.STAGING and not self.is_unusable
 
     @property
+    def can_be_spilled(self) -> bool:
+        is_packed = self.attempt.is_snapshot and self.state is not StateOnHost.STAGING
+        return is_packed and bool(self.arenas) and not self.is_unusable
+
+    @property
     def sealed_for(self) -> bytes:
         return self.sealed.seal.plan_digest if self.sealed and self.is_sealed_snapshot else b""
 
@@ -160,13 +168,15 @@ class HostSaveState:
             if self.uploading:
                 self.uploading.cancel()
         if state in (StateOnHost.STAGING, StateOnHost.DONE):
-            self.layout, self.upload, self.fingerprints = None, None, None
+            self.layout, self.upload, self.fingerprints, self.spilled_arenas = None, None, None, None
             self.stop_sealing()
             self.replace_seal(None)
 
     def replace_seal(self, sealed: SealedPart | None) -> None:
         self.stop_mirroring()
-        self._remove_files()
+        if not (sealed and isinstance(sealed.content, OnDisk)):
+            self._remove_files()
+        self.last_standing = b""
         if self.spilling:
             self.spilling.cancel()
         self.sealed = sealed
@@ -178,6 +188,11 @@ class HostSaveState:
         self._remove_files()
         if self.sealed:
             self.layout, self.sealed.content = None, instead
+        elif isinstance(instead, OnDisk):
+            self.spilled_arenas = instead
+
+    def in_arenas(self, places: Ints) -> InMemory:
+        return InMemory(self.staged_arenas, places, [each.staged.generation for each in self.stagings.values()])
 
     def _remove_files(self) -> None:
         if self.home:
@@ -195,8 +210,8 @@ class HostSaveState:
         self.partner, self.mirroring = "", None
 
     def add(self, rank: int, staging: Staging) -> None:
-        """A worker that has connected again only repeats what a seal has already."""
-        if not (self.is_sealed_snapshot and rank in self.ranks):
+        """A worker that has connected again only repeats what a seal or the disk has already."""
+        if not ((self.is_sealed_snapshot or self.spilled_arenas) and rank in self.ranks):
             self.move(StateOnHost.STAGING)
         self.stagings = dict(sorted((self.stagings | {rank: staging}).items()))
         self.may_have_reported |= staging.staged.repeated

@@ -66,11 +66,11 @@ class Uploader:
             if (layout := part.layout) is None:
                 raise DataLossError("It was sealed for another plan.")
             assignment = await self._assignment(GetUploadAssignment(self._launch, plan_digest, layout.digest))
-            generations = [each.staged.generation for each in part.stagings.values()]
             places = layout.places(_unpack_bits(assignment.uploads, len(layout)))
-            content = InMemory(part.staged_arenas, places, generations)
+            spilled, size = part.spilled_arenas, int(places[:, 2].sum())
+            content = spilled.select(places, layout.arena_sizes) if spilled else part.in_arenas(places)
             found = part.fingerprints or await fingerprints(part, _unpack_bits(assignment.hashes, len(layout)))
-            seal = Seal(clock.new_id(), content.size, plan_digest, layout.layout, found, part.summary())
+            seal = Seal(clock.new_id(), size, plan_digest, layout.layout, found, part.summary())
             sealed = SealedPart(seal, content)
             if part.attempt.is_snapshot:
                 sealed.checksums = await sealed.take_checksums()
