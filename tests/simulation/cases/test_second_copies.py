@@ -56,9 +56,14 @@ def test_status_does_not_call_a_snapshot_held_that_has_lost_a_mirror() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await outcomes(start(cluster, history, [Action("snapshot"), FOR_GOOD]), 1)
         cluster.network.cuts.append((set(cluster.hosts), set(cluster.nodes.values())))  # so that it cannot commit
+        cluster.network.cuts.append(({"host0"}, {"host1"}))  # nor be mirrored again
         cluster.kill("agent@host1")
         await asyncio.sleep(3)
         assert [each.held_step for each in (await call(cluster, GetStatus(), Status)).runs] == [None]
+        cluster.network.cuts.pop()
+        cluster.network.retransmit()
+        await asyncio.sleep(3)
+        assert [each.held_step for each in (await call(cluster, GetStatus(), Status)).runs] == [1]
         cluster.network.cuts.clear()
         cluster.network.retransmit()
 

@@ -1,4 +1,4 @@
-"""Faults that still lose a snapshot whose outcome was `held`. These are open bugs."""
+"""Faults that go beyond one host or one rack, after a snapshot's outcome was `held`. Some of them still lose it."""
 
 import asyncio
 
@@ -7,7 +7,7 @@ from open_bugs import beside_a_control, demand
 
 from simulation.cases.test_from_memory import HELD, restored, start, upload_seconds  # noqa: F401 (a fixture)
 from simulation.cases.test_notice import COMMIT_SECONDS, links, preempt  # noqa: F401 (a fixture)
-from simulation.cases.test_outages import hold_step_2, restart, step_of
+from simulation.cases.test_outages import change_leader, hold_step_2, restart, step_of
 from simulation.cases.test_slow_hosts import SHAPE, SICK, train
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
 from simulation.cluster import Shape
@@ -20,7 +20,7 @@ async def demand_step_2(cluster, history):
     demand(step == 2, f"step 2 was held, and the restart got {step}")
 
 
-@beside_a_control("seconds_between", 120, 60, reason="A mirror that died with its agent is not made again.")
+@pytest.mark.parametrize("seconds_between", [120, 60, 5])
 @pytest.mark.usefixtures("upload_seconds")
 def test_a_host_may_be_lost_a_minute_after_its_partner_s_agent_has_died(seconds_between):
     """A commit takes 100 s, and a mirror only a moment."""
@@ -34,6 +34,24 @@ def test_a_host_may_be_lost_a_minute_after_its_partner_s_agent_has_died(seconds_
         await demand_step_2(cluster, history)
 
     play(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.parametrize("leader_changes", [False, True])
+@pytest.mark.usefixtures("upload_seconds")
+def test_a_rack_may_be_lost_after_all_agents_have_died_in_turn(leader_changes):
+    async def script(cluster, history):
+        job = await hold_step_2(cluster, history)
+        for host in cluster.hosts:
+            cluster.kill(f"agent@{host}")
+            if leader_changes:
+                change_leader(cluster)
+            await asyncio.sleep(15)
+        for host in cluster.hosts[::2]:
+            cluster.power_off(host)
+        job.kill()
+        await demand_step_2(cluster, history)
+
+    play(script, Shape(domains=3, hosts=4, racks=tuple("abab")))
 
 
 @beside_a_control("seconds_between", 250, 60, reason="A part that a lost host has left with one copy gets no second.")

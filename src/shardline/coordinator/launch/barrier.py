@@ -89,6 +89,8 @@ class SaveBarrier:
         self._restored_until: float | None = None
         self._unequal_until: float | None = None
         self._staged: set[int] = set()
+        self._passed_by: HostSave | None = None
+        """A later call that has ended already, of ranks that have not staged this one."""
         self._withdrawals: dict[Withdrawal, list[int]] = {}
         """With the ranks of the first host that has reported each."""
         self._previous: set[Attempt | None] = set()
@@ -145,6 +147,15 @@ class SaveBarrier:
                     self._unreported[1].pop(save.layout_digest, None)
                 else:  # it may have taken the place of one that counted
                     self._unreported = None
+
+    def note_other_call(self, other: HostSave) -> None:
+        """Learn from an attempt that has ended. While this save takes a rank's last arena, all later ones end so."""
+        mine, theirs = self.attempt, other.attempt
+        if other.is_mirror or theirs.restores != mine.restores or self._staged.issuperset(other.ranks):
+            return
+        is_further = (theirs.generation, theirs.step) > (mine.generation, mine.step)
+        if is_further and other.sequence > max(self._all_sequences, default=other.sequence):
+            self._passed_by = other
 
     def note_all_changed(self) -> None:
         self._changed.update(self.parts)
@@ -248,13 +259,12 @@ class SaveBarrier:
 
     def lacks_a_partner(self) -> bool:
         """Whether some part has no sound mirror with an agent that still speaks for its host."""
-        replaced = self._membership.replaced_among(self._partners)
-        if not (replaced or self.failures):
+        if not (self._membership.replaced_among(self._partners) or self.failures):
             return bool(self._unmirrored)
-        return not all(
-            any(each.is_mirror and each.agent not in replaced for each in self.able_holders(part))
-            for part in self.parts.values()
-        )
+        return not all(map(self.has_a_partner, self.parts.values()))
+
+    def has_a_partner(self, part: Part) -> bool:
+        return any(each.is_mirror and not self._membership.is_replaced(each.agent) for each in self.able_holders(part))
 
     def _sealed_holders(self, part: Part) -> list[PartHolder]:
         return [each for each in self.able_holders(part) if part.sealed_for[each] == self.plan_digest()]
@@ -327,11 +337,16 @@ class SaveBarrier:
             return overdue
         for other in others:
             if ahead := self._ranks_gone_on_to(other):
-                reason = f"Step {step} lacks {name_ranks(ahead)}, which went on to step {other.attempt.step}."
-                if (theirs := other.attempt.generation) != (ours := self.attempt.generation):
-                    reason += f" That call had generation={theirs} and this one {ours}. All ranks must pass the same."
-                return SaveOutcome(self.attempt, "failed", reason, overdue=True, is_invalid=self._is_left_out_by(ahead))
+                return self._left_behind(ahead, other.attempt)
+        if self._passed_by and (ahead := set(self._passed_by.ranks) - self._staged):
+            return self._left_behind(ahead, self._passed_by.attempt)
         return None
+
+    def _left_behind(self, ahead: Set[int], later: Attempt) -> SaveOutcome:
+        reason = f"Step {self.attempt.step} lacks {name_ranks(ahead)}, which went on to step {later.step}."
+        if (theirs := later.generation) != (ours := self.attempt.generation):
+            reason += f" That call had generation={theirs} and this one {ours}. All ranks must pass the same."
+        return SaveOutcome(self.attempt, "failed", reason, overdue=True, is_invalid=self._is_left_out_by(ahead))
 
     def why_overdue(self, now: float, deadline: float, upload: UploadGrant | None) -> SaveOutcome | None:
         if now < deadline:

@@ -3,6 +3,8 @@
 A mirror is never given up for a newer snapshot, so snapshots are held at the pace of the slowest host. A part that
 fails or falls behind on its way to one partner goes to the next. If it gets there in time, the first partner was at
 fault. If it is late again, its own host is, and is left to finish.
+
+While no new snapshot needs the links, the newest held one gets back the mirrors that have died with an agent.
 """
 
 import math
@@ -15,6 +17,7 @@ from typing import NamedTuple
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.pace import Pace
 from shardline.coordinator.launch.save import LeaderSave
+from shardline.coordinator.launch.snapshots import has_lost_a_mirror
 from shardline.format.records import Attempt
 from shardline.limits import LOST_HOST_SECONDS, SILENT_MIRROR_SECONDS
 from shardline.plan.partners import choose_partners
@@ -78,6 +81,8 @@ class Mirroring:
         self.restart_hosts: set[str] = set()
         """Those of a restart that waits for the launch's snapshots."""
         self._membership = membership
+        self._followed: Attempt | None = None
+        """The snapshot whose outcome waits for the transfers."""
         self._late_senders: set[_Host] = set()
         """Those that the last snapshot has shown to be slow themselves. Another partner would not help them."""
         self._ring = _Ring(None, [], [])
@@ -112,24 +117,38 @@ class Mirroring:
             for snapshot in pending:
                 snapshot.is_cut_short = not (self.has_failed or snapshot.is_inherited)
         for snapshot in pending:
-            if snapshot.attempt == self.attempt:
+            if snapshot.attempt == self._followed:
                 self._follow(snapshot, now)
             snapshot.outcome = self._outcome(snapshot, now) or ("staged" if snapshot.sequence < decided else None)
         self.newest_held = max([self.newest_held, *(each.sequence for each in snapshots if each.outcome == "held")])
         following = next(self._to_mirror(pending), None)
-        if self.attempt and not (following and following.attempt == self.attempt):
+        if self._followed and not (following and following.attempt == self._followed):
             self._finish()
             # What has waited behind a sick host is old by now, and the job is about to bring something newer.
             while following and following.is_overtaken and self._laggards:
                 following.outcome = "staged"
                 following = next(self._to_mirror(pending), None)
-        if following and not self.attempt:
+        if following and not self._followed:
             self._begin(following, now)
         turned = {
             each.sender.agent: _addresses(each.partners) for each in _in_order(self._troubled) if each.passed_over
         }
         self.partners = (self._ring.addresses | turned if turned else self._ring.addresses) if self._transfers else {}
+        self.attempt = self._followed
+        for held in () if self._followed else (each for each in snapshots if each.sequence == self.newest_held):
+            if partners := self._partners_anew(held, now):
+                self.attempt, self.partners = held.attempt, partners
         return [each for each in pending if each.outcome]
+
+    def _partners_anew(self, held: LeaderSave, now: float) -> dict[int, list[str]]:
+        """Return `partners` for the parts that have one copy left. A job that ends needs its links for the commit."""
+        if self._membership.departed or held.stopping_agents or not (has_lost_a_mirror(held) and held.is_sound):
+            return {}
+        self._arrange(held, now)
+        barrier, ring = held.barrier, self._ring
+        senders = zip(barrier.layout_digests(), ring.hosts, strict=True)
+        lacking = (host.agent for digest, host in senders if not barrier.has_a_partner(barrier.parts[digest]))
+        return {agent: ring.addresses[agent] for agent in lacking}
 
     def _to_mirror(self, snapshots: Sequence[LeaderSave]) -> Iterator[LeaderSave]:
         return (each for each in snapshots if not each.outcome and each.is_reported and self._has_mirrors(each))
@@ -148,7 +167,7 @@ class Mirroring:
             return "held" if membership.wants_mirror and is_safe else "staged"
         if not self._has_mirrors(snapshot):
             is_stuck = bool(barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
-        elif is_stuck := snapshot.attempt == self.attempt:
+        elif is_stuck := snapshot.attempt == self._followed:
             replaced = membership.replaced_among(senders := self._ring.addresses)
             doubted = self._transfers if replaced else self._troubled
             hopeless = [each for each in doubted if not each.partners or each.sender.agent in replaced]
@@ -157,15 +176,19 @@ class Mirroring:
         is_overdue = now - barrier.began > membership.save_deadline
         return "staged" if barrier.failures or is_stuck or is_overdue else None
 
-    def _begin(self, snapshot: LeaderSave, now: float) -> None:
+    def _arrange(self, snapshot: LeaderSave, now: float) -> None:
         membership, digests = self._membership, snapshot.barrier.layout_digests()
-        self.attempt, self._began, self._pace = snapshot.attempt, now, None
-        snapshot.barrier.note_all_changed()
         parts = [snapshot.barrier.parts[each] for each in digests]
         agents = [self._last_heard_of(part.owners, now) for part in parts]
         if (key := (digests, agents, addresses := list(map(membership.address, agents)))) != self._ring.key:
             hosts = map(_Host, [membership.hosts.get(part.ranks[0], "") for part in parts], agents, addresses)
             self._ring = _Ring(key, list(hosts), [membership.rack_of(part.ranks) for part in parts])
+
+    def _begin(self, snapshot: LeaderSave, now: float) -> None:
+        self._followed, self._began, self._pace = snapshot.attempt, now, None
+        snapshot.barrier.note_all_changed()
+        self._arrange(snapshot, now)
+        digests = snapshot.barrier.layout_digests()
         shares = snapshot.plan.assignments if snapshot.plan else {}
         self._has_sizes = bool(shares)
         self._transfers = [
@@ -232,7 +255,7 @@ class Mirroring:
         self._late_senders = {each.sender for each in self._troubled if each.is_late}
         if is_whole and not blamed:
             self._usual_pace = self._pace
-        self.attempt, self._transfers, self._by_part, self._done, self._troubled = None, [], {}, set(), set()
+        self._followed, self._transfers, self._by_part, self._done, self._troubled = None, [], {}, set(), set()
 
 
 def _in_order(transfers: Collection[_Transfer]) -> list[_Transfer]:

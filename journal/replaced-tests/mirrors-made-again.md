@@ -1,0 +1,5 @@
+# A test that counted on a lost mirror staying lost
+
+`test_status_does_not_call_a_snapshot_held_that_has_lost_a_mirror` killed an agent, and wanted `status` to show no held step three seconds later. By then the mirror has now [been made again](../bugs/single-copy-gets-no-new-mirror.md), so the step is held.
+
+The test now also cuts the link between the two hosts, and makes the same check at the same time. It then heals that link, and wants `status` to show the step again.
