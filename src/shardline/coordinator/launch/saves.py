@@ -278,7 +278,9 @@ class Saves:
             self.schedule.request(candidates[0].sequence, False, now)  # a save needs the arena that a commit frees
         chosen = self.schedule.choose(candidates, None if is_saving else opened, now)
         # A snapshot whose commit was superseded in this round cannot be opened again before the next one.
-        if chosen and chosen.state is StateOnLeader.STAGED and not is_saving:
+        # A commit that the record has closed keeps its arena until its own write returns, and commits get only one.
+        is_ending = any(each.committing and each is not opened for each in self.ledger.snapshots())
+        if chosen and chosen.state is StateOnLeader.STAGED and not (is_saving or is_ending):
             self._advancing = chosen
             await self._step(chosen, opens=True)
             self._advancing = None
