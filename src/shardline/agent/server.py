@@ -26,6 +26,7 @@ from shardline.errors import AuthenticationError, NotFoundError, StagingError, U
 from shardline.format.records import SaveId
 from shardline.hosting.offices import Offices
 from shardline.limits import ARENAS, KIB, RETRY_SECONDS
+from shardline.objects.address import is_folder
 from shardline.plan.restore.fetches import size_of
 from shardline.protocol import agent_api as api
 from shardline.protocol import combiner_api
@@ -101,6 +102,8 @@ class Agent:
         self._last_busy = clock.now()
         self._stop_by: float | None = None
         self._stopping = Notifier()
+        self._orphaned: list[HostLaunch] = []
+        """Those whose found parts no store is left to take. They hold up no stop, and their files stay."""
         self._context.others_hold_memory = lambda own: any(
             any(part.arenas for part in launch.saves.parts()) or (launch.saves.mirrors.size and not launch.present())
             for name, launch in self._launches.items()
@@ -142,6 +145,10 @@ class Agent:
                 if self._may_stop():
                     break
             await self._tidy(idle_seconds)
+            launches = list(self._launches.values()) if self._stop_by else []
+            self._orphaned = [each for each in launches if await each.saves.keeper.has_found_only_orphans()]
+        for each in self._orphaned:
+            log.warning("%s is gone, so a snapshot of run %r stays in this host's folders.", self._store, each.id.run)
         await self._background.close()
         await self._groups.close()
         await self._leaders.close()
@@ -207,7 +214,8 @@ class Agent:
     def _may_stop(self) -> bool:
         if self._stop_by is None:
             return False
-        return clock.now() > self._stop_by or not any(each.saves.may_yet_commit() for each in self._launches.values())
+        awaited = (each for each in self._launches.values() if each.saves.parts() or each not in self._orphaned)
+        return clock.now() > self._stop_by or not any(each.saves.may_yet_commit() for each in awaited)
 
     def _drain_if_leaving(self) -> None:
         for launch in self._launches.values():
@@ -321,10 +329,17 @@ class Agent:
                 conversation.hear(message, memory)
 
     def _launch(self, name: LaunchId) -> HostLaunch:
+        async def locate_store(launch: HostLaunch) -> None:
+            await launch.changed.until(lambda: launch.view and launch.view.roster is not None, None)
+            await launch.saves.keeper.locate_store(self._store)
+
         async def run(launch: HostLaunch) -> None:
+            locating = self._background.spawn(locate_store(launch)) if is_folder(self._store) else None
             try:
                 await launch.run()
             finally:
+                if locating:
+                    locating.cancel()
                 del self._launches[name], self._batches[name]
                 self._leaders.end(name)
                 launch.group.end()

@@ -3,11 +3,9 @@
 import os
 import shutil
 import signal
-import subprocess
 import time
 
 import numpy as np
-import pytest
 from commands import serving
 from harness import COMMITTED, eventually, outcome_of, tensor_of
 from hosted import Hosted
@@ -112,7 +110,6 @@ def test_a_service_agent_finds_the_snapshot_that_the_one_before_it_left(store, t
         assert resumed(store, "host", world_size=1) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="A deleted folder looks like a lost mount.")
 def test_a_service_agent_stops_though_it_has_found_parts_of_a_deleted_store(folder, tmp_path_factory, monkeypatch):
     monkeypatch.setenv("SHARDLINE_MEMORY_DIR", str(tmp_path_factory.mktemp("host") / "memory"))
     monkeypatch.setenv("SHARDLINE_REQUIRE_SERVICE", "1")
@@ -126,4 +123,4 @@ def test_a_service_agent_stops_though_it_has_found_parts_of_a_deleted_store(fold
     with serving(folder, "agent", "--stay", "--host", "host-0") as service:
         until_it_has_the_host(folder, service, "host-0")
         service.terminate()
-        service.wait(5)
+        assert service.wait(60) == 0

@@ -15,6 +15,7 @@ import numpy as np
 from shardline.agent.save import freeing, memory
 from shardline.agent.save.folder import HostFolder, PartFolder
 from shardline.agent.save.sealed import CopyLostError, InMemory, Lost, OnDisk, SealedPart
+from shardline.agent.save.store_place import StorePlace
 from shardline.errors import DataLossError, VersionError
 from shardline.format.checksums import with_crc, without_crc
 from shardline.format.parsing import parse
@@ -40,6 +41,8 @@ class Standing(msgspec.Struct):
     is_mirror: bool
     port: int = 0
     """Where the leader asks for the part if this host does not call it."""
+    store: StorePlace | None = None
+    """Only a store in a folder has one."""
 
 
 class Description(msgspec.Struct):

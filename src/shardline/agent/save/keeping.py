@@ -1,6 +1,7 @@
 """Keeps a launch's sealed snapshots in files, moves them to disk, and takes over those that a dead agent has left."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
@@ -13,9 +14,10 @@ from shardline.agent.save.files import Description, Standing
 from shardline.agent.save.folder import HostFolder, PartFolder
 from shardline.agent.save.sealed import TAKEN, CopyLostError, InMemory, SealedPart
 from shardline.agent.save.state import HostSaveState
+from shardline.agent.save.store_place import StorePlace
 from shardline.errors import ShardlineError
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
-from shardline.runtime.tasks import cancel_all
+from shardline.runtime.tasks import cancel_all, in_thread
 
 log = logging.getLogger(__name__)
 
@@ -65,6 +67,7 @@ class Keeper:
         self._members = members
         self._peer_address = peer_address
         self._roster: int | None = None
+        self._store: StorePlace | None = None
         self._inherited: dict[int, LaunchMember] = {}
         """By nonce, the workers that the earlier agent had."""
         self._has_warned = False
@@ -81,6 +84,15 @@ class Keeper:
                 each.home.remove()
         self.notice_deaths()
         return ours
+
+    async def locate_store(self, path: str) -> None:
+        with contextlib.suppress(OSError):
+            self._store = await in_thread(StorePlace.of, path)
+
+    async def has_found_only_orphans(self) -> bool:
+        """Whether it has found parts, and their store is known to have been deleted or moved."""
+        stores = {each.description.standing.store for each in self.found}
+        return bool(stores) and all([store and await in_thread(store.is_deserted) for store in stores])
 
     def notice_deaths(self) -> bool:
         """Return whether one of the earlier agent's workers has newly been found dead. The others may yet call."""
@@ -158,4 +170,5 @@ class Keeper:
     def _standing(self, part: HostSaveState) -> Standing:
         assert part.status
         port = int(self._peer_address().rpartition(":")[2] or 0)
-        return Standing(self._launch, self._roster, self._members() + self._absent(), part.status, part.is_mirror, port)
+        members = self._members() + self._absent()
+        return Standing(self._launch, self._roster, members, part.status, part.is_mirror, port, self._store)
