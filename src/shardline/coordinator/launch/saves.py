@@ -235,7 +235,7 @@ class Saves:
             self.ledger.figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         self._keeps_all_snapshots = self.missing.awaits_hosts(now) or self._is_held_unrecorded()
-        self._keeps_all_snapshots |= self.intake.awaits_witnesses(now)
+        self._keeps_all_snapshots |= self.membership.wants_mirror and self.intake.awaits_witnesses(now)
         committed = self.ledger.record.committed_sequence
         if adopted := self.ledger.record.adopted:  # It may have been lowered in this round.
             whole = [each for each in whole if each.sequence <= adopted]
