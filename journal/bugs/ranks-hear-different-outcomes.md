@@ -8,7 +8,7 @@ This is fixed for a host that is silent for up to a minute, and open beyond that
 
 **Cause.** Only the silent host knew the old leader's decision, and the new leader made its own after 10 s.
 
-**Fix.** A new leader tells no outcome of a snapshot until it has heard every rank's host, or has served the others for 60 s (`Intake.awaits_witnesses`). A job that has lost a worker, or whose agents must stop, waits only the 10 s, so a restart is as fast as before.
+**Fix.** A new leader tells no outcome of a snapshot until it has heard every rank's host, or has served the others for 60 s (`Intake.awaits_witnesses`). A job that has lost a worker, or whose agents must stop, waits only the 10 s, so a restart is as fast as before. Nor does a whole snapshot wait longer with `mirror=False`, since it can only be `staged`.
 
 **Test.** `test_all_ranks_hear_one_outcome_of_a_snapshot_across_a_change_of_leader` in `tests/simulation/cases/test_unshared_outcomes.py`. Its case of 90 s is a strict expected failure.
 
