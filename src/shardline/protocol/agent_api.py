@@ -263,6 +263,8 @@ class LaunchNews(Message):
     held_back: str = ""
     """As in `LaunchView`."""
     archive_trouble: str = ""
+    uncovered_rack: str = ""
+    """As in `LaunchView`."""
 
 
 class Fenced(Message):

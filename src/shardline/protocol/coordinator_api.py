@@ -396,6 +396,8 @@ class LaunchView(msgspec.Struct):
     """What the restore in `awaits_upload` waits for, unless that is making progress."""
     adopted: int = 0
     """As in the launch's record. The fence spares the snapshots up to this sequence."""
+    uncovered_rack: str = ""
+    """The rack whose parts the job's other racks cannot take. Its programs then hear "staged" in place of "held"."""
     held_back: str = ""
     """A sentence that names the hosts which hold the launch's snapshots back, if any do."""
     archive: ArchiveView | None = None

@@ -20,7 +20,7 @@ from shardline.coordinator.launch.save import LeaderSave
 from shardline.coordinator.launch.snapshots import has_lost_a_mirror
 from shardline.format.records import Attempt
 from shardline.limits import LOST_HOST_SECONDS, SILENT_MIRROR_SECONDS
-from shardline.plan.partners import choose_partners
+from shardline.plan.partners import choose_partners, crowded_rack
 from shardline.protocol.coordinator_api import SnapshotOutcome
 
 _HOSTS_FOR_A_MAJORITY = 4
@@ -81,6 +81,8 @@ class Mirroring:
         self.restart_hosts: set[str] = set()
         """Those of a restart that waits for the launch's snapshots."""
         self._membership = membership
+        self._uncovered: tuple[int | None, str] = None, ""
+        """The last answer of `uncovered_rack`, with the digest of the members for which it was given."""
         self._followed: Attempt | None = None
         """The snapshot whose outcome waits for the transfers."""
         self._late_senders: set[_Host] = set()
@@ -98,6 +100,13 @@ class Mirroring:
         """That of the last snapshot in which no mirror was late."""
         self._laggards: dict[str, str] = {}
         """By name, the hosts that held the last snapshot back, and how."""
+
+    def uncovered_rack(self) -> str:
+        """See `LaunchView.uncovered_rack`. A job in one rack has none, just as a job on one host needs no mirror."""
+        if (digest := self._membership.digest) != self._uncovered[0]:
+            racks = [rack for _, rack in self._membership.racks()]
+            self._uncovered = digest, crowded_rack(racks) if len(set(racks)) > 1 else ""
+        return self._uncovered[1]
 
     def laggards(self, now: float) -> dict[str, str]:
         """By name, the hosts that hold snapshots back, and how. A host stays until it has kept up with a snapshot."""

@@ -104,6 +104,17 @@ class Save:
         self._is_over.set()
 
 
+def for_the_program(outcome: SaveOutcome, uncovered_rack: str) -> SaveOutcome:
+    """The store keeps any mirrored snapshot as a held one. To a program that word promises a copy in another rack."""
+    if outcome.status != "held" or not uncovered_rack:
+        return outcome
+    reason = (
+        f"It survives the loss of any one host, but not that of rack {uncovered_rack!r}, whose parts the job's other "
+        "racks are too small to take."
+    )
+    return SaveOutcome(outcome.attempt, "staged", reason)
+
+
 def require_process(pid: int) -> None:
     """A fork copies no threads, so in the child nothing would ever copy the state or hear an outcome."""
     if os.getpid() != pid:
