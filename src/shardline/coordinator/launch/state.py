@@ -365,6 +365,7 @@ class LaunchState:
             awaits_upload=self._restores.is_waiting,
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
+            uncovered_rack=self.saves.mirroring.uncovered_rack(),
             held_back=describe_laggards(self.saves.laggards(clock.now())),
             fallbacks=parts_for_partners(opened, self._membership, clock.now())
             if opened and upload and opened.is_snapshot

@@ -20,7 +20,7 @@ from shardline.runtime import clock
 from shardline.worker.save.attempts import Attempts
 from shardline.worker.save.continuity import Continuity, ProcessMemory
 from shardline.worker.save.flights import Arenas, Flight, Flights, StateOnWorker
-from shardline.worker.save.outcome import Commit, Save
+from shardline.worker.save.outcome import Commit, Save, for_the_program
 
 Send = Callable[[Message, SharedMemory | None], bool]
 """It may lose the message, provided that `repeat` is called once there is an agent again.
@@ -59,6 +59,7 @@ class WorkerProtocol:
         self.spares_saves = False
         self._attempts = Attempts()
         self._no_room = ""
+        self._uncovered_rack = ""
         self._last_attempt: Attempt | None = None
         self._sequence = self._committed_sequence = 0
         self._is_restoring = False
@@ -191,6 +192,7 @@ class WorkerProtocol:
                 flight.has_all_ranks = True
             case api.LaunchNews():
                 unheard, self._news = self.unheard_commits(news), news
+                self._uncovered_rack = news.uncovered_rack or self._uncovered_rack  # a new leader may not know it yet
                 for outcome in unheard:
                     self._hear_background_commit(outcome, wall_time)
                 self.flights.expect_successor(news.successor)
@@ -394,7 +396,7 @@ class WorkerProtocol:
         self._count(flight, outcome)
         flight.lacks_stopped_ranks = outcome.lacks_stopped_ranks
         self.flights.move(flight, state)
-        flight.save._settle(outcome)
+        flight.save._settle(for_the_program(outcome, self._uncovered_rack))
 
     def _count(self, flight: Flight, outcome: SaveOutcome) -> None:
         """Count failures that are the program's fault. A skip or a failure in the store changes no count."""
