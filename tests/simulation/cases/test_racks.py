@@ -38,7 +38,9 @@ def test_a_restart_resumes_from_it(racks: str, lost: str) -> None:
 )
 def test_status_says_where_the_racks_do_not_allow_it(racks: str, words: str) -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        await hold_step_2(cluster, history)
+        job = start(cluster, history, [Action("save"), Action("snapshot"), FOR_GOOD])
+        heard = [each.split()[0] for each in await outcomes(job, 2)]
+        assert heard == ["committed", "staged" if racks == "aaaaab" else "held"]
         assert [words in each for each in await warnings(cluster, "uneven_racks")] == [True]
 
     play(script, Shape(domains=3, hosts=len(racks) if "copies" in words else 6, racks=tuple(racks)))

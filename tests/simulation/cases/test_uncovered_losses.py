@@ -72,11 +72,12 @@ def test_a_second_host_may_be_lost_a_minute_after_the_job_has_resumed_from_memor
     play(script, Shape(domains=3, hosts=3))
 
 
-@beside_a_control("racks", "aaaab", "aaaaab", reason="A host takes at most four mirrors.")
-def test_a_held_snapshot_survives_the_loss_of_the_largest_rack(racks):
+@pytest.mark.parametrize(("racks", "status", "lost"), [("aaaab", "held", 4), ("aaaaab", "staged", 1)])
+def test_a_snapshot_is_called_held_only_if_it_survives_the_largest_rack(racks, status, lost):
     async def script(cluster, history):
-        job = await hold_step_2(cluster, history)
-        for host in cluster.hosts[:-1]:
+        await outcomes(job := start(cluster, history, cluster.hosts, [Action("save"), Action("snapshot"), FOR_GOOD]), 2)
+        assert [each.split()[0] for each in job.outcomes[len(racks) :]] == [status] * len(racks)
+        for host in cluster.hosts[:lost]:
             cluster.power_off(host)
         job.kill()
         await demand_step_2(cluster, history)
