@@ -236,6 +236,7 @@ class Saves:
             self.ledger.figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         self._keeps_all_snapshots = self.missing.awaits_hosts(now) or self._is_held_unrecorded()
+        self._keeps_all_snapshots |= self.membership.wants_mirror and self.intake.awaits_witnesses(now)
         committed = self.ledger.record.committed_sequence
         if adopted := self.ledger.record.adopted:  # It may have been lowered in this round.
             whole = [each for each in whole if each.sequence <= adopted]
@@ -277,7 +278,9 @@ class Saves:
             self.schedule.request(candidates[0].sequence, False, now)  # a save needs the arena that a commit frees
         chosen = self.schedule.choose(candidates, None if is_saving else opened, now)
         # A snapshot whose commit was superseded in this round cannot be opened again before the next one.
-        if chosen and chosen.state is StateOnLeader.STAGED and not is_saving:
+        # A commit that the record has closed keeps its arena until its own write returns, and commits get only one.
+        is_ending = any(each.committing and each is not opened for each in self.ledger.snapshots())
+        if chosen and chosen.state is StateOnLeader.STAGED and not (is_saving or is_ending):
             self._advancing = chosen
             await self._step(chosen, opens=True)
             self._advancing = None
