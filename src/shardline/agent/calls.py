@@ -21,7 +21,16 @@ from shardline.errors import (
 )
 from shardline.format.records import Pin, SaveId
 from shardline.limits import CONTROL_SECONDS, LEAVING_SECONDS, RETRY_SECONDS, SILENT_PEER_SECONDS_MIN
-from shardline.protocol.agent_api import Admitted, AskContents, Contents, Read, Resolve, Resolved, Settle
+from shardline.protocol.agent_api import (
+    Admitted,
+    ArchiveChecked,
+    AskContents,
+    Contents,
+    Read,
+    Resolve,
+    Resolved,
+    Settle,
+)
 from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, OperationId, PutTrace, RestoreId, StartFrom
 from shardline.protocol.messages import Done
 from shardline.protocol.query_api import ListSteps, Steps
@@ -87,7 +96,7 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
     while not await launch.changed.until(lambda: not launch.has_unaccepted_save(worker, request.number), _LOOK_SECONDS):
         if trouble := _passing_trouble(launch):
             call.still_waiting(trouble)
-    pin = _require_pin(launch, worker, request.number)
+    worker.member.note_pin(pin := _require_pin(launch, worker, request.number))
     ours, theirs = (
         "held" if want == "held" else step for want, step in ((request.want, request.step), (pin.want, pin.asked_step))
     )
@@ -192,8 +201,7 @@ def _answer_with(launch: HostLaunch, call: Call, pin: Pin) -> None:
 
 async def check_archive(launch: HostLaunch, call: Call) -> None:
     assert launch.archiver
-    await launch.archiver.check()
-    call.answer(Done())
+    call.answer(ArchiveChecked(await launch.archiver.check()))
 
 
 async def await_archive(launch: HostLaunch, call: Call) -> None:

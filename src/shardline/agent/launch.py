@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
 from copy import copy
 from dataclasses import dataclass, field
 
@@ -25,7 +24,7 @@ from shardline.errors import (
 )
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
-from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
+from shardline.limits import MIB, PIN_SECONDS, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
 from shardline.protocol.agent_api import ArchiveSettings, Contents, Decided, Fenced, LaunchNews, Resolve, RollCall
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -81,8 +80,6 @@ class HostLaunch:
         self.view: LaunchView | None = None
         self.trouble: ShardlineError | None = None
         """Why the coordinator did not answer last time."""
-        self.is_displaced: Callable[[], bool] = lambda: False
-        """Whether another store serves at the address of this launch's."""
         self.absent = ""
         self.run_has_checkpoints = False
         self.changed = Notifier()
@@ -103,11 +100,11 @@ class HostLaunch:
         self._abridger = Abridger()
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
-        self._is_reporting = self._has_finished = False
+        self._is_reporting = self._has_finished = self._is_end_recorded = False
         self._untold_since: float | None = None
         self._last_worker_left = clock.now()
-        self._seconds_counted = 0.0
-        """How much time has counted against the launch's snapshots since its last worker left this host."""
+        self._seconds_refused = 0.0
+        """For how long the store has refused this agent, since it last served it and the launch's last worker left."""
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -134,7 +131,7 @@ class HostLaunch:
         self._background.keep_running(self._keep_watching)
         self._background.keep_running(lambda: self._reach.run(self._nodes_in_doubt))
         self._background.keep_running(lambda: self.group.send_heartbeats(self._hold_seconds, self.group.count_hosts))
-        while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
+        while not await self.changed.until(lambda: self._is_finished() and not self._awaits_end(), _LINGER_SECONDS):
             self._fail_stranded_saves()
             if self.saves.keeper.notice_deaths():
                 self.report_status(urgently=True)
@@ -154,6 +151,7 @@ class HostLaunch:
         self._last_worker_left = clock.now()
 
     def add(self, member: LaunchMember, channel: WorkerChannel) -> Worker:
+        member.lacks_files = self.context.room.folders.memory is None
         self.workers[member.nonce] = worker = Worker(member, channel)
         others = (each.member for each in self.present() if each.member.rack and not each.refusal)
         other = next((each for each in others if each.rack != member.rack), None)
@@ -166,7 +164,8 @@ class HostLaunch:
     def remove(self, worker: Worker) -> None:
         worker.member.left, worker.restore = True, None
         worker.member.has_hung_up = worker.channel.has_failed and not worker.member.has_closed
-        self._last_worker_left, self._seconds_counted = clock.now(), 0.0
+        self._last_worker_left, self._seconds_refused = clock.now(), 0.0
+        self._is_end_recorded = False
         self.report_status(urgently=not self.present())
 
     def stage(self, worker: Worker, staging: Staging, trouble: Exception | None = None) -> None:
@@ -289,16 +288,16 @@ class HostLaunch:
             silence = {member.rank: seconds for member, seconds in silences if member.epoch}
             session, version = (old.session, old.version) if old else (0, 0)
             watch = Watch(self.id, session, version, hold, are_alive, self.agent_id, silence, answered_at)
-            watch.is_cut_off_from_nodes = self._reach.is_cut_off
+            watch.is_cut_off_from_nodes, watch.is_done = self._reach.is_cut_off, self._is_finished()
             watch.untold_seconds = 0 if self._untold_since is None else clock.now() - self._untold_since
             if old and old.upload:
                 watch.uploaded = old.upload.serial, self.saves.bytes_uploaded(old.upload)
-            asked_at, time_counts = clock.now(), False
+            asked_at = clock.now()
             try:
                 watched = await self.context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partners, self.trouble = watched.view or old, watched.partners, None
-                answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
-                received_at = clock.now()
+                answered_at, received_at, self._seconds_refused = watched.answered_at, clock.now(), 0.0
+                self._is_end_recorded = watched.is_over
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()
@@ -308,10 +307,9 @@ class HostLaunch:
                     await self._call_the_roll()
             except Exception as error:
                 self._note_trouble(error)
-                time_counts = isinstance(error, AuthenticationError | VersionError)  # it serves, but never this agent
                 await asyncio.sleep(self._pause(RETRY_SECONDS))
-            time_counts |= self.is_displaced()  # as when the store was deleted, and made anew
-            self._seconds_counted += min(clock.now() - asked_at, 2 * hold) if time_counts else 0
+                if isinstance(error, AuthenticationError | VersionError):  # it serves, but never this agent
+                    self._seconds_refused += min(clock.now() - asked_at, 2 * hold)
             self.changed.fire()
 
     async def _call_the_roll(self) -> None:
@@ -374,6 +372,7 @@ class HostLaunch:
         successor = view.successor if self.context.warm_address else None
         news = LaunchNews(view.snapshot_commit, view.commit_failure, successor, str(self.trouble or view.hindrance))
         news.held_back, news.archive_trouble = view.held_back, view.archive.trouble if view.archive else ""
+        news.uncovered_rack = view.uncovered_rack
         if self.archiver:
             self.archiver.follow(view.archive, bool(view.fenced))
         for worker in self.present():
@@ -393,6 +392,13 @@ class HostLaunch:
         if (hindrance := self.view.hindrance if self.view else "") or self.trouble:
             self.saves.give_up_unreported(reason)
 
+    def _awaits_end(self) -> bool:
+        """Until the record has the launch's end, only its hosts can tell a new leader that the workers have left."""
+        if self._is_end_recorded or not any(each.has_closed or each.read_only for each in self._admitted()):
+            return False
+        is_reading = self.view is not None and bool(self.view.pins)
+        return clock.now() - self._last_worker_left < (PIN_SECONDS if is_reading else _ABANDON_SECONDS)
+
     def _has_snapshots(self) -> bool:
         return bool(self.saves.keeper.found) or any(part.attempt.is_snapshot for part in self.saves.parts())
 
@@ -403,8 +409,8 @@ class HostLaunch:
         if self.present():
             return False
         parts, left = self.saves.parts(), self._last_worker_left
-        # A snapshot's commit begins only when the workers have gone, and an outage does not count.
-        if self._has_snapshots() and self._seconds_counted < self._seconds_to_keep():
+        # Only the leader gives a snapshot up, unless it will never speak to this agent.
+        if self._has_snapshots() and self._seconds_refused < self._seconds_to_keep():
             return False
         if self.workers and self.archiver and self.archiver.keeps_the_launch(left):
             return False

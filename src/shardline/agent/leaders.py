@@ -97,7 +97,6 @@ class HostedLeaders:
     def begin(self, name: LaunchId) -> HostLaunch:
         follower = Follower(name, self._offices, lambda: _party_of(launch))
         launch = HostLaunch(name, context := AgentContext(self._shared, follower))
-        launch.is_displaced = lambda: follower.is_displaced
         if earlier := self._following.pop(name, None):
             earlier.context.client.close()
         self._following[name] = _Following(follower, context, self._background.keep_running(follower.run).cancel)
@@ -156,6 +155,7 @@ def _party_of(launch: HostLaunch) -> Party:
         world_size=max((each.world_size for each in members), default=1),
         lowest_rank=min((each.rank for each in members), default=0),
         read_only=bool(members) and all(each.read_only for each in members),
+        is_alone=any(each.is_alone for each in members),
         is_joining=any(not (each.member.epoch or each.refusal) for each in launch.present()),
         is_fenced=bool(view and view.fenced),
         takes_snapshots=bool(view and (view.snapshots or view.snapshot_commit)),

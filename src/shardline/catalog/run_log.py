@@ -20,6 +20,7 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from shardline.errors import DataLossError, ShardlineError, StorageError, UnavailableError
+from shardline.format import RECORD_FORMAT
 from shardline.format.records import Run, check_run_name
 from shardline.format.run_log import Entry, id_in, pack_entry, unpack_entry
 from shardline.objects import layout
@@ -54,8 +55,6 @@ class RunLog:
         self.run = check_run_name(run)
         self.attempt: Attempt = lambda step: step()
         """Carries out each step that asks the storage. Any of them may be repeated, however it has failed."""
-        self.is_displaced = False
-        """Whether the last look has found another store."""
         self._folder = layout.records(run)
         self._known = Entry(Run(run))
         self._offered: tuple[int, ...] = ()
@@ -75,7 +74,7 @@ class RunLog:
         if not after.origin:
             return False, await self._begin()
         self._offered = ids = (*after.ids, clock.new_id())[-_ANCESTORS_NAMED:]
-        entry, newest = msgspec.structs.replace(draft, number=after.number + 1, ids=ids), after
+        entry, newest = msgspec.structs.replace(draft, number=after.number + 1, ids=ids, format=RECORD_FORMAT), after
         for _ in range(_LOOKS_MAX):  # an orphan may have had the number for a moment
             newest = await self._offer(after, entry)
             self.require_sequel(after, newest)
@@ -92,9 +91,7 @@ class RunLog:
 
     async def require_store(self) -> str:
         """Return the id of the store, unless it is absent or another is in its place."""
-        self.is_displaced = False
         if self.store_id not in ("", found := await require_store(self.objects)):
-            self.is_displaced = True
             raise UnavailableError(
                 f"Another store has taken the place of the one at {self.objects.address}. "
                 "Check that it is mounted, and was not moved or deleted."

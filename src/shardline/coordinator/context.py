@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
+from shardline.coordinator.launch.patience import Silence
 from shardline.coordinator.launch.warm import WarmLookup
 from shardline.coordinator.manifests import ManifestStore
 from shardline.coordinator.records.interface import RunRecords
@@ -29,9 +30,6 @@ class RunMeasurements:
 
 
 class LeaderContext:
-    is_private = False
-    """Whether its launches are recorded only in its own memory."""
-
     def __init__(
         self, records: RunRecords, keeper: Keeper, manifest_store: ManifestStore, client: Client, background: TaskScope
     ) -> None:
@@ -42,6 +40,8 @@ class LeaderContext:
         """By run, the tokens of the launches that had not ended as the term began, while their hosts may find it."""
         self.steps_being_kept: dict[object, tuple[str, int]] = {}
         """The run and step of each `keep` that is decided, but is not stored yet."""
+        self.silences: dict[LaunchId, Silence] = {}
+        """They are kept here since the leader drops all else that it knows of a launch whose hosts have vanished."""
         self.background = background
         self.warm_lookup = WarmLookup(client.as_job(), background)
         self.recent_traces = RecentTraces()
@@ -56,6 +56,10 @@ class LeaderContext:
     async def addresses_left(self, launch: LaunchId) -> Set[str]:
         """Where agents have said that they listen, without a leader. On servers they find one as quickly."""
         return frozenset()
+
+    def may_begin_again(self, last_serial: int) -> bool:
+        """Whether a reader of one rank that the record lacks can go on, having last read that checkpoint."""
+        return False
 
     def asker(self) -> Asker | None:
         """What lets an agent tell this leader from that of a copy of the store."""

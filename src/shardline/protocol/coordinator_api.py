@@ -83,6 +83,15 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """How often the worker has called an agent. What an earlier agent says of it is out of date."""
     follows: bool = False
     """Whether the worker is in a loop over `follow`."""
+    lacks_files: bool = False
+    """Its agent has no memory folder."""
+    is_alone: bool = False
+    """It is one rank of a reader that could not write to its folder or bucket, and has joined as a launch by itself."""
+    last_serial: int = 0
+    """That of the last checkpoint which it was given. It tells the worker's run from a later one with that name."""
+
+    def note_pin(self, pin: Pin) -> None:
+        self.last_serial = pin.point.serial or self.last_serial
 
 
 class UploadGrant(msgspec.Struct, frozen=True):
@@ -146,6 +155,8 @@ class PartFailure(msgspec.Struct, frozen=True):
     outcome: SaveOutcome
     serial: int | None = None
     """The upload that has failed, or None if the host's copy is of no more use at all."""
+    is_shut_out: bool = False
+    """Whether the storage has not answered this host, or has refused its key."""
 
 
 class HostSave(msgspec.Struct, omit_defaults=True):
@@ -275,6 +286,8 @@ class Watch(Message):
     """The host finds this out only while a rescue depends on it."""
     untold_seconds: Seconds = 0
     """The age of the host's oldest news that no `HostStatus` has delivered yet."""
+    is_done: bool = False
+    """The host has no workers, work or news any more, and only waits for `Watched.is_over`."""
 
 
 class Use(enum.IntEnum):
@@ -396,6 +409,8 @@ class LaunchView(msgspec.Struct):
     """What the restore in `awaits_upload` waits for, unless that is making progress."""
     adopted: int = 0
     """As in the launch's record. The fence spares the snapshots up to this sequence."""
+    uncovered_rack: str = ""
+    """The rack whose parts the job's other racks cannot take. Its programs then hear "staged" in place of "held"."""
     held_back: str = ""
     """A sentence that names the hosts which hold the launch's snapshots back, if any do."""
     archive: ArchiveView | None = None
@@ -415,11 +430,8 @@ class Watched(Message):
     """The addresses that this host must try in turn with its part of the snapshot named in `view.mirroring`."""
     answered_at: float = 0
     """By the leader's clock."""
-    time_counts: bool = False
-    """Whether the store is serving, while nobody waits for the launch's snapshots and their commit gets no further.
-
-    It is false while a snapshot is stranded, since hosts that are cut off look the same as hosts that are lost.
-    """
+    is_over: bool = False
+    """The record has the launch's end, so no later leader needs to hear that its workers have left."""
 
 
 class GetUploadAssignment(Message):

@@ -48,7 +48,7 @@ class Saves:
         self.ledger = ledger = Ledger(launch, membership, context)
         self.missing = Missing(ledger, membership, wake)
         self.search = Search(ledger, membership, context)
-        self.timekeeper = Timekeeper(ledger, self.missing, membership, schedule, context)
+        self.timekeeper = Timekeeper(ledger, self.missing, self.search, self.mirroring, membership, schedule, context)
         self.intake = Intake(ledger, self.missing, membership, schedule, planner)
         self.uploads = Uploads(ledger, self.timekeeper, membership, schedule, planner, context, wake)
         self.lending = Lending(ledger, membership, planner, self.mirroring)
@@ -216,7 +216,8 @@ class Saves:
 
     def _accept(self, first: LeaderSave, intent: rules.Intent, run: Run) -> bool:
         is_accepted = rules.accept(run, self.ledger.launch.token, first.attempt, intent)
-        hosts.note(run, self.ledger.launch.token, self.membership.addresses() if is_accepted else set())
+        addresses = self.membership.addresses() if is_accepted else set()
+        hosts.note(run, self.ledger.launch.token, addresses, self.membership.members.values())
         return is_accepted
 
     async def _record_new_hosts(self) -> None:
@@ -227,7 +228,7 @@ class Saves:
         membership.has_new_address = False
         if not (addresses := membership.addresses()) <= (known := hosts.recorded(record)):
             addresses |= known if membership.digest is None else set()
-            await self.ledger.update(lambda run: hosts.note(run, record.token, addresses))
+            await self.ledger.update(lambda run: hosts.note(run, record.token, addresses, membership.members.values()))
 
     def _mirror_snapshots(self) -> None:
         now, whole, opened = clock.now(), self.ledger.snapshots(), self.ledger.opened()
@@ -235,6 +236,7 @@ class Saves:
             self.ledger.figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         self._keeps_all_snapshots = self.missing.awaits_hosts(now) or self._is_held_unrecorded()
+        self._keeps_all_snapshots |= self.membership.wants_mirror and self.intake.awaits_witnesses(now)
         committed = self.ledger.record.committed_sequence
         if adopted := self.ledger.record.adopted:  # It may have been lowered in this round.
             whole = [each for each in whole if each.sequence <= adopted]
@@ -268,7 +270,6 @@ class Saves:
         )
         self.schedule.restores = self.ledger.record.restores
         candidates = self._to_commit(stands_by)
-        self.timekeeper.is_put_off = stands_by and candidates != self.ledger.uncommitted_snapshots()
         if self.ledger.record.adopted and not (self.schedule.is_requested and self.schedule.is_rescue):
             for newest in candidates[-1:]:
                 self.schedule.request(newest.sequence, True, now)
@@ -277,7 +278,9 @@ class Saves:
             self.schedule.request(candidates[0].sequence, False, now)  # a save needs the arena that a commit frees
         chosen = self.schedule.choose(candidates, None if is_saving else opened, now)
         # A snapshot whose commit was superseded in this round cannot be opened again before the next one.
-        if chosen and chosen.state is StateOnLeader.STAGED and not is_saving:
+        # A commit that the record has closed keeps its arena until its own write returns, and commits get only one.
+        is_ending = any(each.committing and each is not opened for each in self.ledger.snapshots())
+        if chosen and chosen.state is StateOnLeader.STAGED and not (is_saving or is_ending):
             self._advancing = chosen
             await self._step(chosen, opens=True)
             self._advancing = None
