@@ -21,7 +21,7 @@ Each of these loses every holder of a part. All else in them is unchanged.
 | `test_storage_outages.py` | A job that is replaced during its outage. |
 
 In the drills, giving up after the loss of a host and its partner may take 65 s in place of 15. The 45 s for a restore in the drills and after a storm grow by 50 only under `seconds_for_lost_holders`:
-a launch that took snapshots has lost two hosts or agents, or its only one, and since then no restart has returned and no newer launch has committed.
+a launch that took snapshots has lost two hosts or agents, or its only one, or one while no host is left to tell a new leader of it. And since then no restart has returned under this leader, and no newer launch has committed.
 
 ## Tests that asserted the loss
 

@@ -104,14 +104,17 @@ class Progress:
 
     async def _within(self, what: str, seconds: float, why_not: Callable[[], Awaitable[str]]) -> None:
         loop, began = self._cluster.loop, self._cluster.loop.now
-        if what in _MAY_AWAIT_A_RESCUE:
-            runs = {each.run for each in self._history.launches} if what == "calls in flight" else {self._model.run}
-            seconds += max((seconds_for_lost_holders(self._cluster, self._history, run) for run in runs), default=0)
+        extra = self._extra_for(what)
         while reason := await why_not():
-            if loop.now - began > seconds:
+            if loop.now - began > seconds and loop.now - began > seconds + (extra := max(extra, self._extra_for(what))):
                 self._fail(what, f"after {seconds:g} s: {reason}")
             await asyncio.sleep(0.5)
         self.waits[what] = max(self.waits.get(what, 0), loop.now - began)
+
+    def _extra_for(self, what: str) -> float:
+        runs = {each.run for each in self._history.launches} if what == "calls in flight" else {self._model.run}
+        awaited = runs if what in _MAY_AWAIT_A_RESCUE else set()
+        return max((seconds_for_lost_holders(self._cluster, self._history, run) for run in awaited), default=0)
 
     def _fail(self, what: str, detail: str) -> None:
         self._cluster.violate("progress", what, detail)

@@ -59,23 +59,19 @@ def bytes_held_on(cluster: Cluster, host: str, run: str) -> int:
 
 
 def seconds_for_lost_holders(cluster: Cluster, history: History, run: str) -> float:
-    """How much longer than for any lost host a restore may wait, since both holders of some part may be gone."""
+    """How much longer than for any lost host a restore may wait, since silent hosts may have all copies of a part."""
     snapshots = [each for each in history.versions.values() if each.launch.run == run and each.calls[0].is_snapshot]
     commits = [each.launch.seniority for each in history.commits if each.launch.run == run]
+    # Such a restart has had the snapshot committed, or has given it up, and this leader knows that.
+    plain = (each for each in history.restores if each.launch.run == run and not (each.is_held or each.asked_step))
+    restarts = [each for each in plain if not each.launch.read_only and history.last_election < each.ended < math.inf]
     for launch in {each.launch for each in snapshots if each.launch.seniority >= max(commits, default=(0, 0))}:
-        # A restart that has returned since the job failed has had the snapshot committed, or has given it up for good.
-        restarts = (each for each in history.restores if each.launch.run == run and not each.launch.read_only)
-        if any(
-            launch.failed < each.began
-            and each.ended < math.inf
-            and not each.is_held
-            and each.asked_step is None
-            and each.launch is not launch
-            for each in restarts
-        ):
+        if any(launch.failed < each.began and each.launch is not launch for each in restarts):
             continue
         lost = {host for at, host in (*cluster.memory_losses, *cluster.agent_deaths) if at >= launch.started}
-        if len(lost & launch.hosts) >= min(2, len(launch.hosts)):
+        is_on_a_host = any(each.id.token == launch.name for host in launch.hosts for each in launches_on(cluster, host))
+        is_unheard = history.last_election > launch.started and not is_on_a_host
+        if len(lost & launch.hosts) >= (1 if is_unheard else min(2, len(launch.hosts))):
             return _SILENCE_SECONDS["held"] - _SILENCE_SECONDS["staged"]
     return 0
 
