@@ -167,6 +167,7 @@ class SnapshotChecks:
         self._fenced: dict[Launch, float] = {}
         self._replaced: dict[Launch, float] = {}
         """When a newer launch or an import first committed or rewound, or an operator took the run over."""
+        self._replaced_by_step: dict[Launch, int] = {}
         self._ahead_of_a_copy = set[Launch]()
         """Those that a copy has replaced, though they had held a later step. It excuses no loss of theirs."""
         self._took_over: dict[Launch, float] = {}
@@ -238,6 +239,8 @@ class SnapshotChecks:
                 is_copy = is_operators and committers and launch not in self._replaced
                 if is_copy and self._has_held_beyond(launch, run.checkpoints[-1].step):
                     self._ahead_of_a_copy.add(launch)
+                if committers and launch not in self._replaced:
+                    self._replaced_by_step[launch] = run.checkpoints[-1].step
                 self._replaced.setdefault(launch, self._cluster.loop.now)
 
     def _has_held_beyond(self, launch: Launch, step: int) -> bool:
@@ -412,7 +415,9 @@ class SnapshotChecks:
         is_rewound = any(
             each.run == old.run and each.began < restore.ended and each.ended > since for each in self._history.rewinds
         )
-        until = restore.ended if _got_an_import_after(restore, since) else restore.began
+        until = (
+            restore.ended if _got_an_import_after(restore, since, self._replaced_by_step.get(old)) else restore.began
+        )
         is_replaced = self._replaced.get(old, math.inf) < until and old not in self._ahead_of_a_copy
         return has_moved_on or is_rewound or is_replaced
 
@@ -547,10 +552,14 @@ class SnapshotChecks:
         self._cluster.violate("safety", name, detail)
 
 
-def _got_an_import_after(restore: Restore, since: float) -> bool:
-    """An import's epoch is not known here, but it is newer than whatever was fenced before it was confirmed."""
-    got = restore.version
-    return got is not None and got.launch.name.startswith("import") and since < got.confirmed < math.inf
+def _got_an_import_after(restore: Restore, since: float, replacing_step: int | None) -> bool:
+    """An import's epoch is not known here, but it is newer than whatever was fenced before it was confirmed.
+
+    One that was interrupted is never confirmed. It is told by the step whose commit has replaced the fenced launch.
+    """
+    if (got := restore.version) is None or not got.launch.name.startswith("import"):
+        return False
+    return since < got.confirmed if got.confirmed < math.inf else got.step == replacing_step
 
 
 def _from_memory(restores: Iterable[Restore]) -> list[Version]:
