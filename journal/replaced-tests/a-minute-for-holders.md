@@ -31,4 +31,5 @@ a launch that took snapshots has lost two hosts or agents, or its only one, or o
 | The agents free a snapshot after ten minutes of full disks. | They keep it, and a rewind on full disks frees it. |
 | The agents give a snapshot up beside another store. | They keep it, and the restart gets it. |
 | In `test_two_writers.py`, the excuse `has_heir` lasts until the job commits. | It ends with the writer's pin. |
+| One test in `test_snapshots_of_kept_steps.py` disables the guard of `keep`, and relied on a general excuse for kept steps. | The excuse is gone, and that test declares its own loss. |
 | In the history checker's stories, 6 s of pause or 300 s of full disks excuse a loss. | 50 s of pause do not, 56 s do, and full disks never do. |

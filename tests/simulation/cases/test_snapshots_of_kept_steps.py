@@ -117,6 +117,8 @@ def test_a_restart_that_gives_it_up_still_waits_for_the_commit_of_an_earlier_one
         flushing = flush(cluster)
         assert (await outcomes(job, 5))[-1] == "held"
         await keep_despite_a_snapshot(cluster, 3)
+        # The checker cannot see that this test has disabled the guard, and so has lost step 3 itself.
+        cluster.memory_losses += [(cluster.loop.now, host) for host in cluster.hosts]
         job.kill()
         assert await step_of(restart(cluster, history), history, 30) == 2
         await flushing
