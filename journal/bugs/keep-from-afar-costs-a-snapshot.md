@@ -12,4 +12,4 @@
 
 **Test.** `test_keep_from_a_machine_that_cannot_reach_the_job_costs_no_held_snapshot` in `tests/simulation/cases/test_verbs_that_cost_a_snapshot.py`.
 
-**Cost.** One optional field in the record. A job that goes back from its own memory, or through another Checkpointer, is still not seen from afar.
+**Cost.** One optional field in the record. A job that goes back from its own memory, or through another Checkpointer, is still not seen from afar. A strict expected failure in the same file shows the first.

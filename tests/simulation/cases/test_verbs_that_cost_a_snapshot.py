@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 import pytest
+from open_bugs import beside_a_control, demand
 
 from shardline.admin.access import Storage, open_access
 from shardline.admin.transfer.copying import copy
@@ -48,6 +49,23 @@ def test_such_a_keep_works_beside_a_job_that_is_past_the_step(has_gone_back):
         await story.until(lambda: "held" in job.outcomes, 60, "the snapshot")
         await story.operator.run(lambda router: router.call(Keep(RUN, 3, True), Done), FAR_DESK)
         assert story.entry.run.kept_steps == [3]
+
+    tell(script)
+
+
+@beside_a_control("desk", NEAR_DESK, FAR_DESK, reason="The record shows no rollback that the store has not served.")
+def test_such_a_keep_costs_no_snapshot_of_a_job_that_has_gone_back_from_its_own_memory(desk):
+    async def script(story):
+        job = story.job(*[Action("save")] * 3, Action("snapshot", 5), Action("snapshot"), FOR_GOOD, keep_last=5)
+        await outcomes(job, 3)
+        for rank in job._ranks:
+            rank.step = 1
+        assert (await outcomes(job, 5))[-1] == "held"
+        with contextlib.suppress(RefusedError):
+            await story.operator.run(lambda router: router.call(Keep(RUN, 3, True), Done), desk)
+        job.kill()
+        await asyncio.sleep(20)
+        demand(story.history.commits[-1].attempt.is_snapshot, "the held snapshot has not been committed")
 
     tell(script)
 
