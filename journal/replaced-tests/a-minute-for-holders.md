@@ -21,7 +21,7 @@ Each of these loses every holder of a part. All else in them is unchanged.
 | `test_storage_outages.py` | A job that is replaced during its outage. |
 
 In the drills, giving up after the loss of a host and its partner may take 65 s in place of 15. The 45 s for a restore in the drills and after a storm grow by 50 only under `seconds_for_lost_holders`:
-a launch that took snapshots has lost two hosts or agents, or its only one, and since then no restart has returned and no newer launch has committed.
+a launch that took snapshots has lost two hosts or agents, or its only one, or one while no host is left to tell a new leader of it. And since then no restart has returned under this leader, and no newer launch has committed.
 
 ## Tests that asserted the loss
 
@@ -31,4 +31,5 @@ a launch that took snapshots has lost two hosts or agents, or its only one, and 
 | The agents free a snapshot after ten minutes of full disks. | They keep it, and a rewind on full disks frees it. |
 | The agents give a snapshot up beside another store. | They keep it, and the restart gets it. |
 | In `test_two_writers.py`, the excuse `has_heir` lasts until the job commits. | It ends with the writer's pin. |
+| One test in `test_snapshots_of_kept_steps.py` disables the guard of `keep`, and relied on a general excuse for kept steps. | The excuse is gone, and that test declares its own loss. |
 | In the history checker's stories, 6 s of pause or 300 s of full disks excuse a loss. | 50 s of pause do not, 56 s do, and full disks never do. |

@@ -59,23 +59,19 @@ def bytes_held_on(cluster: Cluster, host: str, run: str) -> int:
 
 
 def seconds_for_lost_holders(cluster: Cluster, history: History, run: str) -> float:
-    """How much longer than for any lost host a restore may wait, since both holders of some part may be gone."""
+    """How much longer than for any lost host a restore may wait, since silent hosts may have all copies of a part."""
     snapshots = [each for each in history.versions.values() if each.launch.run == run and each.calls[0].is_snapshot]
     commits = [each.launch.seniority for each in history.commits if each.launch.run == run]
+    # Such a restart has had the snapshot committed, or has given it up, and this leader knows that.
+    plain = (each for each in history.restores if each.launch.run == run and not (each.is_held or each.asked_step))
+    restarts = [each for each in plain if not each.launch.read_only and history.last_election < each.ended < math.inf]
     for launch in {each.launch for each in snapshots if each.launch.seniority >= max(commits, default=(0, 0))}:
-        # A restart that has returned since the job failed has had the snapshot committed, or has given it up for good.
-        restarts = (each for each in history.restores if each.launch.run == run and not each.launch.read_only)
-        if any(
-            launch.failed < each.began
-            and each.ended < math.inf
-            and not each.is_held
-            and each.asked_step is None
-            and each.launch is not launch
-            for each in restarts
-        ):
+        if any(launch.failed < each.began and each.launch is not launch for each in restarts):
             continue
         lost = {host for at, host in (*cluster.memory_losses, *cluster.agent_deaths) if at >= launch.started}
-        if len(lost & launch.hosts) >= min(2, len(launch.hosts)):
+        is_on_a_host = any(each.id.token == launch.name for host in launch.hosts for each in launches_on(cluster, host))
+        is_unheard = history.last_election > launch.started and not is_on_a_host
+        if len(lost & launch.hosts) >= (1 if is_unheard else min(2, len(launch.hosts))):
             return _SILENCE_SECONDS["held"] - _SILENCE_SECONDS["staged"]
     return 0
 
@@ -171,6 +167,7 @@ class SnapshotChecks:
         self._fenced: dict[Launch, float] = {}
         self._replaced: dict[Launch, float] = {}
         """When a newer launch or an import first committed or rewound, or an operator took the run over."""
+        self._replaced_by_step: dict[Launch, int] = {}
         self._ahead_of_a_copy = set[Launch]()
         """Those that a copy has replaced, though they had held a later step. It excuses no loss of theirs."""
         self._took_over: dict[Launch, float] = {}
@@ -242,6 +239,8 @@ class SnapshotChecks:
                 is_copy = is_operators and committers and launch not in self._replaced
                 if is_copy and self._has_held_beyond(launch, run.checkpoints[-1].step):
                     self._ahead_of_a_copy.add(launch)
+                if committers and launch not in self._replaced:
+                    self._replaced_by_step[launch] = run.checkpoints[-1].step
                 self._replaced.setdefault(launch, self._cluster.loop.now)
 
     def _has_held_beyond(self, launch: Launch, step: int) -> bool:
@@ -416,7 +415,9 @@ class SnapshotChecks:
         is_rewound = any(
             each.run == old.run and each.began < restore.ended and each.ended > since for each in self._history.rewinds
         )
-        until = restore.ended if _got_an_import_after(restore, since) else restore.began
+        until = (
+            restore.ended if _got_an_import_after(restore, since, self._replaced_by_step.get(old)) else restore.began
+        )
         is_replaced = self._replaced.get(old, math.inf) < until and old not in self._ahead_of_a_copy
         return has_moved_on or is_rewound or is_replaced
 
@@ -551,10 +552,14 @@ class SnapshotChecks:
         self._cluster.violate("safety", name, detail)
 
 
-def _got_an_import_after(restore: Restore, since: float) -> bool:
-    """An import's epoch is not known here, but it is newer than whatever was fenced before it was confirmed."""
-    got = restore.version
-    return got is not None and got.launch.name.startswith("import") and since < got.confirmed < math.inf
+def _got_an_import_after(restore: Restore, since: float, replacing_step: int | None) -> bool:
+    """An import's epoch is not known here, but it is newer than whatever was fenced before it was confirmed.
+
+    One that was interrupted is never confirmed. It is told by the step whose commit has replaced the fenced launch.
+    """
+    if (got := restore.version) is None or not got.launch.name.startswith("import"):
+        return False
+    return since < got.confirmed if got.confirmed < math.inf else got.step == replacing_step
 
 
 def _from_memory(restores: Iterable[Restore]) -> list[Version]:
