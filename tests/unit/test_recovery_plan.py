@@ -116,3 +116,11 @@ def test_an_upgraded_store_gets_a_voter_in_each_domain_and_must_first_hear_its_w
     assert migration.awaited_witnesses(old, witnesses.keys() - {"a2", "b2"}) == ["a2", "b2"]  # a commit needed no more
     oldest = RecordCopy("id", "store", 1, encode({"nodes": dict.fromkeys("abc", "")}), format=1)
     assert migration.store_in(oldest).voters == ["a", "b", "c"]
+
+
+def test_a_latest_step_that_a_backup_has_too_excuses_no_deletion():
+    backup = dict.fromkeys("abc", held([FIRST], OLD))
+    (removed,) = recovery.plan(held([FIRST], run([2], stamp(FIRST, 7))), backup, False).retirements
+    assert (removed.latest, removed.deletions) == (None, [Deletion("run", 1)])
+    (retired,) = recovery.plan(held([FIRST], run([2, 3], stamp(FIRST, 7))), backup, False).retirements
+    assert retired.latest.step == 3

@@ -28,12 +28,12 @@ class Retirement(NamedTuple):
     """Steps that a run's newest record has retired, though most nodes still list them.
 
     Those nodes may only lag. But if their disks come from a backup, these steps may be all that can still be read. So
-    they count as deletions unless the latest checkpoint can be read.
+    they count as deletions unless a commit that they do not list can be read, which no backup of theirs would have.
     """
 
     run: str
     latest: Checkpoint | None
-    """It is None if the run has been removed."""
+    """It is None if the run has been removed, or those nodes list its latest too."""
     deletions: list[Deletion]
 
 
@@ -156,9 +156,12 @@ def _retirements(new: RecordCopy, believed: Sequence[Copies]) -> Iterator[Retire
     copies, listed = Counter(each[new.key] for each in believed if new.key in each), Counter[Deletion]()
     for old, count in copies.items():
         listed.update(dict.fromkeys(_checkpoints_beyond(old, new), count) if old != new else {})
-    deletions = [each for each, count in listed.items() if count >= majority.majority_of(copies.total())]
-    if deletions:
-        yield Retirement(new.run, next(reversed(run_in(new).checkpoints), None), deletions)
+    most = majority.majority_of(copies.total())
+    if deletions := [each for each, count in listed.items() if count >= most]:
+        behind = (old for old in copies.elements() if _checkpoints_beyond(old, new))
+        known = Counter(each.manifest for old in behind for each in run_in(old).checkpoints)
+        latest = next((each for each in run_in(new).checkpoints[-1:] if known[each.manifest] < most), None)
+        yield Retirement(new.run, latest, deletions)
 
 
 def _checkpoints_beyond(old: RecordCopy, new: RecordCopy | None) -> list[Deletion]:
