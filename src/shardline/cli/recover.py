@@ -56,7 +56,8 @@ def _get_consent(plan: Recovered, yes: bool) -> None:
             "store, or only the nodes that are ignored know of their commits. Stop any node of a clone, or else all "
             "nodes but those that are ignored, and run `shardline recover` again. If most disks come from a backup, "
             "the newer checkpoints may be unreadable: set the other disks aside, start their nodes on empty ones, and "
-            "run it again. Or agree to delete these checkpoints with --yes."
+            "run it again. To keep a backup's checkpoints, start the coordinators on an empty catalog first. Or agree "
+            "to delete these checkpoints with --yes."
         )
 
 
