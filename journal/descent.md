@@ -21,9 +21,10 @@ A store that is put back or copied goes on with a new launch, and so with a new 
 An older checkpoint is a line of its own, which a run has had if it lists it. That covers an archive whose job closed or was rescued.
 If the job was killed, the store may have retired the archive's latest, and nothing stored can prove descent. A refusal would stop a sound job at its first start after the upgrade, and the old rule could delete the only copies.
 So the archive takes the step if both runs began alike, its own last commit came from an archiving job, and the run has at some time got further than its latest. The steps that it had then get an earlier retention that never lets them go. [Keeping them as an operator does](bugs/the-upgrade-keeps-steps-that-bar-the-job.md) failed. This happens at most once.
+It also takes a run that [got exactly as far and turned back](bugs/the-upgrade-refuses-a-tidied-run.md).
 
 ## What it does not see
 
 A launch that lives on while its store is put back [goes on in its line](bugs/a-store-put-back-under-a-job-shuts-the-archive.md). If the backup is older than that line's first commit, nothing stored has the line's id, and the archive refuses the job.
-A copy that is added below the latest leaves its ancestors behind. After a rewind to it, an archive whose latest is one of those, of another launch, refuses the job.
+A run [remembers the ancestors](bugs/a-rewind-to-a-copy-forgets-its-descent.md) of only the last eight copies that were added below its latest. After a rewind to an earlier one, an archive whose latest is such an ancestor, of another launch, refuses the job.
 In both cases the operator copies the archive's latest back, rewinds to it, and rewinds to the wanted step.

@@ -1,11 +1,13 @@
-# A rewind to a copy forgets what the copy descends from
+# A rewind to a copy forgot what had led to it
 
-An independent tester of the fixes found this. 2221d449 did not have it. **It is open.**
+This was a known gap in the rule of descent.
 
-**How it shows.** A store stops at step 300. A second one goes on from the archive to 110, which is archived, and in another launch to 120. Step 120 is copied to the first store, which is rewound to it. The archive then refuses the job, and advises a rewind to 110.
+**How it showed.** A step was copied in below the latest, and the run was rewound to it. The archive, whose latest was that step's ancestor, refused the job.
 
-**Cause.** A copy below the latest leaves its lines only in `Run.inherited`, and a rewind notes only the checkpoint's own line.
+**Cause.** The rewind noted only the copy's own [line](../descent.md).
 
-**What to try.** Keep each such copy's lines with it. The joined order of `inherited` does not show what came before what.
+**Fix.** The record sets such a copy's lines aside, and a rewind to it takes them up.
 
-**Test.** `test_a_rewind_to_a_copy_brings_its_descent_along` in `tests/unit/test_ancestry.py` is expected to fail.
+**Cost.** Up to 3 kB of the record for each of the last eight such copies.
+
+**Test.** `test_a_rewind_to_a_copy_brings_its_descent_along` in `tests/unit/test_ancestry.py`.

@@ -6,8 +6,10 @@ An independent tester found this.
 
 **Cause.** `overwrite` spared a job the check of descent for its whole life.
 
-**Fix.** An archive that already knows a checkpoint's [line](../descent.md) demands descent of it, whatever the job's options.
+**Fix.** The launch's record says that it has made its first copy, and its later ones must descend from the archive's latest. So must a checkpoint that extends a [line](../descent.md) which the archive knows, since a crash can come before that note.
 
-**What is left.** A job begins a new line when it rewinds, and its first copy after that may overwrite again.
+**What failed.** Going by lines alone. A job begins a new line when it rewinds, and could then overwrite again. And a first copy was refused if it was of a step that both sides had once shared.
 
-**Test.** `test_a_job_overwrites_only_what_the_archive_had_before_its_first_copy` in `tests/unit/test_ancestry.py`.
+**Cost.** One more write of the record for a launch with `overwrite` and an archive.
+
+**Tests.** Those with `overwrite` in their names in `tests/unit/test_ancestry.py` and `tests/integration/hosted/test_archive.py`.

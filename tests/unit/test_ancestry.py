@@ -208,11 +208,7 @@ def upgraded(store, archive):
     """Both records are of format 6, and the store has retired the archive's latest."""
     rules.set_kept(store, 10, True)
     job(job(store, 20, archive=archive), 30, 40, 50)
-    for run in store, archive:
-        run.lines, run.history = {}, 7
-        run.checkpoints = [msgspec.structs.replace(each, line=None) for each in run.checkpoints]
-    archive.is_archive = True
-    return store
+    return as_format_6(store, archive)
 
 
 def test_an_older_archive_takes_a_run_that_has_been_rewound_and_retires_nothing_of_its_own(upgraded, archive):
@@ -232,9 +228,47 @@ def test_an_older_archive_refuses_a_store_that_has_lost_its_later_steps(upgraded
     assert_is_refused(upgraded, archive)
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedError, reason="A rewind to a copy notes only that copy's own line.")
 def test_a_rewind_to_a_copy_brings_its_descent_along(store, archive):
     job(store, 300)
     second = job(job(send(archive, Run("run"), "copy"), 110, archive=archive), 120)
     rules.rewind(send(second, store, "copy"), 120, overwrite=False)
     assert steps_of(send(job(store, 130), archive))[-1] == 130
+
+
+def test_a_first_copy_may_overwrite_with_a_step_that_the_archive_has_gone_on_from(store, archive):
+    assert steps_of(send(store, job(archive, 20), "overwrite"))[-1] == 10
+
+
+def as_format_6(store, archive):
+    for run in store, archive:
+        run.lines, run.history = {}, 7
+        run.checkpoints = [msgspec.structs.replace(each, line=None) for each in run.checkpoints]
+    archive.is_archive = True
+    return store
+
+
+@pytest.fixture
+def tidied(store, archive):
+    rules.rewind(job(store, 20, 30, archive=archive), 20, overwrite=False)
+    rules.remove_checkpoints(store, [3])
+    return as_format_6(store, archive)
+
+
+def test_an_older_archive_takes_a_run_that_was_rewound_and_tidied(tidied, archive):
+    job(tidied, *range(21, 26), archive=archive)
+    assert sorted(steps_of(archive)) == [10, 20, 23, 24, 25, 30]
+
+
+@pytest.mark.parametrize("earlier", [(), (21,)])
+def test_a_tidied_run_does_not_replace_the_step_that_it_may_have_lost(tidied, archive, earlier):
+    only_copy = archive.checkpoints[-1]
+    with pytest.raises(RefusedError, match="replace"):
+        job(tidied, *earlier, 30, archive=archive)
+    job(tidied, 40, 50, 60, 70, archive=archive)
+    assert only_copy in archive.checkpoints and steps_of(archive)[-1] == 70
+
+
+def test_an_older_archive_refuses_a_fork_that_has_only_caught_up(store, archive):
+    fork = job(copy_of(store), 20)
+    job(store, 20, archive=archive)
+    assert_is_refused(as_format_6(fork, archive), archive)

@@ -19,6 +19,7 @@ from shardline.copying.segments import SegmentCopier
 from shardline.errors import InvalidInputError, RefusedError, ShardlineError, UnavailableError
 from shardline.format.records import Checkpoint
 from shardline.limits import VANISHED_SECONDS
+from shardline.objects.address import is_folder
 from shardline.protocol import archive_api as api
 from shardline.protocol.agent_api import ArchiveSettings
 from shardline.protocol.coordinator_api import ArchiveView, LaunchId, NodeSet
@@ -52,7 +53,7 @@ class Archiver:
         self._leader = Insisting(context.leader, _LEADER_SECONDS)
         self._open = partial(context.open_archive, settings)
         self._view: ArchiveView | None = None
-        self._is_fenced = self._is_prepared = False
+        self._is_fenced = self._is_prepared = self._has_overwritten = False
         self._archived = self._settled = self._helped_round = 0
         self._due_at = self._busy_at = self._failed_at = -math.inf
         self._job: CheckpointCopy | None = None
@@ -95,6 +96,7 @@ class Archiver:
         self._view, self._is_fenced = view, is_fenced
         if view:
             self._take_outcome(view.archived, view.settled)
+            self._has_overwritten |= view.has_overwritten
             is_free = not self._helping or self._helping.done()
             if view.round not in (0, self._helped_round) and view.archivist != self._agent and is_free:
                 self._helped_round, self._helping = view.round, self._background.spawn(self._help(view.round))
@@ -124,8 +126,11 @@ class Archiver:
         return ours.latest is not None and ours.latest.identity != theirs.latest.identity
 
     async def _prepare(self, archive: Archive) -> None:
-        """Only once, since a folder that goes missing later is more likely unmounted than meant to be made anew."""
-        if not self._is_prepared:
+        """Only once, since a folder that goes missing later is more likely unmounted than meant to be made anew.
+
+        An agent that no constructor has asked for a check has restarted under the job, so it comes later too.
+        """
+        if not self._is_prepared and (self._checking or not is_folder(self.settings.store)):
             await archive.prepare(self._launch.run)
             self._is_prepared = True
 
@@ -186,24 +191,30 @@ class Archiver:
         trouble = news and f"The archive at {self.settings.store} {news}"
         if trouble:
             log.warning("Run %r: %s", self._launch.run, trouble)
+        report = api.ReportArchive(self._launch, self._agent, serial, trouble, is_refusal, self._has_overwritten)
         with contextlib.suppress(ShardlineError):  # the next try reports again
-            await self._leader.call(api.ReportArchive(self._launch, self._agent, serial, trouble, is_refusal), Done)
+            await self._leader.call(report, Done)
 
     async def _copy_latest(self) -> int:
         """The trainer's next commit may release the step that the pinned one names as its best, so this asks first."""
         before = await self._leader.call(GetHistory(self._launch.run), History)
-        return await while_pinned(self._leader, self._launch.run, None, partial(self._copy, before.spared))
+        return await while_pinned(self._leader, self._launch.run, None, partial(self._copy, before))
 
-    async def _copy(self, spared: tuple[int, ...], checkpoint: Checkpoint) -> int:
+    async def _copy(self, before: History, checkpoint: Checkpoint) -> int:
         with contextlib.closing(self._open()) as archive:
             await self._prepare(archive)
             async with archive.connect() as target:
                 ends = End(self._leader, self._tier), End(target, archive.tier)
                 self._job = job = CheckpointCopy(*ends, self._launch.run, checkpoint)
-                purpose: Purpose = "overwrite" if self.settings.overwrite else "archive"
-                await job.run(purpose, partial(self._share_out, job), _NOTE_SECONDS, spared)
+                await job.run(self._purpose(), partial(self._share_out, job), _NOTE_SECONDS, before)
+                self._has_overwritten = self.settings.overwrite
         log.info("Run %r has step %d in its archive", self._launch.run, checkpoint.step)
         return checkpoint.serial
+
+    def _purpose(self) -> Purpose:
+        if not self.settings.overwrite:
+            return "archive"
+        return "overwrite_steps" if self._has_overwritten else "overwrite"
 
     async def _share_out(self, job: CheckpointCopy) -> None:
         """Even a copy that lacks nothing has a round, since that shows that the launch is not fenced."""

@@ -67,19 +67,18 @@ class CheckpointCopy:
         return SegmentCopier(source.leader, source.tier.reader, *saves, lambda: self.state.nodes, advance)
 
     async def run(
-        self, purpose: Purpose, fill: Callable[[], Awaitable[None]], note_seconds: float, spared: tuple[int, ...] = ()
+        self, purpose: Purpose, fill: Callable[[], Awaitable[None]], note_seconds: float, before: History | None = None
     ) -> None:
         """Return once the target has it. `fill` must see to it that all of `lacking` is in `copied`.
 
-        An archive spares the checkpoints with the identities in `spared`, beside those that the source spares now.
+        `before` is the source's history from just before the pin.
 
         People delete the source after the verb, so that also reads what it finds in the target. A job finds its latest
         step in the archive after most restarts, and one host would then have to read it all.
         """
         run = self.source_save.run
-        history = await self._source.leader.call(GetHistory(run), History)
-        history.spared = tuple(sorted({*history.spared, *spared}))
-        offer = Offer(self._checkpoint, history.up_to(self._checkpoint), purpose)
+        history = (await self._source.leader.call(GetHistory(run), History)).up_to(self._checkpoint)
+        offer = Offer(self._checkpoint, history.with_earlier(before) if before else history, purpose)
         await self._ask(OpenCopy(run, offer))
         self.target_save, self.was_there = SaveId(run, self.state.serial), self.state.is_committed
         if self.was_there:

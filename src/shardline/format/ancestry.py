@@ -15,6 +15,8 @@ Lines = dict[int, int]
 
 LINES_MAX = 256
 """They take 3 kB of the run's record. An archive that has missed more launches than this refuses the job."""
+_COPIES_MAX = 8
+"""For how many copies below the latest a run remembers the lines."""
 
 
 def lines_of(run: Run) -> Lines:
@@ -51,8 +53,19 @@ def placed(run: Run, checkpoint: Checkpoint) -> Checkpoint:
 
 def note(run: Run, checkpoint: Checkpoint) -> None:
     """Call this just before the checkpoint becomes the latest. A known one keeps its place, which `up_to` needs."""
-    lines = lines_of(run)
-    run.lines = lines if includes(lines, checkpoint) else _newest(_joined(lines, dict([_mark(checkpoint)])))
+    run.lines = lines = lines_of(run)
+    if not includes(lines, checkpoint):
+        brought = run.lines_of_copies.get(checkpoint.serial, {})
+        news = {line: place for line, place in brought.items() if place > lines.get(line, -1)}
+        run.lines = _newest(_joined(lines, news, dict([_mark(checkpoint)])))
+
+
+def set_aside(run: Run, checkpoint: Checkpoint, lines: Lines) -> None:
+    """A copy has been added below the latest. What has led to it counts only once a user rewinds to it."""
+    if not includes(lines_of(run), checkpoint):
+        serials = {each.serial for each in run.checkpoints}
+        listed = (each for each in run.lines_of_copies.items() if each[0] in serials)
+        run.lines_of_copies = dict([*listed, (checkpoint.serial, lines)][-_COPIES_MAX:])
 
 
 def inherit(run: Run, lines: Lines) -> None:

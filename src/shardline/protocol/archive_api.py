@@ -71,6 +71,7 @@ class ReportArchive(Message):
     """The checkpoint whose try has ended, or 0 if the try goes on."""
     trouble: str
     is_refusal: bool = False
+    has_overwritten: bool = False
 
 
 Request = BeginRound | FollowRound | TakeShare | ReportArchive

@@ -353,6 +353,7 @@ class ArchiveView(msgspec.Struct, frozen=True):
     trouble: str
     is_refused: bool
     """Whether the archive's rules have refused the last try, so that waiting does not help."""
+    has_overwritten: bool = False
 
 
 class LaunchView(msgspec.Struct):

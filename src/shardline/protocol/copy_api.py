@@ -14,8 +14,8 @@ Copied = dict[Natural, tuple[Segment, ...]]
 """By the number of a piece, the target's segments that hold its bytes."""
 Piece = tuple[Natural, Natural]
 """The unit of a copy: these sections of the save, from the first to before the second. They lie in one segment."""
-Purpose = Literal["copy", "archive", "overwrite"]
-"""The last is an archive whose job was started with `overwrite`."""
+Purpose = Literal["copy", "archive", "overwrite", "overwrite_steps"]
+"""The last two are for the archive of a job that was started with `overwrite`: its first copy, and its later ones."""
 
 
 class LocateManifest(Message):
@@ -62,6 +62,12 @@ class History(Message):
             return self
         return msgspec.structs.replace(self, latest=checkpoint, lines=ancestry.up_to(self.lines, checkpoint))
 
+    def with_earlier(self, before: Self) -> Self:
+        """A later commit changes neither what was spared beside this latest, nor what a rewind to it went past."""
+        is_same = self.latest and before.latest and self.latest.identity == before.latest.identity
+        spared = tuple(sorted({*self.spared, *before.spared}))
+        return msgspec.structs.replace(self, spared=spared, lines=before.lines if is_same else self.lines)
+
     def continues(self, archive: Self) -> bool:
         """Whether this run has gone on from the archive's latest, or a user has turned it away from that."""
         return archive.latest is None or ancestry.includes(self.lines, archive.latest)
@@ -70,7 +76,10 @@ class History(Message):
         """An archive from before record format 7 shows only where its run began, so this is no proof of descent."""
         if not (self.latest and archive.latest and archive.is_archive and archive.id == self.id):
             return False
-        return max(self.latest.step, self.highest_step or self.latest.step) > archive.latest.step
+        highest = max(self.latest.step, self.highest_step or self.latest.step)
+        if highest == archive.latest.step:  # the run has turned back from its first save of that step
+            return not archive.latest.is_redone and (self.latest.step < highest or self.latest.is_redone)
+        return highest > archive.latest.step
 
     def advice(self, step: int) -> str:
         """What to do with this run if it does not continue an archive that is at that step."""

@@ -193,3 +193,33 @@ def test_a_job_whose_store_is_put_back_under_it_goes_on_archiving(folder, tmp_pa
         backup.rename(store)
         job.commit(5)
     assert steps_in(archive)[-1] == 5
+
+
+def test_a_restarted_agent_does_not_make_the_archive_anew(folder, tmp_path, caplog):
+    with folder.launch("run", 1, hosts=1, archive=(archive := tmp_path / "archive")) as job:
+        away = archive.rename(tmp_path / "away")
+        archive.mkdir()
+        folder.stop_agents()
+        eventually(lambda: job.ranks[0].steps() == [])
+        job.commit(1)
+        eventually(lambda: f"The archive at {archive} fails" in caplog.text or any(archive.iterdir()))
+        assert not any(archive.iterdir())
+        away.rename(archive)
+    assert steps_in(archive) == [1]
+
+
+def test_a_job_does_not_overwrite_the_archive_again_after_a_rewind_and_its_agent_s_restart(folder, tmp_path):
+    archive = tmp_path / "archive"
+    with folder.launch("run", 1, hosts=1, archive=archive, overwrite=True) as job:
+        job.commit(1)
+        eventually(lambda: any(each.has_overwritten_archive for each in folder.entry("run").run.launches))
+        job.commit(2)
+        with Hosted(archive, tmp_path / "logs") as second, second.launch("run", 1, hosts=1) as successor:
+            successor.restore_tensor(tensor_of(1))
+            successor.commit(20)
+        job.ranks[0].restore({"w": tensor_of(0)}, 1, rewind=True)
+        job.commit(3)
+        folder.stop_agents()
+        with pytest.raises(NotSavedError, match="does not descend"):
+            job.ranks[0].close()
+    assert steps_in(archive) == [1, 20]

@@ -266,3 +266,19 @@ def test_it_takes_copies_again_after_a_job_was_killed_in_it():
         assert [each.step for each in await archive.checkpoints()] == [1, 2]
 
     (cluster := BucketCluster(Loop(0), 2)).loop.run(script())
+
+
+def test_a_commit_during_the_copy_of_a_rewind_s_target_causes_no_refusal(monkeypatch):
+    async def script(story):
+        archive = Archive(story, monkeypatch).make(every=1)
+        for step in 1, 2:
+            await story.finish(story.job(*saves(1, 0)))
+            await archive.until_has(step, 30)
+        monkeypatch.setattr(StoreAsArchive, "prepare", lambda *_: asyncio.sleep(20))
+        story.job(Action("rewind", step=1), Action("save", 10), Action("save", 900))
+        for _ in range(100):
+            await asyncio.sleep(1)
+            assert not troubles(story)
+        assert (await archive.run()).checkpoints[-1].identity == story.entry.run.checkpoints[-1].identity
+
+    on_a_bucket.tell(script)

@@ -15,7 +15,7 @@ from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.records import rules
 from shardline.coordinator.records.interface import RunRecords
 from shardline.errors import LaunchError
-from shardline.format.records import abridge
+from shardline.format.records import Run, abridge
 from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS
 from shardline.protocol import archive_api as api
 from shardline.protocol.coordinator_api import ArchiveView, HostStatus, NodeSet
@@ -91,6 +91,7 @@ class Archiving:
             round=self._dealing.round.id if self._dealing else 0,
             trouble=self._ledger.record.archive_trouble,
             is_refused=self._is_refused,
+            has_overwritten=self._ledger.record.has_overwritten_archive,
         )
 
     async def serve(self, request: api.Request) -> Message:
@@ -140,12 +141,19 @@ class Archiving:
             await self._records.update(
                 launch.run, lambda run: rules.note_archive(run, launch.token, report.trouble), caller_repeats=True
             )
+        if report.has_overwritten and not self._ledger.record.has_overwritten_archive:
+            await self._records.update(launch.run, self._note_overwrite, caller_repeats=True)
         if report.serial:
             self._dealing, self._is_refused = None, report.is_refusal
             if not report.trouble:
                 self._archived = self._settled = report.serial
-            elif self._is_awaited:  # even if the try was of an older one, or the launch would stay for two failures
-                self._settled = self._latest
+            elif self._is_awaited:
+                # An outage settles a newer step too, or the launch would stay for two failures. A refusal is of one.
+                self._settled = report.serial if report.is_refusal else self._latest
+
+    def _note_overwrite(self, run: Run) -> None:
+        if launch := rules.find_launch(run, self._ledger.launch.token):
+            launch.has_overwritten_archive = True
 
     def _take_back(self, dealing: _Dealing, now: float) -> None:
         if now - dealing.checked_at < CONTROL_SECONDS:

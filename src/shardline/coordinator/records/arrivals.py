@@ -59,10 +59,13 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
         place = sum(each.step < checkpoint.step for each in run.checkpoints[:-1])
         run.checkpoints.insert(place, msgspec.structs.replace(checkpoint, is_redone=True, number=0))
         run.abandoned.append(checkpoint.serial)  # or retention would take it for the newest, by its serial
+        ancestry.set_aside(run, checkpoint, offer.history.lines)
         return
     if offer.purpose == "archive" and not offer.history.continues(History.of(run)):
         # Its record is too old to tell, and its steps may be the only copies. So their retention never lets them go.
         run.retention, run.earlier_retentions = _KEEP_ALL, []
+        if _may_have_lost_latest(offer, History.of(run)):
+            rules.set_kept(run, run.checkpoints[-1].step, True)
     rules.take_over_for_operator(run)
     if offer.purpose == "copy":
         intent = rules.Intent(is_import=True)
@@ -91,6 +94,19 @@ def becomes_latest(run: Run, offer: Offer) -> bool:
     return offer.purpose != "copy" or not run.checkpoints or offer.checkpoint.step > run.checkpoints[-1].step
 
 
+def _may_have_lost_latest(offer: Offer, ours: History) -> bool:
+    """A record from before format 7 does not say whether a user has left its highest step, or the store has lost it."""
+    is_unproven = offer.purpose == "archive" and not offer.history.continues(ours)
+    return is_unproven and ours.latest is not None and ours.latest.step == offer.history.highest_step
+
+
+def _must_descend(offer: Offer, lines: ancestry.Lines) -> bool:
+    """Only a job's first copy may overwrite the run. One that extends a line here is not, whatever the job recalls."""
+    if offer.purpose == "overwrite":
+        return ancestry.has_line_of(lines, offer.checkpoint) and not ancestry.includes(lines, offer.checkpoint)
+    return offer.purpose != "copy"
+
+
 def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
     step, theirs, ours = offer.checkpoint.step, offer.history, History.of(run)
     if offer.purpose == "copy" and rules.find_step(run, step):
@@ -98,18 +114,19 @@ def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
             f"The target has a different checkpoint as step {step} of run {run.name!r}. Nothing was changed. "
             "Remove that one with `shardline rm`, or choose another store."
         )
-    # A job may overwrite what the archive had before its first copy, and not what others have saved there since.
-    must_descend = offer.purpose == "archive" or (
-        offer.purpose == "overwrite" and ancestry.has_line_of(ours.lines, offer.checkpoint)
-    )
-    if must_descend and not (theirs.continues(ours) or theirs.is_ahead_of_older(ours)):
+    if _must_descend(offer, ours.lines) and not (theirs.continues(ours) or theirs.is_ahead_of_older(ours)):
         raise RefusedError(
             f"Step {step} does not descend from the archive's step {run.checkpoints[-1].step}, which is of another run "
             f"named {run.name!r}, or of work that this store has missed. {theirs.advice(run.checkpoints[-1].step)}"
         )
+    if _may_have_lost_latest(offer, ours) and step == run.checkpoints[-1].step:
+        raise RefusedError(
+            f"The archive has the only copy of an earlier step {step} of run {run.name!r}, which this store removed or "
+            "lost before its upgrade. It takes any other step. To replace that one, pass `overwrite=True`."
+        )
     old = rules.find_step(run, step)
     if old and old.identity != offer.checkpoint.identity and not marks.is_released(run, offer, old):
-        rules.require_replaceable(run, step, rules.Intent(overwrite=offer.purpose == "overwrite"))
+        rules.require_replaceable(run, step, rules.Intent(overwrite=offer.purpose in ("overwrite", "overwrite_steps")))
     if becomes_latest(run, offer) and (writers := rules.writers(run, vanished)):
         raise RefusedError(
             f"In the target, run {run.name!r} is being written by launch {writers[-1]!r}, and step {step} would become "
