@@ -8,6 +8,6 @@ An independent tester found this.
 
 **Fix.** A launch that has resumed also owes the copy if its constructor found the archive behind. One copy is enough, so it does not chase a live job.
 
-**Cost.** An evaluator with `archive=` and without `read_only=True` may make a copy as it closes. If the archive is down at the restart, that only warns.
+**Cost.** An evaluator with `archive=` and without `read_only=True` may make a copy as it closes. That ends any copy of an earlier step by the live job, which warns and tries again. If the archive is down at the restart, that only warns.
 
 **Test.** `test_a_restart_with_nothing_left_to_train_brings_the_archive_up_to_date` in `tests/integration/hosted/test_archive.py`.
