@@ -1,20 +1,23 @@
 """Keeps a launch's sealed snapshots in files, moves them to disk, and takes over those that a dead agent has left."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from shardline.agent.save import files
 from shardline.agent.save.files import Description, Standing
 from shardline.agent.save.folder import HostFolder, PartFolder
-from shardline.agent.save.sealed import InMemory, SealedPart
+from shardline.agent.save.sealed import TAKEN, CopyLostError, InMemory, SealedPart
 from shardline.agent.save.state import HostSaveState
+from shardline.agent.save.store_place import StorePlace
 from shardline.errors import ShardlineError
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
-from shardline.runtime.tasks import cancel_all
+from shardline.runtime.tasks import cancel_all, in_thread
 
 log = logging.getLogger(__name__)
 
@@ -64,6 +67,7 @@ class Keeper:
         self._members = members
         self._peer_address = peer_address
         self._roster: int | None = None
+        self._store: StorePlace | None = None
         self._inherited: dict[int, LaunchMember] = {}
         """By nonce, the workers that the earlier agent had."""
         self._has_warned = False
@@ -80,6 +84,15 @@ class Keeper:
                 each.home.remove()
         self.notice_deaths()
         return ours
+
+    async def locate_store(self, path: str) -> None:
+        with contextlib.suppress(OSError):
+            self._store = await in_thread(StorePlace.of, path)
+
+    async def has_found_only_orphans(self) -> bool:
+        """Whether it has found parts, and their store is known to have been deleted or moved."""
+        stores = {each.description.standing.store for each in self.found}
+        return bool(stores) and all([store and await in_thread(store.is_deserted) for store in stores])
 
     def notice_deaths(self) -> bool:
         """Return whether one of the earlier agent's workers has newly been found dead. The others may yet call."""
@@ -114,8 +127,8 @@ class Keeper:
                 self._has_warned = True
 
     async def spill(self, part: HostSaveState, folder: HostFolder) -> None:
-        """Move a sealed part to disk. This ends early if the part is dropped meanwhile, as after its commit."""
-        part.spilling = task = asyncio.create_task(self._spill(part, folder))
+        """Move a packed part to disk. This ends early if it is sealed or dropped meanwhile, as after its commit."""
+        part.spilling = task = asyncio.create_task((self._spill if part.sealed else self._spill_arenas)(part, folder))
         try:
             await asyncio.wait([task])
             if not task.cancelled():
@@ -138,6 +151,18 @@ class Keeper:
         part.home = home
         log.info("Moved a part of step %d of %r to %s", part.attempt.step, self._launch.run, home.path)
 
+    async def _spill_arenas(self, part: HostSaveState, folder: HostFolder) -> None:
+        """The file gets its description once the part is sealed. Until then it ends with this agent, as arenas do."""
+        assert part.layout is not None
+        arenas = part.in_arenas(np.array([[number, 0, size] for number, size in enumerate(part.layout.arena_sizes)]))
+        home, content = await files.copy_bytes(folder, arenas)
+        if arenas.is_overwritten:
+            home.remove()
+            raise CopyLostError(TAKEN)
+        part.let_go_of_arenas(content)
+        part.home = home
+        log.info("Moved an unsealed part of step %d of %r to %s", part.attempt.step, self._launch.run, home.path)
+
     def _absent(self) -> list[LaunchMember]:
         come = {each.nonce for each in self._members()} if self._inherited else ()
         return [member for nonce, member in self._inherited.items() if nonce not in come]
@@ -145,4 +170,5 @@ class Keeper:
     def _standing(self, part: HostSaveState) -> Standing:
         assert part.status
         port = int(self._peer_address().rpartition(":")[2] or 0)
-        return Standing(self._launch, self._roster, self._members() + self._absent(), part.status, part.is_mirror, port)
+        members = self._members() + self._absent()
+        return Standing(self._launch, self._roster, members, part.status, part.is_mirror, port, self._store)

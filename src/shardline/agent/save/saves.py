@@ -15,7 +15,7 @@ from shardline.agent.save.memory import require_room_for_snapshots
 from shardline.agent.save.sealed import TAKEN, CopyLostError, Lost, require_not_overwritten
 from shardline.agent.save.state import HostSaveState, Staging, StateOnHost
 from shardline.agent.save.upload import Standing, Uploader, fingerprints
-from shardline.errors import ShardlineError, StagingError
+from shardline.errors import AuthenticationError, DiskError, ShardlineError, StagingError, UnavailableError
 from shardline.format.records import Attempt, SaveId, SaveOutcome, Status
 from shardline.format.timeline import HostTrace
 from shardline.limits import ARENAS, JOB_REQUEST_BYTES_MAX, MIB
@@ -106,17 +106,24 @@ class HostSaves:
         return sum(arena.capacity for arena in own) + self.mirrors.size
 
     async def spill(self, folder: HostFolder) -> None:
-        """Free the memory of a launch with no workers left. No snapshot is held until all its parts are sealed."""
+        """Free the memory of a launch with no workers left. A leader may count on any part that it has heard of."""
         for part in [each for each in self.mirrors.parts if each.state is StateOnHost.STAGING]:
             self.mirrors.drop(part)
         self.mirrors.drop_spare()
         for part in (each for each in self.parts() if each.attempt.is_snapshot):
-            if not (part.status or part.may_have_reported or part.is_unusable):
+            if not (part.status or part.may_be_whole or part.is_unusable):
                 self._give_up(part, "Its host needed the memory before all ranks had staged it.")
             if part.failure and part.is_unusable:
                 part.let_go_of_arenas(Lost(part.failure.outcome.reason))
-        while sealed := [each for each in self.parts() if each.is_sealed_snapshot and each.arenas]:
-            await self.keeper.spill(sealed[0], folder)
+        while movable := [each for each in self.parts() if each.can_be_spilled]:
+            part = min(movable, key=lambda each: not each.sealed)  # the disk may have room only for the held one
+            if not (part.sealed or part.fingerprints):
+                await self._take_fingerprints(part)
+                continue
+            try:
+                await self.keeper.spill(part, folder)
+            except CopyLostError as error:
+                self._give_up(part, str(error))
             self.mirrors.drop_spare()
             self._report_status(False)
 
@@ -325,7 +332,9 @@ class HostSaves:
                 part.uploading, serial = None, None if isinstance(error, CopyLostError) else upload.serial
                 part.move(StateOnHost.PACKED)
                 reason = f"The upload of {name_ranks(part.ranks)} failed. {_explain(error)}"
-                self._give_up(part, reason, serial=serial)
+                is_shut_out = isinstance(error, AuthenticationError | UnavailableError)
+                is_shut_out &= not isinstance(error.__cause__, DiskError)
+                self._give_up(part, reason, serial=serial, is_shut_out=is_shut_out)
             else:
                 part.move(StateOnHost.REPORTED)
                 part.report, part.may_have_reported = report, True
@@ -412,6 +421,7 @@ class HostSaves:
         status: Status = "failed",
         is_invalid: bool = False,
         serial: int | None = None,
+        is_shut_out: bool = False,
     ) -> None:
         """Abort a save here if that is safe, and otherwise report the failure and let the leader decide.
 
@@ -419,7 +429,7 @@ class HostSaves:
         """
         outcome = SaveOutcome(part.attempt, status, reason, is_invalid=is_invalid).abridged()
         if part.attempt.is_snapshot or part.may_have_reported:
-            part.failure = PartFailure(outcome, serial)
+            part.failure = PartFailure(outcome, serial, is_shut_out)
             self._report_status(True)
         else:
             self._refuse_and_conclude(part, outcome)

@@ -16,10 +16,11 @@ from shardline.coordinator.launch.rescue import Launches, stands_by
 from shardline.coordinator.launch.restores import Restores
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import parts_for_partners
+from shardline.coordinator.launch.succession import request_if_owed
 from shardline.coordinator.records import rules
 from shardline.errors import LaunchError
 from shardline.format.records import Launch, Pin
-from shardline.limits import VANISHED_SECONDS
+from shardline.limits import LOST_HOST_SECONDS, VANISHED_SECONDS
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -57,7 +58,7 @@ class LaunchState:
         self._inherited_launches = context.inherited_launches
         self._records = context.records
         self._keeper = context.keeper
-        self._is_private = context.is_private
+        self._context = context
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
         self._membership = Membership(self._launch.world_size if self._launch else 0)
@@ -68,7 +69,7 @@ class LaunchState:
         self._background = TaskScope()
         self._restores = Restores(self.saves, launches, context)
         self._began = self._agents_heard = self._workers_heard = clock.now()
-        self._is_known_to_hosts = self._has_had_workers = self._is_watched = False
+        self._is_known_to_hosts = self._has_had_workers = self._is_watched = self._has_finished = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
         self._partners: dict[int, list[str]] = {}
@@ -109,13 +110,9 @@ class LaunchState:
         return self.book([host_status])[0]
 
     def _may_begin_again(self, status: HostStatus) -> bool:
-        """A private record ends with its agent. A reader of one rank needs none of it, unless the run has gone too.
-
-        A follower does, since nothing else shows that its place is one in this run, and not in an earlier namesake.
-        """
-        first, run = status.members[0], self._records.run(self._id.run)
-        needs_no_record = first.read_only and first.world_size == 1 and not first.follows
-        return self._is_private and needs_no_record and status.epoch <= run.next_epoch
+        """A private coordinator's record is its own. A reader of one rank needs none of it, so it can go elsewhere."""
+        first = status.members[0]
+        return first.read_only and first.world_size == 1 and self._context.may_begin_again(first.last_serial)
 
     def book(self, statuses: Sequence[HostStatus]) -> list[HostStatusReply]:
         """Take statuses that need no change to the record. All that have no members get the very same reply."""
@@ -175,8 +172,9 @@ class LaunchState:
 
     async def watch(self, watches: Sequence[Watch]) -> list[Watched]:
         """Answer them all once any has news. A combiner sends those of its group together."""
-        self._agents_heard = now = clock.now()
-        hold = min(_HOLD_SECONDS_MAX, *(each.hold_seconds for each in watches))
+        now, hold = clock.now(), min(_HOLD_SECONDS_MAX, *(each.hold_seconds for each in watches))
+        if not all(each.is_done for each in watches):
+            self._agents_heard = now
         if any(each.workers_are_alive for each in watches):
             self._workers_heard = now
         self._is_watched |= any(each.session == self._view.session for each in watches)
@@ -184,10 +182,22 @@ class LaunchState:
         self.saves.intake.hear_watches(watches, now)
         self.saves.timekeeper.pass_time(now)
         seen = {(each.session, each.version) for each in watches}
-        has_changed = await self._changed.until(lambda: seen != {(self._view.session, self._view.version)}, hold)
-        view, now, time_counts = self._view if has_changed else None, clock.now(), self.saves.timekeeper.time_counts
+
+        def has_changed() -> bool:
+            return seen != {(self._view.session, self._view.version)}
+
+        await self._changed.until(lambda: has_changed() or self._has_finished, hold)
+        view, now = self._view if has_changed() else None, clock.now()
         self._membership.note_answers(watches, now)
-        return [Watched(view, self._partners.get(each.agent, []), now, time_counts) for each in watches]
+        is_over = rules.is_over(self.saves.ledger.run, self._id.token)
+        return [Watched(view, self._partners.get(each.agent, []), now, is_over) for each in watches]
+
+    def may_have_let_go(self, before: float) -> bool:
+        """Whether its workers may have finished a restore or have left by then, which the record will soon show."""
+        membership, launch = self._membership, self.saves.ledger.record
+        if membership.may_have_untold_news(range(launch.world_size), before):
+            return membership.seconds_awake(min(before, self._agents_heard), clock.now()) < LOST_HOST_SECONDS
+        return self._is_idle() or any(membership.have_finished_restore(pin.number, launch) for pin in launch.pins)
 
     async def demand(self, demand: Demand) -> Owners:
         owner_assignment = self._owner_assignment(demand.restore)
@@ -229,9 +239,12 @@ class LaunchState:
                 await self._set_ended(False)
             await self._disown_if_needless()
             await self.saves.advance(self._why_fenced(), self._stands_by)
+            request_if_owed(self.saves, self._launches, clock.now())
             await self._publish()
             if is_end_recorded := self._is_idle():
                 await self._set_ended(True)
+        self._has_finished = True
+        self._changed.fire()
 
     async def _keep_holding_snapshots(self) -> None:
         await asyncio.sleep(_TICK_SECONDS)
@@ -365,6 +378,7 @@ class LaunchState:
             awaits_upload=self._restores.is_waiting,
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
+            uncovered_rack=self.saves.mirroring.uncovered_rack(),
             held_back=describe_laggards(self.saves.laggards(clock.now())),
             fallbacks=parts_for_partners(opened, self._membership, clock.now())
             if opened and upload and opened.is_snapshot

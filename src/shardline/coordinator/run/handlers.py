@@ -10,7 +10,7 @@ from functools import partial
 from shardline.coordinator import branches, handlers
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.state import IDLE_SECONDS
-from shardline.coordinator.records import retention, rules
+from shardline.coordinator.records import remaking, retention, rules
 from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.run import roll_call
 from shardline.coordinator.run.records import LogRecords
@@ -47,6 +47,8 @@ class RunHandlers(handlers.Handlers):
 
     async def serve(self, request: Request) -> Message:
         match request:
+            case api.Watch() if self._has_missed_the_end(request):
+                pass
             case api.HostStatus(launch) | api.Watch(launch) | FindCombiner(launch) | Batch([api.Watch(launch), *_]):
                 await self._take_on(launch, request.members if isinstance(request, api.HostStatus) else [])
             case operator_api.GetStatus():
@@ -113,8 +115,8 @@ class RunHandlers(handlers.Handlers):
     async def _keep(self, request: operator_api.Keep) -> None:
         """As launch/keeping.py explains, a step must not be kept while a job may hold a snapshot of it."""
         run = self._records.run(request.run)
-        is_ahead = bool(rules.find_step(run, request.step)) and request.step > run.checkpoints[-1].step
-        if is_ahead and not self._records.is_leader and any(each.takes_snapshots for each in self._records.unseen()):
+        is_apart = rules.find_step(run, request.step) and not self._records.is_leader
+        if is_apart and any(remaking.may_make_again(run, each, request.step) for each in self._records.unseen()):
             await roll_call.call_roll(self._records, [self._records.entry.leader])
             if self._records.entry.leader not in roll_call.silent_in(self._records.entry):
                 raise RefusedError(
@@ -135,9 +137,12 @@ class RunHandlers(handlers.Handlers):
                 request.run,
                 self._pin_seconds if readers else IDLE_SECONDS,
             )
-            await roll_call.call_roll(records, readers | writers)
+            # Their hosts may take the launches to another coordinator meanwhile, and end them there.
+            is_needless = partial(self._could_remove, request, silent, gone)
+            call_roll = partial(roll_call.call_roll, records, is_needless=is_needless)
+            await call_roll(readers | writers)
             if readers and readers | writers <= roll_call.silent_in(records.entry):
-                await roll_call.call_roll(records, readers, self._pin_seconds - IDLE_SECONDS, GONE)
+                await call_roll(readers, self._pin_seconds - IDLE_SECONDS, GONE)
         await super()._remove(request)
 
     async def _call_roll(self) -> None:
@@ -159,7 +164,7 @@ class RunHandlers(handlers.Handlers):
         return self._write_off_those(run, roll_call.silent_in(entry), roll_call.silent_in(entry, GONE))
 
     def _write_off_those(self, run: Run, silent: Collection[int], gone: Collection[int]) -> set[str]:
-        roll_call.release_all_pins(run, roll_call.launches_of(self._records.entry, gone))
+        rules.release_all_pins(run, roll_call.launches_of(self._records.entry, gone))
         return roll_call.launches_of(self._records.entry, silent) | super()._write_off(run)
 
     async def _describe_all(self) -> list[query_api.CheckpointInfo]:

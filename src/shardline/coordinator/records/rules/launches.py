@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from shardline.errors import LaunchError, RefusedError
+from shardline.errors import LaunchError
 from shardline.format.records import (
     Launch,
     Run,
@@ -35,6 +35,13 @@ def is_void(run: Run, launch: Launch) -> bool:
 def may_have_staged_work(run: Run, launch: Launch) -> bool:
     """Whether its hosts may hold a save or a snapshot that can still commit."""
     return launch.roster is not None and not (launch.read_only or launch.has_ended or is_void(run, launch))
+
+
+def is_over(run: Run, token: str) -> bool:
+    """Whether the record keeps nothing for this launch's workers, and has nobody wait for them."""
+    if (launch := find_launch(run, token)) is None:
+        return True
+    return (launch.has_ended or is_void(run, launch)) and not (launch.pins or launch.follower)
 
 
 def successors(run: Run, launch: Launch) -> list[Launch]:
@@ -105,17 +112,6 @@ def may_return_with_a_snapshot(run: Run, launch: Launch) -> bool:
     return launch.unsaved is not None and not launch.unsaved.reason and has_left_unsaved(run, launch)
 
 
-def require_no_later_snapshot(run: Run, step: int) -> None:
-    """A copy of this step must not end a snapshot that is further on."""
-    for launch in (each for each in run.launches if may_return_with_a_snapshot(run, each)):
-        if launch.unsaved and launch.unsaved.step is not None and launch.unsaved.step > step:
-            raise RefusedError(
-                f"In the target, launch {launch.token!r} has left a snapshot of step {launch.unsaved.step} of run "
-                f"{run.name!r}, which step {step} would end. Commit it with `shardline flush`. If its hosts are gone, "
-                "give it up with `shardline rewind`, or with `shardline rm --all` if the run has no step."
-            )
-
-
 def outcomes(launch: Launch) -> list[SaveOutcome]:
     """The outcomes of the launch's saves.
 
@@ -142,6 +138,7 @@ def unfenced(run: Run, token: str) -> Launch:
 def take_over(run: Run, job: int, epoch: int) -> None:
     for launch in run.launches:
         disown(run, launch.token)
+        launch.owes_commit = False
     fence(run, job, epoch)
 
 

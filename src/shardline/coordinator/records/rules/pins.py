@@ -5,8 +5,9 @@ from itertools import pairwise
 
 import msgspec
 
+from shardline.coordinator.records import remaking
 from shardline.coordinator.records.rules.branching import find_branched
-from shardline.coordinator.records.rules.following import follow
+from shardline.coordinator.records.rules.following import follow, stop_following
 from shardline.coordinator.records.rules.launches import find_launch, job_of, may_have_staged_work, seniority
 from shardline.coordinator.records.rules.rewinds import is_stale, rewind_launch
 from shardline.coordinator.records.rules.steps import find_step
@@ -54,6 +55,7 @@ def pin_restore(
     pin = Pin(number, step, None, rewinds, refusal, is_refused_by_store=bool(store_refusal), want=want)
     pin = msgspec.structs.replace(pin, cursor=cursor, warning=warning)
     _add_pin(run, launch, _answered(run, launch, pin, checkpoint, held))
+    remaking.note_restore(run, launch, checkpoint.step if checkpoint else None)
     unasked = [*launch.unasked, *range(launch.restores, number)[-_UNASKED_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_UNASKED_MAX:]
     launch.restores = max(launch.restores, number + 1)
@@ -107,6 +109,13 @@ def release_pins(run: Run, token: str, numbers: Collection[int], have_ended: boo
         launch.pins = [pin for pin in launch.pins if pin.number not in numbers]
         if have_ended:
             launch.marks = b""
+
+
+def release_all_pins(run: Run, tokens: Collection[str]) -> None:
+    for launch in run.launches:
+        if launch.token in tokens:
+            release_pins(run, launch.token, [pin.number for pin in launch.pins])
+            stop_following(run, launch.token)
 
 
 def find_held(run: Run, serial: int) -> Pin | None:
