@@ -4,7 +4,8 @@ The tree has a note on each tensor's device, memory layout and sharding. A job m
 tensors that it does have then show what has become of each saved sharding.
 """
 
-from collections import defaultdict
+import re
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -93,12 +94,55 @@ class Blanks:
             if note and saved.shape and not (note.mesh or its_note.mesh) and isinstance(parameter, DTensor):
                 return _as_noted(_on_mesh(saved, note, parameter.device_mesh), note)  # The job had no DTensors.
         note = note or TensorNote()
-        twin = self._twins.get((saved.shape, note.home)) if saved.shape else None
+        twin = self._twin_of(saved, note) if saved.shape else None
         if twin is not None and (note.mesh or not isinstance(twin, DTensor) or self._names_a_parameter(saved)):
             return _as_noted(_like(twin, dtype, note.order), note)
         if note.mesh and (mesh := self._mesh_for(saved.name, note)):
             return _as_noted(_on_mesh(saved, note, mesh), note)
         return _as_noted(zeros(saved.shape, dtype, note.order, device_named(note.device)), note)
+
+    def _twin_of(self, saved: Tensor, note: TensorNote) -> torch.Tensor | None:
+        """Tensors that were saved alike may lie differently now, as when only some layers have become parallel.
+
+        What a program keeps for each of them has its key in its name, or else is numbered in the same order.
+        """
+        twin = self._twins.get(kind := (saved.shape, note.home))
+        if twin is None or _note_of(twin).home == note.home:
+            return twin
+        parts = saved.name.split(".")
+        keys = (
+            tuple(parts[at : at + size]) for size in range(len(parts), 0, -1) for at in range(len(parts) - size + 1)
+        )
+        found = (self._twins_by_key.get((kind, key)) for key in (*keys, self._positions.get(saved.name)))
+        return next((each for each in found if each is not None), twin)
+
+    @cached_property
+    def _kinds(self) -> dict[str, object]:
+        """The shape and home of each saved tensor. Those with equal notes are in the order that the state had."""
+        rows = ((name, self.note(name), self._contents.get(name)) for name in self._notes)
+        return {name: (saved.shape, note.home) for name, note, saved in rows if note and saved}
+
+    @cached_property
+    def _positions(self) -> dict[str, int]:
+        """Each saved tensor's place among those of its kind whose names differ only in numbers."""
+        positions, counts = {}, Counter[object]()
+        for name in sorted(self._kinds, key=lambda name: [int(each) for each in re.findall(r"\d+", name)]):
+            positions[name] = counts[series := (self._kinds[name], re.sub(r"\d+", "", name))]
+            counts[series] += 1
+        return positions
+
+    @cached_property
+    def _twins_by_key(self) -> dict[object, torch.Tensor]:
+        """The held tensors of each kind, by their place among those and by each end of their names."""
+        twins, counts = dict[object, torch.Tensor](), Counter[object]()
+        for name, kind in self._kinds.items():
+            tensor, saved, parts = self._held.get(name), self._contents.get(name), tuple(name.split("."))
+            if tensor is not None and saved and saved.shape == tensor.shape and note_of(tensor)[0] == TENSOR:
+                ends = (parts[at:] for at in range(len(parts)) if not "".join(parts[at:]).isdigit())
+                for key in *ends, counts[kind]:
+                    twins.setdefault((kind, key), tensor)
+                counts[kind] += 1
+        return twins
 
     @cached_property
     def _twins(self) -> dict[object, torch.Tensor]:

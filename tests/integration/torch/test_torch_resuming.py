@@ -263,6 +263,48 @@ def test_fsdp_over_tensor_parallelism_that_does_not_divide_the_rows(healthy: Clu
     on_ranks(healthy, 6, restore_on_another_split, secrets.token_hex(8))
 
 
+class Whole:
+    """Its optimizer's state goes by number, and its copy of the weights by key, in another order."""
+
+    def __init__(self, is_parallel: bool, direction: int) -> None:
+        mesh = init_device_mesh("cpu", (1, 2) if is_parallel else (2, 1), mesh_dim_names=("dp", "tp"))
+        self.model = nn.Sequential(*(nn.Linear(4, 4) for _ in range(11)))
+        if is_parallel:
+            parallelize_module(self.model, mesh["tp"], {"2": ColwiseParallel(output_layouts=Replicate())})
+        fully_shard(self.model, mesh=mesh["dp"])
+        self.optimizer, self.best = torch.optim.Adam([*self.model.parameters()][::direction]), dict[str, Any]()
+
+    def state_dict(self) -> Any:
+        return {"model": self.model.state_dict(), "optimizer": self.optimizer.state_dict(), "best": self.best}
+
+    def load_state_dict(self, state: Any) -> None:
+        self.model.load_state_dict(state["model"])
+        self.optimizer.load_state_dict(state["optimizer"])
+        self.best = state["best"]
+
+
+def restore_with_one_parallel_layer(store: str, run: str, direction: int) -> None:
+    before, after = Whole(False, direction), Whole(True, direction)
+    before.model(torch.ones(1, 4)).sum().backward()
+    before.optimizer.step()
+    before.best = {key: each.clone() for key, each in reversed(before.model.state_dict().items())}
+    with Checkpointer(store, run) as ckpt:
+        ckpt.commit(1, {"whole": before})
+        ckpt.restore({"whole": after})
+    parameters: Any = after.model.named_parameters()
+    for key, each in parameters:
+        for made in after.optimizer.state[each]["exp_avg"], after.best[key]:
+            assert (made.device_mesh, made.placements) == (each.device_mesh, each.placements), key
+
+
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
+
+
+@pytest.mark.parametrize("direction", [1, pytest.param(-1, marks=OPEN)])
+def test_made_tensors_lie_as_their_parameters_do_if_those_now_differ(healthy: Cluster, direction: int) -> None:
+    on_ranks(healthy, 2, restore_with_one_parallel_layer, secrets.token_hex(8), direction)
+
+
 def load_uneven_rows_through_dcp(store: str, run: str) -> None:
     mesh, model = init_device_mesh("cpu", (3, 2), mesh_dim_names=("dp", "tp")), nn.Linear(1, 13, bias=False)
     model.weight.data[:, 0] = torch.arange(13)

@@ -1,0 +1,15 @@
+# Made tensors came back on another parameter's mesh
+
+An independent tester found this.
+
+**How it showed.** From FSDP2 to FSDP2 over tensor parallelism, a numbered `optimizer.state_dict()` restored, and the first step raised for different meshes.
+
+**Cause.** One held tensor stood for all that were saved with its shape and sharding, though those now lay differently.
+
+**Fix.** A made tensor follows the held one whose key is in its name, or else the one at its place in the order.
+
+**Test.** `test_made_tensors_lie_as_their_parameters_do_if_those_now_differ` in `tests/integration/torch/test_torch_resuming.py`.
+
+**Cost.** Nothing.
+
+**Still open.** Numbers do not say whose moments they are. If an optimizer has parameters of one shape in another order than the model, or only some of them, the first step may still raise. The same test shows that as an expected failure. Give the restore the optimizer itself.
