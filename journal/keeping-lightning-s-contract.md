@@ -38,6 +38,20 @@ The next 42 seeds showed two more faults. A SIGTERM within validation made a sna
 One other failure was the test's own: Lightning saves "last" at the end of a process that has saved nothing, which an unbroken job never is. The test's callback now leaves that out on both sides.
 Seed 55 then showed that a resumed job which saved nothing never released what its predecessor had replaced.
 
+## The place in the data
+
+A second tester found four ways to lose or repeat batches. They shared a root: Lightning begins a resumed pass early, and we began it a second time and knew nothing of how the saved one had begun.
+Now our own fetcher notes what each pass draws at its start, and the loaders' states before a batch that is fetched ahead. A resumed job begins its pass once, from those. It loads a state that tells the place, and otherwise skips.
+
+| Option | Outcome |
+|---|---|
+| Always skip | Not built. A long stream would be read again from its start. |
+| Always load a `StatefulDataLoader`'s state | The former design. Torchdata draws a stateless sampler's order anew, and counts a stateless stream's batches twice. |
+| Save the batch that was fetched ahead | Not built. A batch need not be a plain value. |
+| Restore the global generators for good | Not built. It would override a program that seeds itself anew, which Lightning's files allow. |
+
+Our first try gave a loader with persistent workers another order in the next epoch, since new workers draw a seed first. They are now started beforehand.
+
 ## What it costs
 
 - A program's own full save blocks for its file, and needs a shared folder.

@@ -11,11 +11,13 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+import torch
 from lightning.pytorch.callbacks import EMAWeightAveraging, ModelCheckpoint
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 from torch.optim import lr_scheduler
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset, WeightedRandomSampler
 from torchdata.stateful_dataloader import StatefulDataLoader
+from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
 from shardline.lightning import LATEST
 from shardline.lightning.files import pointer_at
@@ -153,3 +155,81 @@ def test_a_job_ends_as_it_does_with_lightning_s_own_checkpoints(job, seed):
         del stock["batches"][: len(stock["batches"]) - len(ours["batches"])]
     for key in stock:
         assert ours[key] == stock[key], key
+
+
+ROWS = range(24)
+
+
+class Stream(IterableDataset):
+    def __iter__(self):
+        yield from random.sample(ROWS, len(ROWS))
+
+
+class StreamWithState(IterableDataset):
+    def __init__(self):
+        self.state = {"given": 0}
+
+    def __iter__(self):
+        while self.state["given"] < len(ROWS):
+            self.state["given"] += 1
+            yield self.state["given"]
+        self.state["given"] = 0
+
+    def state_dict(self):
+        return self.state
+
+    def load_state_dict(self, state):
+        self.state = dict(state)
+
+
+def weighted(kind, **options):
+    return kind(ROWS, 6, sampler=WeightedRandomSampler([1.0] * len(ROWS), len(ROWS), False), **options)
+
+
+LOADERS = {
+    "plain": data,
+    "stateful sampler": lambda: StatefulDataLoader(ROWS, 6, sampler=StatefulDistributedSampler(ROWS, 1, 0)),
+    "stateful and shuffled": lambda: StatefulDataLoader(ROWS, 6, shuffle=True),
+    "stateful beside plain": lambda: [data(StatefulDataLoader), DataLoader(range(4), 2)],
+    "stream": lambda: StatefulDataLoader(Stream(), 6),
+    "stream with a state": lambda: StatefulDataLoader(StreamWithState(), 6),
+    "weighted": lambda: weighted(DataLoader),
+    "weighted and stateful": lambda: weighted(StatefulDataLoader),
+    "weighted with a worker": lambda: weighted(DataLoader, num_workers=1, persistent_workers=True),
+}
+
+
+class Reading(Net):
+    def training_step(self, tokens):
+        """The global generators are the program's. These seeds stand for its own way of resuming them."""
+        torch.manual_seed(self.global_step)
+        random.seed(self.global_step)
+        return super().training_step(torch.cat(tokens) if isinstance(tokens, list) else tokens)
+
+    def on_train_start(self):
+        torch.manual_seed(self.global_step - 1)
+        random.seed(self.global_step - 1)
+
+
+def read(loader, snapshot_every, count=None, is_stock=False):
+    """Return the batches of a job that ends after that many."""
+    random.seed(0)
+    saver = ModelCheckpoint(f"top-{is_stock}", every_n_train_steps=99 if snapshot_every else 1)
+    deaths = [Death("on_train_batch_start", count + 1, "raise")] if count else []
+    trainer = make_trainer(saver, *deaths, is_stock=is_stock, ours={"snapshot_every": snapshot_every}, max_epochs=3)
+    with contextlib.suppress(InterruptedError):
+        trainer.fit(model := Reading(), LOADERS[loader](), ckpt_path=None if is_stock else LATEST)
+    return model.batches
+
+
+def read_in_parts(loader, snapshot_every):
+    """The jobs end within the first epoch, at its end, and twice within the next."""
+    parts = [batch for count in (3, 1, 1, 1, None) for batch in read(loader, snapshot_every, count)]
+    return parts, read(loader, snapshot_every, is_stock=True)
+
+
+@pytest.mark.parametrize("snapshot_every", [None, 1])
+@pytest.mark.parametrize("loader", LOADERS)
+def test_resumed_jobs_train_on_the_batches_of_an_unbroken_one(job, loader, snapshot_every):
+    resumed, unbroken = job(read_in_parts, loader, snapshot_every)
+    assert resumed == unbroken

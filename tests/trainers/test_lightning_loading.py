@@ -2,6 +2,7 @@
 
 import os
 import re
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -16,6 +17,7 @@ from lightning.pytorch.callbacks import (
 from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
+from torchmetrics import CatMetric
 
 from shardline import InvalidInputError
 from shardline.lightning import LATEST
@@ -143,6 +145,49 @@ def a_pruned_run_loads_into_a_plain_model():
     assert weights_of(loaded(LATEST)) == weights_of(pruned)
 
 
+def a_pruned_run_resumes():
+    pruning, ends = partial(ModelPruning, "l1_unstructured", amount=0.2), []
+    for is_stock in True, False:
+        path = fit(Net(), 2, pruning(), is_stock=is_stock).trainer.checkpoint_callback.best_model_path
+        make_trainer(pruning(), is_stock=is_stock, max_epochs=3).fit(model := Net(seed=1), data(), ckpt_path=path)
+        ends.append(weights_of(model))
+    assert ends[0] == ends[1]
+
+
+class Collecting(Net):
+    def __init__(self, is_uneven):
+        super().__init__()
+        self.seen, self.is_uneven = CatMetric(), is_uneven
+        self.seen.persistent(True)
+
+    def training_step(self, tokens):
+        self.seen.update(tokens[self.global_rank * self.is_uneven :].float())
+        return super().training_step(tokens)
+
+
+def rank_0_s_list_of_a_metric_is_saved(is_uneven=False):
+    model = fit(Collecting(is_uneven), 1)
+    expected = model.trainer.strategy.broadcast([each.tolist() for each in model.seen.value])
+    assert [each.tolist() for each in loaded(LATEST, model=Collecting(is_uneven)).seen.value] == expected
+
+
+class WithoutItsBody(Net):
+    def __init__(self):
+        super().__init__()
+        self.body.requires_grad_(False)
+        self.strict_loading = False
+
+    def state_dict(self, **options):
+        return {key: each for key, each in super().state_dict(**options).items() if not key.startswith("body")}
+
+
+def a_state_dict_may_leave_out_a_part(is_sharded):
+    fit(WithoutItsBody(), 1, is_sharded=is_sharded)
+    resumed = fit(WithoutItsBody(), 2, is_sharded=is_sharded)
+    assert weights_of(resumed) == weights_of(fit(WithoutItsBody(), 2, is_stock=True, is_sharded=is_sharded))
+    assert len(resumed.batches) == 4
+
+
 def strict_loading_decides(is_sharded):
     (model := Net()).register_buffer("spare", torch.ones(1))
     fit(model, 1, is_sharded=is_sharded)
@@ -198,6 +243,8 @@ def a_split_optimizer_resumes():
         (hooks_change_what_is_saved_and_loaded, 1),
         (no_hook_converts_the_weights_of_an_earlier_release, 1),
         (a_pruned_run_loads_into_a_plain_model, 1),
+        (a_pruned_run_resumes, 1),
+        (rank_0_s_list_of_a_metric_is_saved, 2),
         (parameters_may_change_their_order_and_wrappers, 1),
         (rank_0_s_statistics_are_saved_after_fit, 2),
         (a_sharded_model_can_be_saved_as_one_file, 2),
@@ -210,7 +257,13 @@ def test_loading(job, case, ranks):
 
 @pytest.mark.parametrize("is_sharded", [False, True])
 @pytest.mark.parametrize(
-    "case", [strict_loading_decides, a_test_needs_no_optimizer, a_load_hook_undoes_the_save_hook_s_conversion]
+    "case",
+    [
+        strict_loading_decides,
+        a_state_dict_may_leave_out_a_part,
+        a_test_needs_no_optimizer,
+        a_load_hook_undoes_the_save_hook_s_conversion,
+    ],
 )
 def test_loading_under_both_strategies(job, case, is_sharded):
     assert job(case, is_sharded) is None
@@ -249,6 +302,10 @@ def the_module_loads_a_step_by_itself():
 @pytest.mark.parametrize("case", [a_hook_reads_the_optimizer_s_state, the_module_loads_a_step_by_itself])
 def test_what_works_only_with_files(job, case):
     job(case)
+
+
+def test_a_metric_s_lists_may_have_other_shapes_on_other_ranks(job):
+    job(rank_0_s_list_of_a_metric_is_saved, True, ranks=2)
 
 
 class RenamingCopies(Renaming):

@@ -159,6 +159,42 @@ def a_copy_a_link_and_another_run_find_the_step():
     assert len(fit(3, path="top/one.ckpt", ours={"run": "other"}).lightning_module.batches) == 4
 
 
+def a_pointer_that_is_put_back_names_its_step():
+    saver, keeps_two = partial(ModelCheckpoint, "top", save_top_k=0, save_last=True), {"options": {"keep_last": 2}}
+    fit(1, saver(), ours=keeps_two)
+    shutil.copy2("top/last.ckpt", "good.ckpt")
+    fit(2, saver(), path="last", ours=keeps_two)
+    shutil.copy2("good.ckpt", "top/last.ckpt")
+    with pytest.raises(InterruptedError):
+        fit(3, saver(), Death("on_train_batch_end", 1, "raise"), path="last", ours=keeps_two)
+    with pytest.warns(UserWarning, match="The file decides"):
+        assert loaded("top/last.ckpt").trained == 4
+    assert len(fit(3, saver(), path="last", ours=keeps_two).lightning_module.batches) == 8
+    assert steps() == [2, 3]
+    shutil.copy2("good.ckpt", "top/last.ckpt")
+    with pytest.raises(FileNotFoundError, match="has been removed"):
+        loaded("top/last.ckpt")
+    with pytest.warns(UserWarning, match="does not have the save"):
+        assert loaded("last", saver()).trained == 12
+
+
+def a_pointer_that_a_save_left_behind_is_not_taken_for_that():
+    saver, save = partial(ModelCheckpoint, "top", "one", enable_version_counter=False), Checkpointer.save
+
+    def save_and_crash(*arguments):
+        save(*arguments).wait()
+        raise SystemExit
+
+    fit(1, saver(), ours={})
+    with mock.patch.object(Checkpointer, "save", save_and_crash), pytest.raises(SystemExit):
+        fit(2, saver(), path=LATEST, ours={})
+    assert loaded("top/one.ckpt").trained == 8
+    os.mkdir("top/.one.ckpt.new")
+    with pytest.warns(UserWarning, match="No file can be written"):
+        fit(3, saver(), path=LATEST, ours={})
+    assert loaded("top/one.ckpt").trained == 12
+
+
 def fit_goes_on_from_an_early_path_and_leaves_the_later_ones():
     fit(5, ModelCheckpoint("top", "{epoch}", save_top_k=-1))
     fit(2, ModelCheckpoint("top", "{epoch}", save_top_k=-1), path="top/epoch=0.ckpt")
@@ -203,6 +239,8 @@ def the_tables_of_earlier_releases_are_read():
         a_lost_folder_comes_back,
         the_folder_need_not_be_writable,
         a_copy_a_link_and_another_run_find_the_step,
+        a_pointer_that_is_put_back_names_its_step,
+        a_pointer_that_a_save_left_behind_is_not_taken_for_that,
         fit_goes_on_from_an_early_path_and_leaves_the_later_ones,
         the_tables_of_earlier_releases_are_read,
     ],

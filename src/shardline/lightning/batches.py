@@ -1,11 +1,51 @@
-"""Makes `fit` go on with the batch after the last one that it trained on. Lightning would begin the loader again."""
+"""Makes `fit` go on with the batch after the last one that it trained on. Lightning would begin the loader again.
 
-import itertools
+A resumed job begins its pass once, when the samplers know their epoch, and as the saved job began it. A loader's state
+is loaded if it tells the place. Otherwise the trained batches are skipped.
+"""
+
+from dataclasses import dataclass
 from typing import Any
 
+from lightning.fabric.utilities.data import _set_sampler_epoch, sized_len
+from lightning.fabric.utilities.types import _Stateful
 from lightning.pytorch.callbacks import GradientAccumulationScheduler
+from lightning.pytorch.loops import fit_loop
+from lightning.pytorch.loops.fetchers import _PrefetchDataFetcher
+from torch.utils.data import IterableDataset
 
+from shardline.lightning.draws import Generators
+from shardline.lightning.fetching import Fetcher, Order
+
+BETWEEN_EPOCHS = "shardline_between_epochs"
+"""The key that marks the checkpoint of a snapshot after an epoch."""
+ORDER = "shardline_order"
+"""The key of a rank's `Order` in Lightning's checkpoint."""
 _FINISHED = "_iterator_finished"
+
+
+def fetch_for(strategy: type) -> None:
+    """Give Trainers with such a strategy our fetcher. They begin a pass in the very call that makes theirs."""
+    select = fit_loop._select_data_fetcher
+
+    def select_ours(trainer: Any, stage: Any) -> Any:
+        fetcher, resume = select(trainer, stage), _pending(trainer)
+        is_replaced = isinstance(trainer.strategy, strategy) and type(fetcher) is _PrefetchDataFetcher
+        return Fetcher(waits=bool(resume and not resume.is_left_to_data)) if is_replaced else fetcher
+
+    fit_loop._select_data_fetcher = select_ours
+
+
+def note_place(trainer: Any, checkpoint: dict[str, Any]) -> None:
+    """Have the checkpoint say where this rank's training is in its data."""
+    if resume := _pending(trainer):
+        states, checkpoint[ORDER] = resume.states, resume.order
+    elif isinstance(fetcher := trainer.fit_loop._data_fetcher, Fetcher):
+        states, checkpoint[ORDER] = fetcher.states(), fetcher.order()
+    else:
+        return
+    if states and "loops" in checkpoint:
+        checkpoint["loops"]["fit_loop"]["state_dict"]["combined_loader"] = states
 
 
 def on_another_world_size(states_of_ranks: list[Any]) -> Any:
@@ -17,37 +57,27 @@ def on_another_world_size(states_of_ranks: list[Any]) -> Any:
     return [] if _are_torchdata_s(states) else states
 
 
-def at_their_ends(states: list[Any]) -> list[Any]:
-    """Lightning ends an epoch at a loader's length, so a `StatefulDataLoader` has not seen its own end."""
-    return [each | {_FINISHED: True} if _FINISHED in each else each for each in states]
+def common_order(orders: list[Any]) -> Any:
+    """Return what all ranks had alike. Those with seeds of their own must not all draw one rank's samples."""
+    common = dict(orders[0])
+    for key in common.keys() - {"had_workers"}:
+        states = common[key].items()
+        common[key] = {name: each for name, each in states if all(o.get(key, {}).get(name) == each for o in orders)}
+    return common
 
 
-def skip_trained_batches(trainer: Any, checkpoint: dict[str, Any]) -> None:
-    """Skip them when the next epoch begins, unless a loader or the data module keeps a state of its own.
+def find_place(trainer: Any, checkpoint: dict[str, Any]) -> None:
+    """Find it when the next epoch begins, unless a loader or the data module keeps a state of its own.
 
     Lightning has no hook between giving the sampler its epoch and fetching a batch, so this wraps one call of its loop.
     """
-    states = checkpoint["loops"]["fit_loop"]["state_dict"].get("combined_loader", [])
-    if not _are_torchdata_s(states) or (not states and type(trainer.datamodule).__qualname__ in checkpoint):
-        return
-    loop, epoch = trainer.fit_loop.epoch_loop, checkpoint["epoch"]
-
-    def on_run_start(fetcher: Any) -> None:
-        del loop.on_run_start
-        progress = loop.batch_progress
-        if fetcher.length is not None:
-            if states and progress.current.ready:
-                trainer.fit_loop._combined_loader._load_state_dicts(states)
-            elif states and loop.restarting:
-                trainer.fit_loop._combined_loader._load_state_dicts(at_their_ends(states))
-            iter(fetcher)  # The loader began before the sampler knew its epoch.
-        is_midway = trainer.current_epoch == epoch and not progress.is_last_batch
-        if is_midway and not states and hasattr(fetcher, "batches"):  # A step with `dataloader_iter` fetches by itself.
-            skipped = sum(1 for _ in itertools.islice(iter(fetcher.__next__, None), progress.current.ready))
-            fetcher.fetched -= skipped  # Lightning adds them by itself.
-        loop.on_run_start(fetcher)
-
-    loop.on_run_start = on_run_start
+    saved = checkpoint["loops"]["fit_loop"]["state_dict"]
+    states = saved.get("combined_loader", [])
+    is_left = not _are_torchdata_s(states) or (not states and type(trainer.datamodule).__qualname__ in checkpoint)
+    if (is_between := BETWEEN_EPOCHS in checkpoint) or not is_left:
+        saved.pop("combined_loader", None)
+        order = checkpoint.get(ORDER, Order())
+        trainer.fit_loop.epoch_loop.on_run_start = _Resume(trainer, states, order, is_between, is_left)
 
 
 def skip_nothing(trainer: Any) -> None:
@@ -55,11 +85,113 @@ def skip_nothing(trainer: Any) -> None:
     vars(trainer.fit_loop.epoch_loop).pop("on_run_start", None)
 
 
+def go_on(trainer: Any, is_between_epochs: bool) -> None:
+    """If an epoch is to begin, have the loops begin it as they do after any other.
+
+    After a last batch they would neither count it nor call its hooks, and with `max_steps` take it for half done.
+    """
+    loop, batches = trainer.fit_loop, trainer.fit_loop.epoch_loop
+    if loop.restarted_mid_epoch and batches.restarted_on_train_batch_end and batches.batch_progress.is_last_batch:
+        batches.reset()  # This counts that batch as completed.
+    elif not is_between_epochs:
+        accumulate_as_before(trainer)
+        return
+    if resume := _pending(trainer):
+        resume.is_between_epochs = True
+    for each in loop, batches, batches.val_loop:
+        each.on_iteration_done()
+    loop._resuming_from_checkpoint = True  # Lightning then begins no second pass.
+
+
 def accumulate_as_before(trainer: Any) -> None:
     """The callback acts only when an epoch begins, and so not for the rest of a resumed one."""
     for each in trainer.callbacks:
         if isinstance(each, GradientAccumulationScheduler):
             each.on_train_epoch_start(trainer)
+
+
+@dataclass
+class _Resume:
+    """Takes the place of the epoch loop's `on_run_start`, once."""
+
+    trainer: Any
+    states: list[Any]
+    order: Order
+    is_between_epochs: bool
+    is_left_to_data: bool
+
+    def __call__(self, fetcher: Any) -> None:
+        loop = self.trainer.fit_loop.epoch_loop
+        del loop.on_run_start
+        trained, generators = loop.batch_progress.current.ready, Generators(fetcher.combined_loader.flattened)
+        if is_ours := isinstance(fetcher, Fetcher):
+            fetcher.waits = False
+        with generators.borrowed():
+            if not trained:
+                self._end_pass(fetcher.combined_loader)
+                if is_ours and self.trainer.current_epoch and not self._has_new_loaders():
+                    fetcher.start_workers([True] * len(fetcher.combined_loader.flattened))
+            elif not is_ours:  # A step with `dataloader_iter` fetches by itself.
+                fetcher.combined_loader._load_state_dicts(self.states)
+                iter(fetcher)
+            elif loop.batch_progress.is_last_batch:
+                self._end_pass(fetcher.combined_loader)
+                fetcher.done = True
+            else:
+                fetcher.begin_again(self.order, trained, self._load(fetcher.combined_loader))
+        generators.set({} if not trained and self._has_new_loaders() else self.order.get("at_save", {}))
+        if not trained:
+            iter(fetcher)
+        loop.on_run_start(fetcher)
+
+    def _load(self, combined: Any) -> bool:
+        """Load the states and return True, if any of them tells the place."""
+        pairs = zip((each for each in combined.flattened if isinstance(each, _Stateful)), self.states, strict=False)
+        if is_told := self.is_left_to_data or any(_tells_place(*pair) for pair in pairs):
+            combined._load_state_dicts(self.states)
+        return is_told
+
+    def _end_pass(self, combined: Any) -> None:
+        """Lightning ends an epoch at a loader's length, so a `StatefulDataLoader` has not seen its own end.
+
+        A sampler or a dataset may take up its state only when it is next asked, which must not be in the next pass.
+        """
+        loop = self.trainer.fit_loop
+        is_continued = loop.epoch_loop.restarting or (self.is_between_epochs and not self._has_new_loaders())
+        if not is_continued or not self._load(combined) or self.is_left_to_data:
+            return
+        loaders = (each for each in combined.flattened if isinstance(each, _Stateful))
+        for loader, state in zip(loaders, self.states, strict=True):
+            if not state[_FINISHED]:
+                batches = iter(loader)
+                is_at_end = getattr(batches, "_num_yielded", -1) == sized_len(loader)
+                if is_at_end or getattr(getattr(loader, "sampler", None), "next_yielded", None):
+                    next(batches, None)
+                _set_sampler_epoch(loader, loop.epoch_progress.current.processed)
+
+    def _has_new_loaders(self) -> bool:
+        """Whether an unbroken job would have made its loaders anew for this epoch."""
+        every = self.trainer.reload_dataloaders_every_n_epochs
+        return bool(every) and self.trainer.current_epoch % every == 0 and not self.is_left_to_data
+
+
+def _pending(trainer: Any) -> _Resume | None:
+    return resume if isinstance(resume := trainer.fit_loop.epoch_loop.on_run_start, _Resume) else None
+
+
+def _tells_place(loader: Any, state: dict[str, Any]) -> bool:
+    """Torchdata only counts what has no state. It draws another order then, and counts a stream's batches twice."""
+    dataset = getattr(loader, "dataset", None)
+    if dataset is None or isinstance(dataset, _Stateful):
+        return True
+    if isinstance(dataset, IterableDataset):
+        return bool(loader.num_workers) or (state.get("fetcher_state") or {}).get("dataset_iter_state") is not None
+    sampler = getattr(loader.batch_sampler, "sampler", loader._index_sampler)
+    if isinstance(sampler, _Stateful) or isinstance(loader.batch_sampler, _Stateful):
+        return True
+    with Generators([loader]).borrowed() as drawn:
+        next(indices := iter(sampler), None)
+    return isinstance(indices, _Stateful) or not drawn
 
 
 def _are_torchdata_s(states: list[Any]) -> bool:

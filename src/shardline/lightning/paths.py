@@ -17,6 +17,8 @@ class Paths:
     outdated: dict[str, float] = field(default_factory=dict)
     """When each of Lightning's own files was modified, if a step has since been saved under its path."""
     last_save: int = 0
+    stuck: dict[str, int] = field(default_factory=dict)
+    """The step that each pointer names which the last save under its path could not replace."""
 
     def save(self, path: str, step: int) -> None:
         self.last_save = step
@@ -26,6 +28,7 @@ class Paths:
     def remove(self, path: str) -> None:
         """Lightning removes a path once it has saved what takes its place."""
         self.outdated.pop(path, None)
+        self.stuck.pop(path, None)
         if (old := self.steps.pop(path, None)) is not None:
             waiting = [each for each, new in self.replaced.items() if new == old]
             self.replaced |= dict.fromkeys([*waiting, old], self.last_save)

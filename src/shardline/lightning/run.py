@@ -3,6 +3,7 @@
 import copy
 import dataclasses
 import logging
+import warnings
 from typing import Any
 
 from shardline import NotFoundError, Outcome, Pinned, Save, State, UnavailableError
@@ -30,6 +31,10 @@ class Run:
         self._is_older = False
         """Whether an earlier release has saved the latest step."""
         self.has_resumed = self.has_found_nothing = False
+        self.goes_by_files = False
+        """Whether `fit` has resumed from a path, and so leaves in place a pointer that was put back."""
+        self.passed_over: str | None = None
+        """A path whose pointer "last" has found to name nothing. The table speaks for it."""
         self.is_at_held = False
         """Whether `fit` has resumed without waiting for that step's commit, and has saved nothing since."""
         self._is_known = False
@@ -80,7 +85,10 @@ class Run:
                     self.ckpt.spare(step)
                 is_of_another_run = found and found.run != pointer.run and found.step != step
                 is_unexplained = self._is_older and path in self.paths.outdated
-                if found != pointer and not is_of_another_run and not is_unexplained:
+                stays = (
+                    self.goes_by_files and found and self._is_put_back(found, path) and found.step in self._committed
+                )
+                if found != pointer and not (is_of_another_run or is_unexplained or stays):
                     write_pointer(pointer)
 
     def save(self, path: str, state: State) -> None:
@@ -94,15 +102,25 @@ class Run:
         has_file = path != LATEST and not self.ckpt.rank
         if has_file and (time := time_of_checkpoint(path)) is not None:
             paths.outdated[path] = time
-        paths, must_wait = self._broadcast((paths, path in paths.outdated or is_emergency(self._trainer, path)))
-        self.ckpt.spare_saves()
-        self._save = save = self.ckpt.save(step, _with_table(state, paths))
+        pointer, old = Pointer(self.ckpt.run, step, path), pointer_at(path) if has_file else None
+        if old := old if old and self._is_listed(old, path) else None:
+            write_pointer(pointer)  # No crash then leaves a pointer that is older than the table.
+            if pointer_at(path) == old:
+                paths.stuck[path] = old.step
+        try:
+            paths, must_wait = self._broadcast((paths, path in paths.outdated or is_emergency(self._trainer, path)))
+            self.ckpt.spare_saves()
+            self._save = save = self.ckpt.save(step, _with_table(state, paths))
+        except Exception:
+            if old:
+                write_pointer(old)
+            raise
         self.paths, self._named, self._highest, self._snapshot, self.is_at_held = paths, named, step, None, False
         self._may_release = True
         if must_wait and (outcome := save.wait()).status != "committed":
             self._failed[step] = outcome
-        elif has_file:
-            write_pointer(Pointer(self.ckpt.run, step, path))
+        elif has_file and not old:
+            write_pointer(pointer)
 
     def snapshot(self, state: State, may_be_last: bool) -> None:
         """No path stands for it, since it may never be committed. If it is, `fit` resumes from it."""
@@ -191,12 +209,22 @@ class Run:
         return time_of_checkpoint(path) not in (None, self.paths.outdated.get(path))
 
     def _pointer_for(self, path: str) -> Pointer | None:
-        """The table knows better than a pointer, which is written before its step commits."""
+        """The table knows better than a newer pointer, which is written before its step commits."""
         found = pointer_at(path)
         is_foreign = found and (found.run, found.path) != (self.ckpt.run, path)
         if is_foreign or path not in self.paths.steps or self._has_newer_file(path):
             return found
+        if found and self._is_put_back(found, path) and path != self.passed_over:
+            later = f"though step {self.paths.steps[path]} was saved there later"
+            warnings.warn(f"{path} names step {found.step}, {later}. The file decides.", stacklevel=1)
+            return found
         return Pointer(self.ckpt.run, self.paths.steps[path], path)
+
+    def _is_listed(self, found: Pointer, path: str) -> bool:
+        return (found.run, found.path) == (self.ckpt.run, path) and path in self.paths.steps
+
+    def _is_put_back(self, found: Pointer, path: str) -> bool:
+        return self._is_listed(found, path) and self.paths.stuck.get(path) != found.step < self.paths.steps[path]
 
 
 def step_of(ckpt: Checkpointer, step: int, path: str) -> int | None:

@@ -15,7 +15,16 @@ from lightning.pytorch.strategies import Strategy
 import shardline
 from shardline import InvalidInputError
 from shardline.adapter import StoreAddress, check_if_named, check_run_name, check_store
-from shardline.lightning.batches import accumulate_as_before, skip_nothing, skip_trained_batches
+from shardline.lightning.batches import (
+    BETWEEN_EPOCHS,
+    ORDER,
+    accumulate_as_before,
+    fetch_for,
+    find_place,
+    go_on,
+    note_place,
+    skip_nothing,
+)
 from shardline.lightning.files import Pointer, own_path, real_path
 from shardline.lightning.finetuning import may_thaw
 from shardline.lightning.last import LAST, find_last, leave_last_to
@@ -23,7 +32,7 @@ from shardline.lightning.older import remove_mark
 from shardline.lightning.paths import LATEST, Paths
 from shardline.lightning.run import Run, step_of
 from shardline.lightning.savers import is_emergency, is_fitting, named_paths
-from shardline.lightning.snapshots import BETWEEN_EPOCHS, Snapshots, begin_next_epoch
+from shardline.lightning.snapshots import Snapshots
 from shardline.lightning.states import Step, state_of, unsynchronized
 from shardline.torch import Checkpointer
 
@@ -101,9 +110,9 @@ class SavesToShardline(Strategy):
     def on_train_start(self) -> None:
         super().on_train_start()
         self._open().begin_training()
-        go_on, self._go_on = self._go_on, None
-        if go_on:
-            go_on()
+        rest, self._go_on = self._go_on, None
+        if rest:
+            rest()
 
     def teardown(self) -> None:
         self._go_on = None
@@ -122,10 +131,15 @@ class SavesToShardline(Strategy):
         trainer, path = self.lightning_module.trainer, LATEST if str(filepath) == LATEST else own_path(filepath)
         is_own = path == LATEST or is_emergency(trainer, path) or (self.is_fitting and path in named_paths(trainer))
         path, is_own = self.broadcast((path, is_own))  # As in the base class, rank 0 says where a path leads.
+        if "optimizer_states" in checkpoint:
+            note_place(trainer, checkpoint)
         if is_own and "optimizer_states" in checkpoint:  # No job can resume from `save_weights_only`.
             with self._opened() as run:
                 run.save(path, state_of(checkpoint, self.lightning_module, self.optimizers, self.loads_in_place))
         else:
+            order = checkpoint.get(ORDER)
+            if not self.reduce_boolean_decision(self.broadcast(order) == order):  # A file has only rank 0's.
+                checkpoint.pop(ORDER, None)
             self.save_file(checkpoint, filepath, storage_options)
             with self._opened() as run:
                 run.note_file(own_path(path))
@@ -133,6 +147,7 @@ class SavesToShardline(Strategy):
                     run.note_work_on_the_side()
 
     def snapshot(self, checkpoint: dict[str, Any], may_be_last: bool) -> None:
+        note_place(self.lightning_module.trainer, checkpoint)
         self._open().snapshot(
             state_of(checkpoint, self.lightning_module, self.optimizers, self.loads_in_place), may_be_last
         )
@@ -216,18 +231,16 @@ class SavesToShardline(Strategy):
         if self.is_fitting and ckpt is run.ckpt:
             # Lightning may go on from any of its checkpoints. The later ones stay for as long as their paths do.
             ckpt.restore({"rest": ({},)})
-            run.has_resumed = True
+            run.has_resumed = run.goes_by_files = True
         return checkpoint
 
     def _prepare_to_go_on(self, checkpoint: dict[str, Any]) -> None:
         trainer = self.lightning_module.trainer
-        if checkpoint.get(BETWEEN_EPOCHS):
-            loaders = checkpoint["loops"]["fit_loop"]["state_dict"].pop("combined_loader", [])
-            self._go_on = partial(begin_next_epoch, trainer, loaders)
-            return
-        self._go_on = partial(accumulate_as_before, trainer)
-        if self.skip_batches:
-            skip_trained_batches(trainer, checkpoint)
+        if self.skip_batches or BETWEEN_EPOCHS in checkpoint:
+            find_place(trainer, checkpoint)
+            self._go_on = partial(go_on, trainer, BETWEEN_EPOCHS in checkpoint)
+        else:
+            self._go_on = partial(accumulate_as_before, trainer)
 
     def _open(self) -> Run:
         if not self._run:
@@ -274,3 +287,4 @@ class SavesToShardline(Strategy):
 
 
 leave_last_to(SavesToShardline)
+fetch_for(SavesToShardline)

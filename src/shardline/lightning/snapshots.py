@@ -11,10 +11,7 @@ from lightning.pytorch.callbacks import Callback
 from lightning.pytorch.loops.progress import _BatchProgress
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 
-from shardline.lightning.batches import at_their_ends
-
-BETWEEN_EPOCHS = "shardline_between_epochs"
-"""The key that marks the checkpoint of a snapshot after an epoch."""
+from shardline.lightning.batches import BETWEEN_EPOCHS
 
 
 class Snapshots(Callback):
@@ -56,15 +53,6 @@ class Snapshots(Callback):
         batches = checkpoint["loops"]["fit_loop"]["epoch_loop.batch_progress"]
         batches |= _BatchProgress().state_dict() | {"total": batches["total"]}
         trainer.strategy.snapshot(checkpoint, True)
-
-
-def begin_next_epoch(trainer: Any, loaders: list[Any]) -> None:
-    """Have the loops begin an epoch as they do after any other. With `max_steps` they would take it for half done."""
-    loop = trainer.fit_loop
-    for each in loop, loop.epoch_loop, loop.epoch_loop.val_loop:
-        each.on_iteration_done()
-    if loaders:
-        loop._combined_loader._load_state_dicts(at_their_ends(loaders))
 
 
 def _after_advance(loop: Any, then: Callable[[], None]) -> None:

@@ -1,21 +1,27 @@
 """Turns Lightning's checkpoint into a state and back.
 
-A step has the weights as "model", the optimizers as "optimizers", each rank's loaders as "loaders", and all else as
-"rest". That is a tuple, and so one value, so a restore need not know the keys of Lightning's loops and callbacks.
+A step has the weights as "model", the optimizers as "optimizers", each rank's place in its data as "loaders" and
+"order", and all else as "rest". That is a tuple, and so one value, so a restore need not know the keys of Lightning's
+loops and callbacks.
 """
 
+import contextlib
 import copy
 import glob
 import re
 from collections import OrderedDict
+from collections.abc import Iterator
 from dataclasses import asdict, dataclass, field
+from functools import partial
 from typing import Any
 
 import torch
+from lightning.fabric.utilities import move_data_to_device
 from torch.nn.parameter import is_lazy
+from torchmetrics import Metric
 
 from shardline import InvalidInputError, PerRank, Pinned, State, UnavailableError
-from shardline.lightning.batches import on_another_world_size
+from shardline.lightning.batches import ORDER, common_order, on_another_world_size
 from shardline.lightning.keys import KEYS, Keys
 from shardline.torch import Checkpointer, modules
 from shardline.torch.modules import parameter_names, unwrapped_state
@@ -61,12 +67,24 @@ def state_of(checkpoint: dict[str, Any], module: torch.nn.Module, optimizers: li
             rest[key] = {} if dropped else {each: entries[each] for each in added}
             keys, entries = Keys(are_unhooked=True), own
     rest[KEYS] = asdict(keys)
-    state: dict[str, Any] = {"model": _Weights(module, entries), "rest": (rest,)}
+    state: dict[str, Any] = {"model": _Weights(module, _with_rank_0_s_lists(module, entries)), "rest": (rest,)}
     if optimizers:
         state["optimizers"] = list(optimizers)
     if loaders := checkpoint["loops"]["fit_loop"]["state_dict"].pop("combined_loader", None):
         rest["has_loaders"], state["loaders"] = True, PerRank(loaders)
+    if ORDER in rest:
+        state["order"] = PerRank(rest.pop(ORDER))
     return state
+
+
+def _with_rank_0_s_lists(module: Any, entries: Any) -> Any:
+    """A metric's list may have another length and other shapes on each rank, which copies of an entry must not."""
+    if lists := {key: each for key, each in entries.items() if isinstance(each, list)}:
+        metrics = {path for path, each in module.named_modules(remove_duplicate=False) if isinstance(each, Metric)}
+        if lists := {key: each for key, each in lists.items() if key.rpartition(".")[0] in metrics}:
+            entries = copy.copy(entries)
+            entries.update(module.trainer.strategy.broadcast(move_data_to_device(lists, "cpu")))
+    return entries
 
 
 def unsynchronized(module: torch.nn.Module, may_thaw: bool) -> list[str]:
@@ -80,6 +98,19 @@ def unsynchronized(module: torch.nn.Module, may_thaw: bool) -> list[str]:
     saved = (f"model.{key}" for key in unwrapped_state("model", module, module.state_dict()))
     moments = [f"optimizers.*.state.{glob.escape(name)}.*" for name, _ in names if name not in equal]
     return [glob.escape(name) for name in saved if name not in equal] + moments
+
+
+@contextlib.contextmanager
+def _as_strict_as_it_asks(module: Any) -> Iterator[None]:
+    """A restore loads a module's whole `state_dict()` strictly, but that may leave out a part, such as a frozen one."""
+    own = {key: each for key, each in vars(module).items() if key == "load_state_dict"}
+    if not module.strict_loading:
+        module.load_state_dict = partial(module.load_state_dict, strict=False)
+    try:
+        yield
+    finally:
+        vars(module).pop("load_state_dict", None)
+        vars(module).update(own)
 
 
 @dataclass
@@ -97,16 +128,19 @@ class Step:
     def rest(self) -> dict[str, Any]:
         """Return Lightning's checkpoint without the weights and the optimizers."""
         state: dict[str, Any] = {"rest": ({},)}
-        loaders = PerRank(None, merge=on_another_world_size)
+        loaders, order = PerRank(None, merge=on_another_world_size), PerRank(None, merge=common_order)
 
         def fill(pinned: Pinned) -> None:
             state.update({"loaders": loaders} if "loaders" in pinned.values else {})
+            state.update({"order": order} if "order" in pinned.values else {})
             self.ckpt.fill(pinned, state)
 
         self._restore_with(fill)
         (checkpoint,) = state["rest"]
         if loaders.value:
             checkpoint["loops"]["fit_loop"]["state_dict"]["combined_loader"] = loaders.value
+        if order.value:
+            checkpoint[ORDER] = order.value
         self.keys = Keys(**checkpoint.pop(KEYS, {}))
         return dict(checkpoint)
 
@@ -132,10 +166,14 @@ class Step:
     def fill_optimizers(self, module: torch.nn.Module, optimizers: dict[int, Any]) -> None:
         """Their states go by the names of the module's parameters, which must not be filled a second time."""
         state = {f"optimizers.{number}": each for number, each in optimizers.items()}
+        names = {name.removeprefix("model.") for name in parameter_names({"model": module})}
+        pruned = Keys(moved={f"{name}_orig": name for name in names if f"{name}_orig" not in names})
 
         def rename(name: str) -> str:
-            is_of_a_parameter = re.match(r"optimizers\.\d+\.state\.model\.", name)
-            return self.keys.own_name(name).replace(".model.", ".names.", 1) if is_of_a_parameter else name
+            """Torch's pruning renames a parameter, and a resumed job has not been pruned yet."""
+            if not re.match(r"optimizers\.\d+\.state\.model\.", name):
+                return name
+            return pruned.own_name(self.keys.own_name(name)).replace(".model.", ".names.", 1)
 
         self._restore(state | {"names": _Weights(module, OrderedDict())}, rename=rename)
 
@@ -146,7 +184,8 @@ class Step:
         """
         state = {"model": module} | ({"optimizers": list(optimizers)} if optimizers else {})
         missing, rename = "raise" if module.strict_loading else "skip", self.keys.own_name if self.keys.moved else None
-        report = self._restore(state, missing=missing, unexpected="report", cast=True, rename=rename).report
+        with _as_strict_as_it_asks(module):
+            report = self._restore(state, missing=missing, unexpected="report", cast=True, rename=rename).report
         spare = [name for name in report.unexpected if name.partition(".")[0] in state]
         if spare and module.strict_loading:
             raise InvalidInputError(
@@ -155,7 +194,7 @@ class Step:
             )
         if "current_model_state" in checkpoint:
             checkpoint["current_model_state"] = copy.deepcopy(module.state_dict())
-            module.load_state_dict(checkpoint["state_dict"])
+            module.load_state_dict(checkpoint["state_dict"], strict=module.strict_loading)
         return set(report.missing)
 
     def _restore(self, state: State, **options: Any) -> Pinned:

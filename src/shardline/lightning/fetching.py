@@ -1,0 +1,111 @@
+"""Notes how each pass over the training data began and how far training has got in it, and takes it there again."""
+
+import copy
+import itertools
+from typing import Any, TypedDict
+
+from lightning.fabric.utilities.types import _Stateful
+from lightning.pytorch.loops.fetchers import _PrefetchDataFetcher
+from lightning.pytorch.utilities.combined_loader import _SUPPORTED_MODES, _MaxSizeCycle
+from torch.utils.data import IterableDataset
+
+from shardline.lightning.draws import Draws, Generators
+
+
+class Order(TypedDict, total=False):
+    """What decides the order of a pass, besides its epoch. A sampler draws at `iter`, or else at the first batch."""
+
+    at_iter: Draws
+    at_first_batch: Draws
+    at_save: Draws
+    """Of the loaders' own generators, which go on into the next pass."""
+    had_workers: list[bool]
+    """A loader draws no seed for workers that it has kept from its last pass."""
+
+
+class Fetcher(_PrefetchDataFetcher):
+    def __init__(self, waits: bool) -> None:
+        super().__init__()
+        self.waits = waits
+        """Whether `iter` begins no pass. Lightning calls it before the samplers of a resumed job know their epoch."""
+        self._order = Order()
+        self._states: list[Any] = []
+        """The loaders' states before they gave the batch that has been fetched ahead."""
+
+    @property
+    def generators(self) -> Generators:
+        return Generators(self.combined_loader.flattened)
+
+    def __iter__(self) -> "Fetcher":
+        combined = self.combined_loader
+        if self.waits:  # The length is asked of this iterator.
+            combined._iterator = _SUPPORTED_MODES[combined._mode]["iterator"](combined.flattened, combined.limits)
+        else:
+            had_workers = [_keeps_workers(each) and each._iterator is not None for each in combined.flattened]
+            with self.generators.watched() as drawn:
+                self.iterator = iter(combined)
+            self._order = Order(at_iter=drawn, had_workers=had_workers)
+        self.reset()
+        if not self.waits:
+            self._fetch_ahead()
+        return self
+
+    def __next__(self) -> Any:
+        if self.length is None:
+            self._states = [_state_of(each) for each in self.combined_loader.flattened if isinstance(each, _Stateful)]
+        if "at_first_batch" in self._order:
+            return super().__next__()
+        with self.generators.watched() as self._order["at_first_batch"]:
+            return super().__next__()
+
+    def order(self) -> Order:
+        generators = self.generators
+        return self._order | Order(at_save=generators.states(generators.own))
+
+    def states(self) -> list[Any]:
+        """Return the loaders' states after the last batch that was handed out, if they have gone on since."""
+        return self._states if self.batches else []
+
+    def begin_again(self, order: Order, trained: int, has_states: bool) -> None:
+        """Begin the pass that had this order, and leave out the trained batches of loaders that loaded no state."""
+        generators, first, skipped = self.generators, order.get("at_first_batch", {}), 0 if has_states else trained
+        self.start_workers(order.get("had_workers", []) if skipped else [])
+        if not (self.batches and skipped):  # A stream that has begun may not give its first batch twice.
+            generators.set(first | order.get("at_iter", {}))
+            self.iterator = iter(self.combined_loader)
+            self.reset()
+            generators.set({name: first[name] for name in first if skipped or name not in generators.own})
+            self._skip_in_plain_loaders(trained - skipped)
+            self._fetch_ahead()
+        count = sum(1 for _ in itertools.islice(iter(self.__next__, None), skipped))
+        self.fetched -= count  # Lightning adds them by itself.
+        self._order |= order
+
+    def start_workers(self, which: list[bool]) -> None:
+        """Start those that loaders keep between passes, so that their seed is not drawn before the samplers' order."""
+        for loader, is_wanted in zip(self.combined_loader.flattened, which, strict=False):
+            is_cold = is_wanted and _keeps_workers(loader) and loader._iterator is None
+            if is_cold and not isinstance(loader.dataset, IterableDataset):
+                iter(loader)
+
+    def _skip_in_plain_loaders(self, count: int) -> None:
+        mode = self.combined_loader._iterator
+        for number, loader in enumerate(mode.iterables):
+            for _ in range(0 if isinstance(loader, _Stateful) else count):
+                if next(mode.iterators[number], mode) is mode and isinstance(mode, _MaxSizeCycle):
+                    mode._consumed[number], mode.iterators[number] = True, iter(loader)
+                    next(mode.iterators[number])
+
+    def _fetch_ahead(self) -> None:
+        """Without a length, only that tells which batch is the last."""
+        if self.length is None:
+            self.batches: list[Any] = list(itertools.islice(iter(self.__next__, None), 1))
+
+
+def _keeps_workers(loader: Any) -> bool:
+    return bool(getattr(loader, "persistent_workers", False)) and hasattr(loader, "_iterator")
+
+
+def _state_of(loader: Any) -> Any:
+    """A dataset in this process may go on changing what it has returned."""
+    return loader.state_dict() if getattr(loader, "num_workers", 0) else copy.deepcopy(loader.state_dict())
