@@ -192,6 +192,7 @@ LOADERS = {
     "stateful and shuffled": lambda: StatefulDataLoader(ROWS, 6, shuffle=True),
     "stateful beside plain": lambda: [data(StatefulDataLoader), DataLoader(range(4), 2)],
     "stream": lambda: StatefulDataLoader(Stream(), 6),
+    "stream with a worker": lambda: StatefulDataLoader(Stream(), 6, num_workers=1),
     "stream with a state": lambda: StatefulDataLoader(StreamWithState(), 6),
     "weighted": lambda: weighted(DataLoader),
     "weighted and stateful": lambda: weighted(StatefulDataLoader),

@@ -185,7 +185,8 @@ def _tells_place(loader: Any, state: dict[str, Any]) -> bool:
     if dataset is None or isinstance(dataset, _Stateful):
         return True
     if isinstance(dataset, IterableDataset):
-        return bool(loader.num_workers) or (state.get("fetcher_state") or {}).get("dataset_iter_state") is not None
+        readers = state["_snapshot"]["_worker_snapshots"].values() if "_snapshot" in state else [state]
+        return any((each.get("fetcher_state") or {}).get("dataset_iter_state") is not None for each in readers)
     sampler = getattr(loader.batch_sampler, "sampler", loader._index_sampler)
     if isinstance(sampler, _Stateful) or isinstance(loader.batch_sampler, _Stateful):
         return True
