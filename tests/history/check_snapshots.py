@@ -115,17 +115,10 @@ class _Snapshots:
                 return
 
     def _of_freshness(self, restore: Restore, got: Save | None, at: float) -> Iterator[Violation]:
-        """Beside a live job too, "held" gets the newest snapshot that was held, or says that it has lost that."""
+        """Beside a live job too, "held" gets the newest snapshot that was held, or a later step."""
         for snapshot in filter(None, (self._newest(number, restore.began) for number in list(self.of_launch))):
             if (got is None or self.model.precedes(got, snapshot)) and not self._may_be_apart(restore, snapshot, at):
-                is_taken_back = (
-                    "taken back" in restore.answers[0].warning
-                    and self.gone.get(snapshot.launch.number, inf) > restore.began
-                )
-                if not (
-                    self.model.excuses.allow("snapshot that a live job took back from a reader", is_taken_back)
-                    or self._may_be_lost(_Claim("rescue", snapshot, snapshot.promised, "", inf), at)
-                ):
+                if not self._may_be_lost(_Claim("rescue", snapshot, snapshot.promised, "", inf), at):
                     yield Violation("from memory", f"{restore} got {got}, though {snapshot} was held before")
 
     def _has_restored(self, heirs: Iterable[Launch], snapshot: Save) -> bool:

@@ -147,7 +147,10 @@ STORIES = {
     "a reader beside a job that lives": ("", Snapshots().restart(1)),
     "a reader of a live job's memory": ("", Snapshots().recall(2).restart(1)),
     "a reader that misses it": ("from memory", Snapshots().recall(1)),
-    "a reader from which it is taken back": ("", Snapshots().recall(1, warning="It was lost or taken back.")),
+    "a reader from which it is taken back": (
+        "from memory",
+        Snapshots().recall(1, warning="It was lost or taken back."),
+    ),
     "a mix of two steps from memory": ("one step", Snapshots().snapshot(1, 3).recall(3, 2)),
     "a failed one from memory": ("final", Snapshots().snapshot(1, 3, "failed").recall(3)),
     "a rank that raises for all, and one that returns": (

@@ -426,12 +426,9 @@ class SnapshotChecks:
         said = [text for time, _, text in cluster.trace if began <= time <= restore.ended]
         left_out = (old.hosts - restore.launch.hosts) & cluster.slowed_down if call.status == "staged" else ()
         needs_slow_host = any(f"needs host {host!r}, which is slow" in text for host in left_out for text in said)
-        is_taken_back = restore.is_held and old.failed > restore.began and self._was_taken_back(restore)
-        return (
-            cluster.excuses("staged snapshot needs a slow host that is left out", needs_slow_host)
-            or cluster.excuses("a live job took its snapshot back from a reader", is_taken_back)
-            or cluster.excuses("every copy of a part lost or out of reach", self._is_lost(restore, version, call))
-        )
+        return cluster.excuses(
+            "staged snapshot needs a slow host that is left out", needs_slow_host
+        ) or cluster.excuses("every copy of a part lost or out of reach", self._is_lost(restore, version, call))
 
     def _is_lost(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
@@ -455,10 +452,6 @@ class SnapshotChecks:
                 if any(self._count_racks(lost & each, launch) >= copies for each in holders):
                     return True
         return False
-
-    def _was_taken_back(self, restore: Restore) -> bool:
-        said = (text for time, _, text in self._cluster.trace if restore.began <= time <= restore.ended)
-        return any("lost or taken back" in text for text in said)
 
     def _seconds_out_of_reach(self, host: str, old: Launch, since: float, restore: Restore) -> float:
         """Time counts only while the store serves a restore, a flush, or an agent that must stop."""
