@@ -81,6 +81,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [A term outlasts an outage of the catalog](training-through-outages.md)
 - [The leader asks the hosts that do not call](asking-late-hosts.md)
 - [A fence ends no snapshot](fences-end-no-snapshot.md)
+- [Giving a snapshot up](giving-a-snapshot-up.md)
 
 ## Restores
 

@@ -90,7 +90,6 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | wait for a job's own limit | A call that takes more than 45 s (see below) | That job is killed. |
 | drain held up by a save | A drain that is not done | No save is open. |
 | every copy of a part lost or out of reach | A restart from an older step | It covers a snapshot only if holders of one part in two racks (one holder, if it is not mirrored) lost their memory after it began, were cut off from the nodes for five minutes while another host was not, or were out of reach for 55 s (5 s, if it is only staged) in which a restore, a flush or an agent that was told to stop was still waiting and could reach the store. A later snapshot that was as safe may stand in for it. |
-| a live job took its snapshot back from a reader | An older step for `"held"` | It needs the job to have been alive, and the restore to have warned of it. |
 | a replaced snapshot is still kept | A skipped save | No agent may have given back any of the rank's three arenas, and some snapshot must lack its outcome or its mirror. |
 | staged snapshot needs a slow host that is left out | The same, but never for a held snapshot | It needs a fault to have slowed that host, the restart to do without it, and a warning that names it. |
 | catalog lost under a snapshot | A commit out of order, but never a restart from an older step | It covers only what began before the loss. |
