@@ -117,9 +117,12 @@ class _Snapshots:
     def _of_freshness(self, restore: Restore, got: Save | None, at: float) -> Iterator[Violation]:
         """Beside a live job too, "held" gets the newest snapshot that was held, or a later step."""
         for snapshot in filter(None, (self._newest(number, restore.began) for number in list(self.of_launch))):
-            if (got is None or self.model.precedes(got, snapshot)) and not self._may_be_apart(restore, snapshot, at):
-                if not self._may_be_lost(_Claim("rescue", snapshot, snapshot.promised, "", inf), at):
-                    yield Violation("from memory", f"{restore} got {got}, though {snapshot} was held before")
+            if (got is not None and not self.model.precedes(got, snapshot)) or self._may_be_apart(
+                restore, snapshot, at
+            ):
+                continue
+            if not self._may_be_lost(_Claim("rescue", snapshot, snapshot.promised, "", inf), at):
+                yield Violation("from memory", f"{restore} got {got}, though {snapshot} was held before")
 
     def _has_restored(self, heirs: Iterable[Launch], snapshot: Save) -> bool:
         """Whether one of them has got this snapshot from memory, or a later one of its launch that was not held."""
