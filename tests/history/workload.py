@@ -112,7 +112,7 @@ _MET_AT_THE_END = tuple(f"snapshots: {each}" for each in ("rescues", "flushes", 
 _RESUMED_STEP_MAX = 200
 """A launch that goes on from a step must stay below `STEPS`."""
 _RESCUE_SECONDS = 30
-"""A restore may wait 15 s for a snapshot that is lost, on top of what it waits for in the other runs."""
+"""A restore may wait for a rescue, on top of what it waits for in the other runs."""
 
 
 def take_aim(run: str, writes: bool, unmet: Sequence[str], turn: int, launches: int) -> tuple[str, int]:

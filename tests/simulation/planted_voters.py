@@ -73,7 +73,9 @@ BUGS = {
     "no-room-for-records": Bug("full disks: restore", "node/reserve.py", {"or not self.size:": "or True:"}),
     # Recovery.
     "recover-fences-a-bare-majority": Bug(
-        "deaf leader|DID NOT RAISE", _MAJORITY, {"count - majority_of(count) + 2": "count - majority_of(count) + 1"}
+        "deaf leader|DID NOT RAISE",
+        _MAJORITY,
+        {"count - majority_of(count) + 2": "max(count - majority_of(count) + 1, 1)"},
     ),
     "force-keeps-the-identity": Bug(
         "unsafe voters", "coordinator/voters/recovering.py", {"store_id = lineage.new_store_id(store_id)": "pass"}

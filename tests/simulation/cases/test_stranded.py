@@ -4,18 +4,20 @@ import asyncio
 
 import pytest
 
+from shardline.admin.client import until_committed
 from shardline.agent.save import memory
 from shardline.errors import NotFoundError, NotSavedError, RefusedError
 from shardline.limits import MIB
 from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Remove
+from shardline.rpc.client import Client, LeaderClient
 from simulation.cases.test_from_memory import start
 from simulation.cases.test_kept import call
 from simulation.cases.test_outages import change_leader, cut_off, flush, hold_step_2, restart, step_of, warnings_of
 from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
-from simulation.cluster import Cluster, Shape
+from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.history import History
 from simulation.outages import begin_outage
 from simulation.programs import Action, Job, Model, Program
@@ -231,6 +233,22 @@ def test_one_reader_waits_only_once_for_hosts_that_stay_silent(has_called_again:
         assert story.restored(reader) == [1, 1 + has_called_again]
 
     tell(script, SHAPE)
+
+
+def test_a_flush_reports_what_it_has_committed_while_it_waited_for_another_launch() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await outcomes(start(cluster, history, ["host0", "host1"], [Action("save"), Action("snapshot"), FOR_GOOD]), 2)
+        second = start(cluster, history, ["host2"], [FOR_GOOD])
+        assert await second.changed.until(lambda: second.action == 0, 5)
+        cut_off(cluster, ["host2"])
+        leader = LeaderClient(Client(TOKEN), cluster.store, 30)
+        flushing = cluster.new_process("flush", "laptop").spawn(until_committed(leader, MODEL.run))
+        await asyncio.sleep(3)
+        assert history.commits[-1].attempt.step == 2 and not flushing.done()
+        heal(cluster)
+        assert (await flushing).target
+
+    play(script, SHAPE)
 
 
 def test_a_flush_commits_a_live_job_s_snapshot_beside_a_launch_whose_hosts_are_lost() -> None:

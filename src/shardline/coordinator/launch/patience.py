@@ -59,7 +59,8 @@ class Flushing(Streak):
     def __init__(self, now: float) -> None:
         super().__init__()
         self.began = self.asked_at = now
-        self.has_demanded = False
+        self.demanded = 0
+        """The sequence of the snapshot whose commit it asked for before it could choose its target."""
         self.is_unanswered = False
         """Whether the flush has gone on without knowing what the launch has staged. It must not report success then."""
 

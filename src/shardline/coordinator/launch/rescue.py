@@ -315,7 +315,7 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
         if not stands_by(saves, launches.values(), now) and (why := _why_too_early(saves, waits[token], now)):
             _commit_meanwhile(launches, waits, now)
             return Flushed(False, reason=why)
-    target = request.target or _choose_target(launches, now)
+    target = request.target or _choose_target(launches, now) or _committed_meanwhile(run, waits)
     for lost in filter(None, (each.missing.lost_snapshot() for each in launches.values())) if target is None else ():
         raise _not_saved(run, lost.reason)
     record = rules.find_launch(run, target[0]) if target else None
@@ -356,9 +356,16 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
 def _commit_meanwhile(launches: Mapping[str, Saves], waits: Mapping[str, Flushing], now: float) -> None:
     """A flush that times out for one launch's silent hosts must still have committed what the others hold."""
     for token, saves in launches.items():
-        if not waits[token].has_demanded and (snapshots := saves.ledger.uncommitted_snapshots()):
-            waits[token].has_demanded = True
+        if not waits[token].demanded and (snapshots := saves.ledger.uncommitted_snapshots()):
+            waits[token].demanded = snapshots[-1].sequence
             saves.schedule.demand(snapshots[-1].sequence, False, now)
+
+
+def _committed_meanwhile(run: Run, waits: Mapping[str, Flushing]) -> tuple[str, int] | None:
+    demanded = ((each, waits[each.token].demanded) for each in reversed(run.launches) if each.token in waits)
+    return next(
+        ((each.token, sequence) for each, sequence in demanded if 0 < sequence <= each.committed_sequence), None
+    )
 
 
 def _why_too_early(saves: Saves, wait: Flushing, now: float) -> str:
