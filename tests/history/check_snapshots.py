@@ -175,7 +175,7 @@ class _Snapshots:
         ]
         flushes = {each.launch: each.at for each in self.events if isinstance(each, record.Flushing)}
         waits += [(flushes[each.launch], min(each.at, at)) for each in self.events if isinstance(each, record.Flushed)]
-        raised = (each for each in self.events if isinstance(each, record.Raised))
+        raised = (each for each in self.events if isinstance(each, record.Raised) and each.restore is not None)
         waits += [(self.model.restores[each.launch, each.restore].began, min(each.at, at)) for each in raised]
         spans = ((max(began, snapshot.began) / _TICK_SECONDS, end / _TICK_SECONDS) for began, end in waits)
         ticks = {tick for first, last in spans for tick in range(ceil(first), ceil(last))}
