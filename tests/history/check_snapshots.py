@@ -117,9 +117,12 @@ class _Snapshots:
     def _of_freshness(self, restore: Restore, got: Save | None, at: float) -> Iterator[Violation]:
         """Beside a live job too, "held" gets the newest snapshot that was held, or a later step."""
         for snapshot in filter(None, (self._newest(number, restore.began) for number in list(self.of_launch))):
-            if (got is None or self.model.precedes(got, snapshot)) and not self._may_be_apart(restore, snapshot, at):
-                if not self._may_be_lost(_Claim("rescue", snapshot, snapshot.promised, "", inf), at):
-                    yield Violation("from memory", f"{restore} got {got}, though {snapshot} was held before")
+            if (
+                (got is None or self.model.precedes(got, snapshot))
+                and not self._may_be_apart(restore, snapshot, at)
+                and not self._may_be_lost(_Claim("rescue", snapshot, snapshot.promised, "", inf), at)
+            ):
+                yield Violation("from memory", f"{restore} got {got}, though {snapshot} was held before")
 
     def _has_restored(self, heirs: Iterable[Launch], snapshot: Save) -> bool:
         """Whether one of them has got this snapshot from memory, or a later one of its launch that was not held."""
@@ -170,15 +173,25 @@ class _Snapshots:
         waits = [
             (each.began, min(end, at)) for each, _, end in self.answers if each.began < at and snapshot.began < end
         ]
+
+        def seconds_silent(moments: Iterable[float]) -> float:
+            return sum(count_racks(lost | self._ailing_at(each)) > bearable for each in moments) * _TICK_SECONDS
+
+        each_wait = (
+            (began + n * _TICK_SECONDS for n in range(int((end - began) / _TICK_SECONDS))) for began, end in waits
+        )
+        if max(map(seconds_silent, each_wait), default=0) < _UNMIRRORED_SILENCE_SECONDS:
+            return False
+        # Other waits only count towards the rest of the minute.
         flushes = {each.launch: each.at for each in self.events if isinstance(each, record.Flushing)}
         waits += [(flushes[each.launch], min(each.at, at)) for each in self.events if isinstance(each, record.Flushed)]
         raised = (each for each in self.events if isinstance(each, record.Raised))
         waits += [(self.model.restores[each.launch, each.restore].began, min(each.at, at)) for each in raised]
         spans = ((max(began, snapshot.began) / _TICK_SECONDS, end / _TICK_SECONDS) for began, end in waits)
         ticks = {tick for first, last in spans for tick in range(ceil(first), ceil(last))}
-        silent = sum(count_racks(lost | self._ailing_at(each * _TICK_SECONDS)) > bearable for each in ticks)
+        silent = seconds_silent(each * _TICK_SECONDS for each in ticks)
         needed = _SILENCE_SECONDS if "held" in snapshot.statuses else _UNMIRRORED_SILENCE_SECONDS
-        return allow("snapshot of which every copy was out of reach", silent * _TICK_SECONDS >= needed)
+        return allow("snapshot of which every copy was out of reach", silent >= needed)
 
     def _ailing_at(self, moment: float) -> set[str]:
         restarting = self._victims(moment - _RESTART_SECONDS, moment, "kill", "kill all", "empty disk", "old disk")

@@ -50,7 +50,7 @@ MOMENTS = [
 """Messages that are sent in each state of a snapshot, from collecting its ranks to recording its commit."""
 _PRELUDES = ["no mirrors", "no mirrors", "host cut off", "agent paused", "agent killed", "disks hung", "leader lost"]
 _PRELUDES += ["slow host", "slow host", "etcd down"]
-GIVE_UP_SECONDS = 65.0
+GIVE_UP_SECONDS = 15.0
 _HANG_SECONDS = 30.0
 _SAVE_DEADLINE = 60
 _OUTAGE_SHARE = 0.4
@@ -362,14 +362,16 @@ class Drill:
         cluster.hosts = [each for each in well if {each} not in cut_off] or ["spare"]
         job = Job(cluster, self._history, self._model, Program([Action("restore")], self._random.randint(1, 4)))
         cluster.hosts = hosts
-        seconds = CALL_SECONDS + seconds_for_lost_holders(cluster, self._history, self._model.run)
+        may_elect = bool(plot.leader_fault or plot.loses_domain)
+        extra = seconds_for_lost_holders(cluster, self._history, self._model.run, may_elect)
+        seconds = CALL_SECONDS + extra
         await self._until("restart", seconds, lambda: job.is_over, self._does_a_slow_host_upload_an_only_copy)
         if plot.loss == "host and partner" and not (plot.node_delay or plot.loses_domain):
             # The time runs only while there is a leader, and silence counts only once the restart waits.
             since = max(lost_at, job.launch.started, self._history.last_election, self._leader_resumed_at)
             what, seconds = "giving up after the loss of a host and its partner", cluster.loop.now - since
             cluster.waits[what] = max(cluster.waits.get(what, 0), seconds)
-            if seconds > GIVE_UP_SECONDS:
+            if seconds > GIVE_UP_SECONDS + extra:
                 self._fail(what, f"it has taken {seconds:.1f} s")
         if job.errors:
             self._fail("restart", job.errors[0])

@@ -58,7 +58,7 @@ def bytes_held_on(cluster: Cluster, host: str, run: str) -> int:
     return sum(arena.capacity for arena in {*own, *cached}) + sum(each.mirrors.size for each in saves)
 
 
-def seconds_for_lost_holders(cluster: Cluster, history: History, run: str) -> float:
+def seconds_for_lost_holders(cluster: Cluster, history: History, run: str, may_elect: bool = False) -> float:
     """How much longer than for any lost host a restore may wait, since silent hosts may have all copies of a part."""
     snapshots = [each for each in history.versions.values() if each.launch.run == run and each.calls[0].is_snapshot]
     commits = [each.launch.seniority for each in history.commits if each.launch.run == run]
@@ -68,10 +68,16 @@ def seconds_for_lost_holders(cluster: Cluster, history: History, run: str) -> fl
     for launch in {each.launch for each in snapshots if each.launch.seniority >= max(commits, default=(0, 0))}:
         if any(launch.failed < each.began and each.launch is not launch for each in restarts):
             continue
-        lost = {host for at, host in (*cluster.memory_losses, *cluster.agent_deaths) if at >= launch.started}
+        has_new_leader = may_elect or history.last_election > launch.started
         is_on_a_host = any(each.id.token == launch.name for host in launch.hosts for each in launches_on(cluster, host))
-        is_unheard = history.last_election > launch.started and not is_on_a_host
-        if len(lost & launch.hosts) >= (1 if is_unheard else min(2, len(launch.hosts))):
+        is_unheard = has_new_leader and not is_on_a_host
+        # An agent with a memory folder comes back, and calls unless it has found nothing there.
+        losses = cluster.memory_losses + (cluster.agent_deaths if is_unheard else [])
+        lost = {host for at, host in losses if at >= launch.started} & launch.hosts
+        statuses = {call.status for each in snapshots if each.launch is launch for call in each.calls}
+        may_be_held = has_new_leader or not statuses.isdisjoint({"held", None})
+        racks = {min(cluster.rack_mates(host, launch.hosts)) for host in lost}
+        if may_be_held and len(racks) >= min(2, len(launch.hosts)):
             return _SILENCE_SECONDS["held"] - _SILENCE_SECONDS["staged"]
     return 0
 
@@ -179,7 +185,7 @@ class SnapshotChecks:
         """By run, when an operator last asked for a flush."""
         self._unreachable = defaultdict[str, list[_Sample]](list)
         """For each host, the samples that found a fault there."""
-        self._shut_out = defaultdict[str, list[float]](list)
+        self._shut_out = defaultdict[str, list[_Sample]](list)
         """For each host, when it was cut off from most nodes while some other host was not."""
         self._copies = defaultdict[tuple[str, Attempt | None, int], dict[str, float]](dict)
         """For each launch, snapshot and rank, the hosts that have had a whole copy, and since when."""
@@ -239,7 +245,8 @@ class SnapshotChecks:
                 is_copy = is_operators and committers and launch not in self._replaced
                 if is_copy and self._has_held_beyond(launch, run.checkpoints[-1].step):
                     self._ahead_of_a_copy.add(launch)
-                if committers and launch not in self._replaced:
+                jobs = {each.epoch for each in run.launches if each.token in launches}
+                if committers and launch not in self._replaced and run.checkpoints[-1].epoch not in jobs:
                     self._replaced_by_step[launch] = run.checkpoints[-1].step
                 self._replaced.setdefault(launch, self._cluster.loop.now)
 
@@ -415,11 +422,22 @@ class SnapshotChecks:
         is_rewound = any(
             each.run == old.run and each.began < restore.ended and each.ended > since for each in self._history.rewinds
         )
-        until = (
-            restore.ended if _got_an_import_after(restore, since, self._replaced_by_step.get(old)) else restore.began
-        )
+        until = restore.ended if self._got_an_import_after(old, restore) else restore.began
         is_replaced = self._replaced.get(old, math.inf) < until and old not in self._ahead_of_a_copy
         return has_moved_on or is_rewound or is_replaced
+
+    def _got_an_import_after(self, old: Launch, restore: Restore) -> bool:
+        """An import's epoch is not known here, but it is newer than whatever was fenced before it was confirmed.
+
+        One that was interrupted is never confirmed. It is told by the step whose commit has replaced the fenced launch.
+        """
+        if (got := restore.version) is None or not got.launch.name.startswith("import"):
+            return False
+        if got.confirmed < math.inf:
+            return self._fenced[old] < got.confirmed
+        imports = (each for each in self._history.versions.values() if each.launch.name.startswith("import"))
+        has_twin = any(each is not got and (each.launch.run, each.step) == (old.run, got.step) for each in imports)
+        return got.step == self._replaced_by_step.get(old) and (got.launch.started > old.admitted or not has_twin)
 
     def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
@@ -446,50 +464,77 @@ class SnapshotChecks:
             copies = min(len(launch.hosts), 2 if call.status == "held" else 1)
             is_as_safe = all(holders) and min(map(len, holders)) >= (2 if launch is old else copies)
             if is_as_safe or (launch, attempt) == (old, call.attempt):
-                silences = {host: self._seconds_out_of_reach(host, launch, began, restore) for host in launch.hosts}
-                lost = wiped | {host for host, seconds in silences.items() if seconds >= _SILENCE_SECONDS[call.status]}
-                lost |= {host for host in launch.hosts if self._was_shut_out(host, began, restore.ended)}
+                lost = wiped | {
+                    host for host in launch.hosts if self._was_out_of_reach(host, launch, began, restore, call)
+                }
                 if any(self._count_racks(lost & each, launch) >= copies for each in holders):
                     return True
         return False
 
-    def _seconds_out_of_reach(self, host: str, old: Launch, since: float, restore: Restore) -> float:
-        """Time counts only while the store serves a restore, a flush, or an agent that must stop."""
+    def _was_out_of_reach(self, host: str, old: Launch, since: float, restore: Restore, call: SaveCall) -> bool:
+        """Time counts only while the store serves a restore, a flush, or an agent that must stop.
+
+        Waits add up only within one unbroken fault. Other readers and flushes free nothing, so that fault must have
+        lasted into this restore, a writer's, or an agent's stop.
+        """
         waits = [each for each in self._history.restores if each.launch.run == old.run and each.launch is not old]
-
-        def counts(sample: _Sample) -> bool:
-            waiting = (each.launch for each in waits if each.began <= sample.at <= each.stopped)
-            is_awaited = old.run in sample.flushed or any(not each.hosts & sample.unserved for each in waiting)
-            return is_awaited or bool(old.hosts & sample.stopping - sample.unserved)
-
-        return _SAMPLE_SECONDS * sum(
-            counts(each) for each in self._unreachable[host] if since <= each.at <= restore.ended
+        own = [each for each in waits if (each.launch, each.number) == (restore.launch, restore.number)]
+        deciding = own + [each for each in waits if not each.launch.read_only]
+        silent, shut_out = (
+            [each for each in samples[host] if since <= each.at <= restore.ended]
+            for samples in (self._unreachable, self._shut_out)
         )
 
-    def _was_shut_out(self, host: str, since: float, until: float) -> bool:
-        return _SAMPLE_SECONDS * sum(since <= each <= until for each in self._shut_out[host]) >= _PATIENCE_SECONDS
+        def serves(sample: _Sample, wait: Restore) -> bool:
+            return wait.began <= sample.at <= wait.stopped and not wait.launch.hosts & sample.unserved
+
+        def has_lasted(samples: list[_Sample], needed: float, into: list[Restore]) -> bool:
+            seconds, last = 0.0, -math.inf
+            for sample in samples:
+                seconds, last = seconds if sample.at - last < 1.5 * _SAMPLE_SECONDS else 0, sample.at
+                must_stop = bool(old.hosts & sample.stopping - sample.unserved)
+                if must_stop or old.run in sample.flushed or any(serves(sample, each) for each in waits):
+                    seconds += _SAMPLE_SECONDS
+                if seconds >= needed and (
+                    must_stop or any(each.began - _SAMPLE_SECONDS <= sample.at <= each.stopped for each in into)
+                ):
+                    return True
+            return False
+
+        if call.status == "staged":
+            needed = _SILENCE_SECONDS["staged"]
+            counts = [sum(other in each.stopping - each.unserved for each in silent) for other in old.hosts]
+            counts += [sum(serves(each, wait) for each in silent) for wait in deciding]
+            if _SAMPLE_SECONDS * max(counts, default=0) >= needed or (
+                restore.launch.read_only and has_lasted(silent, needed, own)
+            ):
+                return True
+        is_silent = has_lasted(silent, _SILENCE_SECONDS["held"], deciding)
+        return is_silent or has_lasted(shut_out, _PATIENCE_SECONDS, deciding)
 
     def _was_catalog_lost(self, since: float, until: float) -> bool:
         return self._cluster.excuses("catalog lost under a snapshot", since <= self.catalog_lost_at <= until)
 
     def _sample(self) -> None:
         cluster = self._cluster
-        if faulty := self._faulty_machines().intersection(hosts := {*cluster.hosts, *cluster.living_agents()}):
+        hosts = {*cluster.hosts, *cluster.living_agents()}
+        faulty, shut_out = self._faulty_machines() & hosts, self._shut_out_hosts()
+        if faulty or shut_out:
             unserved = set(filter(self._is_unserved, hosts))
             stopping = {agent.machine for agent in cluster.told_to_stop if agent.is_alive}
             flushed = {run for run, at in self._flushed.items() if cluster.loop.now - at < 1}
             for host in faulty:
                 self._unreachable[host].append(_Sample(cluster.loop.now, unserved, stopping, flushed))
-        if cluster.network.cuts:
-            self._sample_ways_to_nodes()
+            for host in shut_out:
+                self._shut_out[host].append(_Sample(cluster.loop.now, unserved | shut_out, stopping, flushed))
         cluster.loop.call_later(_SAMPLE_SECONDS, self._sample, context=cluster.loop.outside.context)
 
-    def _sample_ways_to_nodes(self) -> None:
-        cluster, servers = self._cluster, set(self._cluster.nodes.values())
-        hosts = cluster.living_agents().keys()
+    def _shut_out_hosts(self) -> set[str]:
+        if not (cluster := self._cluster).network.cuts:
+            return set()
+        hosts, servers = cluster.living_agents().keys(), set(cluster.nodes.values())
         cut = {host for host in hosts if 2 * sum(cluster.network.passes(host, each) for each in servers) < len(servers)}
-        for host in cut if hosts - cut else ():
-            self._shut_out[host].append(cluster.loop.now)
+        return cut if hosts - cut else set()
 
     def _is_unserved(self, host: str) -> bool:
         """Whether it is certain that no leader serves this host, since it reaches none, or none reaches a node."""
@@ -543,16 +588,6 @@ class SnapshotChecks:
 
     def _violate(self, name: str, detail: str) -> None:
         self._cluster.violate("safety", name, detail)
-
-
-def _got_an_import_after(restore: Restore, since: float, replacing_step: int | None) -> bool:
-    """An import's epoch is not known here, but it is newer than whatever was fenced before it was confirmed.
-
-    One that was interrupted is never confirmed. It is told by the step whose commit has replaced the fenced launch.
-    """
-    if (got := restore.version) is None or not got.launch.name.startswith("import"):
-        return False
-    return since < got.confirmed if got.confirmed < math.inf else got.step == replacing_step
 
 
 def _from_memory(restores: Iterable[Restore]) -> list[Version]:
