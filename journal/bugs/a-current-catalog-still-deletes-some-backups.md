@@ -21,3 +21,9 @@ A running leader remembers what each node has held. It leaves a node that comes 
 **Test.** `test_a_current_catalog_deletes_nothing_on_disks_from_a_backup` in `tests/simulation/cases/test_ailing_storage.py`, and `tests/integration/leader/test_disks_from_a_backup.py` on real processes.
 
 **Cost.** A commit that retires a step, and an `rm`, take one more small write to the catalog. A node on an old disk catches up one or two polls later, and only while another voter answers. A new leader whose only majority is of one old disk and of voters that lack that last change waits for one more voter.
+
+## The verdict of a second reader
+
+In each of the three cases a sound history leaves the same records, so the store cannot know from them that a backup was put back, and must serve. That does not show that it must delete. In the first two, it could spare a retired step's fragments while the run's newer steps cannot be read. Nobody has tried that, and it would not help after an `rm`. So I count these as open, and not as impossible to fix.
+
+That `recover --force` loses a commit which only absent voters knew needs no more argument, since nothing that answers has a record of it.

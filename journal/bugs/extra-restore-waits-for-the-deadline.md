@@ -18,3 +18,7 @@ For those 400 s the store gets the same messages from both. The second job is so
 `test_a_rank_that_is_slow_to_make_its_restore_still_joins_the_save` is the second job.
 
 A save of another step by rank 1 proves no more, since it may still restore after that. But that save fails as soon as it is known to lack rank 0, and the next one raises, so a rank that trains on does not leave the other waiting unless it catches the error.
+
+## The verdict of a second reader
+
+The argument holds while the other rank makes no call, since the two jobs then look the same and the second must commit. It rests on matching restores by count without making them wait for each other. So it shows that no earlier failure is possible under this interface, and no more. The cost is time, with no loss or wrong answer.

@@ -24,3 +24,7 @@ No fix is possible with two copies. Take four hosts that name no rack, and any p
 Only a copy on every host would be safe in all layouts. So a host with no rack counts as a rack by itself.
 
 `test_a_held_snapshot_survives_the_loss_of_a_rack_that_nobody_has_named` shows it, as a strict expected failure.
+
+## The verdict of a second reader
+
+The argument for unnamed racks holds: no placement of two copies survives every layout that the store cannot see. It shows that the loss cannot be prevented, and not that `held` must be said. Saying `staged` to every job without racks is possible, but would tell them nothing of their mirrors. So the promise can cover only named racks, and the case should stay among the known issues.

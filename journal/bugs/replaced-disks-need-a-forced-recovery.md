@@ -16,3 +16,7 @@ This is a limit. One old and one empty disk among three voters, or one lost disk
 Only the operator knows which history it was, and `recover --force` says so. With an intact catalog it loses nothing.
 
 **Test.** `test_three_voters_serve_again_after_one_gets_an_old_disk_and_another_an_empty_one` and `test_a_store_serves_again_after_one_disk_has_been_replaced` in `tests/simulation/cases/test_needless_waits.py`, as strict expected failures.
+
+## The verdict of a second reader
+
+The argument holds for three voters: two disks have forgotten, and nothing that is left proves the catalog current. For two voters it holds only because a forced recovery may go on with one of them while the old leader lives. The manual tells the operator to stop such coordinators first, so this stop guards against a skipped step. It is the safe choice, but it is not shown to be the only one.

@@ -21,3 +21,7 @@ In all three cases every host of the job is taken away, and its memory with it. 
 Nor can the outcome foresee it, since the grace and the slow links come after `held` was said. A host's own disk is no way out either: the host is gone, and the restart cannot read it. Where only the agents are killed and the hosts stay, `SHARDLINE_MEMORY_DIR` already keeps the snapshot.
 
 This does not show that a grace of between one and two commits must ever fail. The control passes with one and a half.
+
+## The verdict of a second reader
+
+The argument holds for a grace below the time that one copy needs to leave the hosts, if all of them are taken. It does not cover a longer grace. Nor does it cover a scheduler that kills the agents and leaves the hosts: a fix exists there, but it is an option, so that loss under default settings is still a bug.

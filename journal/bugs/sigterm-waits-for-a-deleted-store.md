@@ -12,3 +12,7 @@ Only then does the agent stop without the commit. It says so in its log, and lea
 **Test.** `test_a_service_agent_stops_though_it_has_found_parts_of_a_deleted_store` in `tests/integration/hosted/test_jobs.py`, and `tests/unit/test_store_place.py`. As an expected failure the first gave up after 5 s. It now allows a loaded machine 60 s, against the bug's 600, and checks the exit code too.
 
 **Cost.** One look at each folder on the store's path, for each launch and host. The agent still waits wherever it cannot know: for a bucket, a store that is the root of its mount, or a file system that has another device number since it was mounted again.
+
+## The verdict of a second reader
+
+The test's 60 s hide no broken promise. The 5 s only ended an expected failure early, the bug's ten minutes still fail, and the exit code is a new check.

@@ -14,3 +14,7 @@
 That is 355 MiB if one host runs well ahead of the others.
 
 **Now** no agent may grow by more than the last three rows and 16 MiB of heap. The old bound stays, for the mean of the four agents, since they cannot all be ahead. An agent that kept what it delivers would have 384 MiB more.
+
+## The verdict of a second reader
+
+No history that breaks a promise passes this check and fails the old one. It is looser for a single agent, which may now reach about 371 MiB in place of 328. But that is its share, buffers of a fixed size and 16 MiB, and the documents promise no less. An agent that kept a second share for the whole restore on top of those would fail, and the bytes are compared as before.
