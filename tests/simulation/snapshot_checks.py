@@ -169,7 +169,7 @@ class SnapshotChecks:
         """When a newer launch or an import first committed or rewound, or an operator took the run over."""
         self._replaced_by_step: dict[Launch, int] = {}
         self._ahead_of_a_copy = set[Launch]()
-        """Those that a copy has replaced, though they had held a later step. It excuses no loss of theirs."""
+        """Those that a copy or an import has replaced, though they held a later step. It excuses no loss of theirs."""
         self._took_over: dict[Launch, float] = {}
         self._adopted: dict[Launch, Version] = {}
         """For a fenced launch, its snapshot that the job has restored from memory, and so has not moved on from."""
@@ -240,8 +240,21 @@ class SnapshotChecks:
                 if is_copy and self._has_held_beyond(launch, run.checkpoints[-1].step):
                     self._ahead_of_a_copy.add(launch)
                 if committers and launch not in self._replaced:
+                    if self._is_import_behind(launch, run, launches):
+                        self._ahead_of_a_copy.add(launch)
                     self._replaced_by_step[launch] = run.checkpoints[-1].step
                 self._replaced.setdefault(launch, self._cluster.loop.now)
+
+    def _is_import_behind(self, old: Launch, run: Run, jobs: dict[str, Launch]) -> bool:
+        """Whether the latest is an import below the newest held step. With `overwrite`, the user has asked for that."""
+        latest, versions = run.checkpoints[-1], self._history.versions.values()
+        if not any(each.epoch == latest.epoch and each.token not in jobs for each in run.launches):
+            return False
+        sources = (each.launch for each in versions if (each.launch.run, each.step) == (run.name, latest.step))
+        imports = [each for each in sources if each.name.startswith("import")]
+        own = (each for each in versions if each.launch is old)
+        held = [(call.began, each.step) for each in own for call in each.calls if call.status == "held"]
+        return bool(imports and held) and max(held)[1] > latest.step and not any(each.overwrite for each in imports)
 
     def _has_held_beyond(self, launch: Launch, step: int) -> bool:
         later = (each for each in self._history.versions.values() if each.launch is launch and each.step > step)

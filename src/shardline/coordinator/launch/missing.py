@@ -59,9 +59,10 @@ class Missing:
 
     def may_hide_work(self, now: float) -> bool:
         """Like `awaits_hosts`, but it never gives up hosts that may have the rest of a snapshot, or a later one."""
-        is_unheard = self._hosts_due is not None and self._membership.digest != self._ledger.record.roster
         is_void = rules.is_void(self._ledger.run, self._ledger.record)
-        return is_unheard and not is_void and (self.awaits_hosts(now) or bool(self._ledger.uncommitted_snapshots()))
+        return (
+            self._lacks_hosts and not is_void and (self.awaits_hosts(now) or bool(self._ledger.uncommitted_snapshots()))
+        )
 
     def may_hide_a_save(self, before: float, waiter: str = "") -> bool:
         """Whether all ranks may have staged a save by then that no host has reported. Any one host would know of it."""
@@ -123,6 +124,13 @@ class Missing:
             return self._what_silent_hosts_have()
         return self.lost_snapshot()
 
+    def newest_unsaved_step(self) -> int | None:
+        """That of the newest snapshot which may still commit. Hosts that this leader has not heard may complete one."""
+        steps = [each.step for each, save in self._ledger.live.items() if self._lacks_hosts and save.is_sound]
+        if (left := self.unsaved()) and not left.reason and left.step is not None:
+            steps.append(left.step)
+        return max(steps, default=None)
+
     def why_last_failed(self) -> str:
         failures = [each for each in self._ledger.outcomes() if each.status == "failed"]
         if lost := self.lost_snapshot():
@@ -137,6 +145,10 @@ class Missing:
     def note_warning(self, warning: str, is_for_a_restart: bool) -> None:
         self._has_warned_a_restart |= is_for_a_restart
         self._ledger.figures.given_up = warning
+
+    @property
+    def _lacks_hosts(self) -> bool:
+        return self._hosts_due is not None and self._membership.digest != self._ledger.record.roster
 
     def _what_silent_hosts_have(self) -> Unsaved:
         if kept := self._ledger.uncommitted_snapshots():

@@ -9,6 +9,7 @@ import msgspec
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.commit import compare_copies
+from shardline.coordinator.launch.imports import ImportGuard
 from shardline.coordinator.launch.intake import Intake
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.lending import Lending
@@ -37,7 +38,12 @@ log = logging.getLogger(__name__)
 
 class Saves:
     def __init__(
-        self, launch: LaunchId, membership: Membership, context: LeaderContext, wake: Callable[[], None]
+        self,
+        launch: LaunchId,
+        membership: Membership,
+        context: LeaderContext,
+        imports: ImportGuard,
+        wake: Callable[[], None],
     ) -> None:
         """`wake` has `advance` called soon."""
         self.membership = membership
@@ -50,7 +56,7 @@ class Saves:
         self.search = Search(ledger, membership, context)
         self.timekeeper = Timekeeper(ledger, self.missing, self.search, self.mirroring, membership, schedule, context)
         self.intake = Intake(ledger, self.missing, membership, schedule, planner)
-        self.uploads = Uploads(ledger, self.timekeeper, membership, schedule, planner, context, wake)
+        self.uploads = Uploads(ledger, self.timekeeper, membership, schedule, planner, context, imports, wake)
         self.lending = Lending(ledger, membership, planner, self.mirroring)
         self._context = context
         self._quiet = Quiet()

@@ -9,6 +9,7 @@ import msgspec
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.archiving import Archiving
 from shardline.coordinator.launch.choice import is_passed_by
+from shardline.coordinator.launch.imports import ImportGuard
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.mirroring import describe_laggards
 from shardline.coordinator.launch.owners import OwnerAssignment, linger_seconds
@@ -62,7 +63,8 @@ class LaunchState:
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
         self._membership = Membership(self._launch.world_size if self._launch else 0)
-        self.saves = Saves(launch, self._membership, context, self._has_news.set)
+        imports = ImportGuard(lambda: [(each.ledger, each.missing) for each in launches().values()])
+        self.saves = Saves(launch, self._membership, context, imports, self._has_news.set)
         self.saves.ledger.meanwhile = self._keep_holding_snapshots
         self.archiving = Archiving(self.saves.ledger, self._membership, context.records, self._has_news.set)
         self._owner_assignments: dict[tuple[int, int], OwnerAssignment] = {}

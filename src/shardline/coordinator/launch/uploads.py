@@ -8,6 +8,7 @@ import numpy as np
 
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.commit import commit
+from shardline.coordinator.launch.imports import ImportGuard
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import Planner
@@ -46,6 +47,7 @@ class Uploads:
         schedule: Schedule,
         planner: Planner,
         context: LeaderContext,
+        imports: ImportGuard,
         wake: Callable[[], None],
     ) -> None:
         self._ledger = ledger
@@ -54,6 +56,7 @@ class Uploads:
         self._schedule = schedule
         self._planner = planner
         self._context = context
+        self._imports = imports
         self._wake = wake
         self._stalled: set[SaveId] = set()
 
@@ -90,6 +93,7 @@ class Uploads:
         def rule(run: Run) -> int | None:
             if (launch := rules.find_launch(run, token)) and launch.adopted and not adopted:
                 return None  # It was chosen before the fence, so choose again.
+            self._imports.require_no_later_snapshot(run, intent, attempt.step)
             return rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
 
         if serial := await self._ledger.update(rule):
@@ -107,6 +111,9 @@ class Uploads:
             return await self.open(save)
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
             assert save.plan
+            intent = self._membership.intent(save.barrier.resumed)
+            if self._imports.awaits_hosts(self._ledger.run, intent, save.upload_began, clock.now()):
+                return self.why_it_fails(save)
             if self._planner.can_compare(save.plan, [each.found for each in reports]):
                 self._begin_commit(save, reports)
                 return None
@@ -175,6 +182,7 @@ class Uploads:
 
         def rule(run: Run, checkpoint: Checkpoint, warnings: tuple[str, ...], plan_digest: bytes) -> None:
             marked = msgspec.structs.replace(checkpoint, is_rescue=is_rescue)
+            self._imports.require_no_later_snapshot(run, intent, checkpoint.step)
             rules.commit_save(run, token, marked, warnings, intent, plan_digest)
 
         def is_rushed() -> bool:

@@ -1,0 +1,134 @@
+"""An import ends a later snapshot only if the user has asked for that."""
+
+import asyncio
+import sys
+
+import numpy as np
+import pytest
+from open_bugs import beside_a_control, demand
+
+from shardline.admin.transfer.importing import Importer, Incoming
+from shardline.coordinator.launch.imports import ImportGuard
+from shardline.errors import RefusedError
+from shardline.rpc.client import Client, LeaderClient
+from shardline.worker.state import FlatState
+from simulation.cases.test_outages import change_leader, cut_off, restart, step_of
+from simulation.cases.test_serving import heal
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes
+from simulation.cluster import TOKEN, Shape
+from simulation.history import Launch, SaveCall
+from simulation.programs import Action
+from simulation.serverless import story as on_a_bucket
+from simulation.serverless.cluster import NEAR_DESK
+from simulation.stories import MODEL, tell
+
+SHAPE = Shape(domains=3, hosts=3)
+
+
+async def import_step(story, leader, step, overwrite=False):
+    """Return the reason for a refusal. The history gets no outcome, as if the command was interrupted."""
+    cluster, history = story.cluster, story.history
+    history.launches.append(launch := Launch(MODEL.run, "import", 1, overwrite, sys.maxsize, cluster.loop.now))
+    (version := history.version(launch, 0, step)).calls.append(SaveCall(0, cluster.loop.now))
+    flat = FlatState(MODEL.state(0, 0, 1, version.number))
+    importer = Importer([Incoming(flat.boxes[0], [np.asarray(flat.arrays[0]).tobytes()].copy)])
+    try:
+        await importer.run(leader, MODEL.run, step, lambda _: None, overwrite)
+    except RefusedError as error:
+        return str(error)
+    return ""
+
+
+def begin_import(story, step, overwrite=False):
+    async def command():
+        return await import_step(story, LeaderClient(Client(TOKEN), story.cluster.store, patience=30), step, overwrite)
+
+    return story.cluster.new_process("import", "desk").spawn(command())
+
+
+async def hold(story, steps, *then):
+    story.start(*story.servers)
+    job = story.job(*[Action("snapshot")] * steps, *then, FOR_GOOD, ranks=3)
+    assert await outcomes(job, steps) == ["held"] * steps
+    return job
+
+
+async def resumed_step(story, job):
+    job.kill()
+    return await step_of(restart(story.cluster, story.history), story.history, 30)
+
+
+def test_an_import_below_a_held_snapshot_is_refused_and_the_job_goes_on():
+    async def script(story):
+        job = await hold(story, 2, Action("snapshot", 5))
+        assert "has reached step 2 in a snapshot" in await begin_import(story, 1)
+        assert await outcomes(job, 3) == ["held"] * 3
+        assert await resumed_step(story, job) == 3
+
+    tell(script, SHAPE)
+
+
+@pytest.mark.parametrize(("step", "overwrite"), [(1, True), (9, False)])
+def test_an_import_that_overwrites_or_is_further_on_takes_the_run_over(step, overwrite):
+    async def script(story):
+        job = await hold(story, 2)
+        assert not await asyncio.wait_for(begin_import(story, step, overwrite), 3)
+        assert await resumed_step(story, job) == step
+
+    tell(script, SHAPE)
+
+
+@pytest.mark.parametrize("unheard", [0, 2, 3])
+def test_an_import_spares_a_later_snapshot_that_was_held_during_its_fence(monkeypatch, unheard):
+    async def script(story):
+        async def upload_to_a_new_leader(*arguments):
+            monkeypatch.undo()
+            segments = await Importer._upload(*arguments)
+            cut_off(story.cluster, story.cluster.hosts[:unheard])
+            change_leader(story.cluster)
+            return segments
+
+        job = await hold(story, 3)
+        monkeypatch.setattr(ImportGuard, "require_no_later_snapshot", lambda *_: None)  # only until the fence stands
+        monkeypatch.setattr(Importer, "_upload", upload_to_a_new_leader)
+        importing = begin_import(story, 1)
+        await asyncio.sleep(30)
+        heal(story.cluster)
+        assert "has reached step 3" in await importing
+        assert await resumed_step(story, job) == 3
+
+    tell(script, SHAPE)
+
+
+def test_an_import_waits_only_a_minute_for_hosts_that_are_gone():
+    async def script(story):
+        await hold(story, 2)
+        for host in story.cluster.hosts:
+            story.cluster.power_off(host)
+        change_leader(story.cluster)
+        assert not await asyncio.wait_for(begin_import(story, 9), 70)
+        assert await story.steps() == [9]
+
+    tell(script, SHAPE)
+
+
+@beside_a_control("step", 9, 1, reason="The import has a coordinator of its own, which hears none of the job's hosts.")
+def test_an_import_into_a_bucket_ends_no_later_snapshot(step):
+    async def script(story):
+        job = story.job(*[Action("snapshot")] * 2, FOR_GOOD, ranks=2)
+        assert await outcomes(job, 2) == ["held"] * 2
+        refusal = await story.operator.run(lambda router: import_step(story, router, step), NEAR_DESK)
+        demand(bool(refusal) == (step < 2), f"an import of step {step} beside a held step 2 gave {refusal!r}")
+
+    on_a_bucket.tell(script)
+
+
+def test_the_checker_sees_an_import_end_a_later_snapshot(monkeypatch):
+    async def script(story):
+        job = await hold(story, 3)
+        await begin_import(story, 1)
+        await resumed_step(story, job)
+
+    monkeypatch.setattr(ImportGuard, "require_no_later_snapshot", lambda *_: None)
+    with pytest.raises(AssertionError, match="fifth promise"):
+        tell(script, SHAPE)
