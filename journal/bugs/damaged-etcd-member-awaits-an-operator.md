@@ -10,7 +10,7 @@ If one etcd member's directory was damaged while another member was catching up,
 
 **Fix.** A member whose etcd cannot start on its directory copies the survivor too, unless its disk is full. Its own files go only once the copy is whole.
 
-**What is left.** A directory that is put back to before its member's last restart starts well, so this rule does not cover it. That case was not tried.
+**What is left.** A directory that is put back to before its member's last restart starts well, so this rule does not cover it. Its etcd exits on hearing that its ID has been removed. `test_etcd_outlasts_an_old_directory_while_another_member_rejoins` is expected to fail.
 
 **Test.** `test_some_member_comes_to_the_survivor_s_aid` in `tests/unit/test_damaged_etcd_member.py`, and `test_etcd_outlasts_damage_to_one_directory_while_another_member_rejoins` on real members.
 

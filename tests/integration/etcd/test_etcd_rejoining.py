@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from etcd_cluster import TOKEN, EtcdCluster, etcd_cluster, patiently, wait_for
+from open_bugs import demand, open_bug
 
 from integration.etcd.test_etcd_member import EVERYONE, A, B, C, read, swap_disk, write
 from shardline.catalog.gateway import Gateway
@@ -59,6 +60,29 @@ def test_etcd_outlasts_damage_to_one_directory_while_another_member_rejoins(tmp_
         database.write_bytes(b"\xff" * database.stat().st_size)
         members.start(B, C)
         wait_for(lambda: all(is_serving(url, TOKEN) for url in members.urls.values()))
+        assert [read(members, name) for name in EVERYONE] == [latest] * 3
+
+
+@open_bug("The old directory starts well, but under an ID that the survivor has removed.")
+def test_etcd_outlasts_an_old_directory_while_another_member_rejoins(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 3) as members:
+        members.kill(C)
+        members.members[C].dir.rename(members.dir / "backup")
+        members.start(C)
+        members.await_serving(C)
+        kill_as_it_rejoins(members, B)
+        latest = write(members, b"latest")
+        members.kill(C)
+        swap_disk(members, C, "old")
+        members.start(B, C)
+        exited = set[str]()
+
+        def is_decided() -> bool:
+            exited.update(members.children.reap())
+            return C in exited or all(is_serving(url, TOKEN) for url in members.urls.values())
+
+        wait_for(is_decided)
+        demand(C not in exited, "the member with the old directory has exited, so there is no majority")
         assert [read(members, name) for name in EVERYONE] == [latest] * 3
 
 
