@@ -8,14 +8,17 @@ from pathlib import Path
 import pytest
 from harness import eventually, tensor_of
 from hosted import Hosted
+from open_bugs import beside_a_control, demand
 
 from integration.save.test_snapshots import snapshot
 from shardline import Admin
-from shardline.errors import AuthenticationError, InvalidInputError, NotSavedError
+from shardline.errors import AuthenticationError, InvalidInputError, NotSavedError, UnavailableError
+from shardline.protocol.agent_api import CheckArchive
 from shardline.protocol.scope import Scope
 from shardline.rpc.auth.run_tokens import run_token
 from shardline.worker import closing
 from shardline.worker.archiving import await_archive
+from shardline.worker.link.agent_client import AgentClient
 
 
 def steps_in(store, run="run"):
@@ -51,6 +54,36 @@ def test_a_restart_with_nothing_left_to_train_brings_the_archive_up_to_date(fold
     with folder.launch("run", 2, archive=archive) as job:
         assert job.restore_tensor(tensor_of(2))[0] == 2
     assert steps_in(archive) == [1, 2]
+
+
+@beside_a_control("trouble", "none", "no answer", "overwrite", reason="Only the constructor finds an archive behind.")
+def test_such_a_restart_does_so_whatever_its_constructor_has_found(folder, tmp_path, monkeypatch, trouble):
+    def ask_in_vain(link, question, *arguments):
+        if question is CheckArchive:
+            raise UnavailableError("The archive did not answer in time.")
+        return ask_for(link, question, *arguments)
+
+    with folder.launch("run", 1, hosts=1, archive=(archive := tmp_path / "archive")) as job:
+        job.commit(1)
+    with folder.launch("run", 1, hosts=1) as job:
+        job.commit(2)
+    ask_for = AgentClient.ask_for
+    if trouble == "no answer":
+        monkeypatch.setattr(AgentClient, "ask_for", ask_in_vain)
+    with folder.launch("run", 1, hosts=1, archive=archive, overwrite=trouble == "overwrite") as job:
+        assert job.restore_tensor(tensor_of(2))[0] == 2
+    demand(steps_in(archive)[-1] == 2, "the job has closed cleanly, and the archive lacks its last step")
+
+
+@beside_a_control("read_only", True, False, reason="A launch that saves nothing is taken for a finished restart.")
+def test_an_evaluator_leaves_the_archive_to_the_live_job(folder, tmp_path, read_only):
+    with folder.launch("run", 1, hosts=1, archive=(archive := tmp_path / "archive"), archive_every=3600) as job:
+        job.commit(1)
+        eventually(lambda: steps_in(archive) == [1])
+        job.commit(2)
+        with folder.launch("run", 1, hosts=1, archive=archive, read_only=read_only) as evaluator:
+            assert evaluator.restore_tensor(tensor_of(2))[0] == 2
+        demand(steps_in(archive) == [1], "the evaluator has made a copy, which would have ended one of the job's")
 
 
 def test_a_store_that_is_put_back_is_refused_until_it_has_the_archive_s_latest(folder, tmp_path):

@@ -1,0 +1,57 @@
+"""A restart must not go on, or end, while a dead job's last step has yet to commit."""
+
+import asyncio
+
+from open_bugs import beside_a_control, demand
+
+from shardline.agent.save.upload import Uploader
+from simulation.cases.test_outages import restart, step_of
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes
+from simulation.cluster import Shape
+from simulation.programs import Action
+from simulation.stories import tell
+
+SHAPE = Shape(domains=3, hosts=2)
+
+
+@beside_a_control("verb", "save", "snapshot", reason="A restore does not wait for a snapshot that lacks a report.")
+def test_no_step_commits_behind_a_restart_because_an_agent_has_paused(verb):
+    async def script(story):
+        cluster, history = story.cluster, story.history
+        story.start(*story.servers)
+        job = story.job(Action("snapshot"), Action("save"), Action(verb, 1), FOR_GOOD, ranks=2)
+        assert await outcomes(job, 2) == ["held", "committed"]
+        await asyncio.sleep(0.8)
+        (agent := cluster.processes["agent@host1"]).pause()
+        await asyncio.sleep(0.6)
+        job.kill()
+        cluster.hosts = ["host0"]
+        new = restart(cluster, history)
+        await asyncio.sleep(3)
+        agent.resume()
+        step = await step_of(new, history, 8)
+        await asyncio.sleep(20)
+        latest = (await story.steps())[-1]
+        demand(step == latest, f"the restart got step {step}, and step {latest} was committed afterwards")
+
+    tell(script, SHAPE)
+
+
+@beside_a_control("is_held", False, True, reason="`close` waits only for its own launch's snapshots.")
+def test_a_restart_that_has_closed_cleanly_has_its_step_committed(monkeypatch, is_held):
+    async def upload_slowly(*arguments):
+        await asyncio.sleep(8)
+        return await upload(*arguments)
+
+    async def script(story):
+        await story.begin()
+        job = story.job(Action("restore"), Action("snapshot"), FOR_GOOD, ranks=2)
+        assert await outcomes(job, 1) == ["held"]
+        monkeypatch.setattr(Uploader, "upload", upload_slowly)
+        job.kill()
+        await story.finish(new := story.job(Action("restore", is_held=is_held), ranks=2), 60)
+        assert story.restored(new) == [2, 2] and not new.close_errors
+        demand(await story.steps() == [1, 2], "the job has ended at a step that is only in memory")
+
+    upload = Uploader.upload
+    tell(script, SHAPE)
