@@ -99,7 +99,7 @@ _SNAPSHOT_BUGS = {
         "fifth promise",
         "coordinator/launch/missing.py",
         {
-            "self._hosts_due = math.inf if record.takes_snapshots else now + LOST_HOST_SECONDS": "pass",
+            "self._hosts_due = math.inf if record.may_have_a_snapshot else now + LOST_HOST_SECONDS": "pass",
             "return not (self._are_hosts_given_up or ": "return not (True or ",
         },
     ),

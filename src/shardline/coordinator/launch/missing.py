@@ -36,7 +36,7 @@ class Missing:
         run, record = self._ledger.run, self._ledger.record
         self._unsaved = record.unsaved
         if rules.may_return_with_a_snapshot(run, record) or rules.may_have_staged_work(run, record):
-            self._hosts_due = math.inf if record.takes_snapshots else now + LOST_HOST_SECONDS
+            self._hosts_due = math.inf if record.may_have_a_snapshot else now + LOST_HOST_SECONDS
 
     def note_status(self, host_status: HostStatus, now: float) -> None:
         if self.are_holders_unheard and any(member.epoch for member in host_status.members):

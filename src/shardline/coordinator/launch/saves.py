@@ -192,10 +192,12 @@ class Saves:
             if not self.planner.can_compare(plan, found):
                 return self.intake.why_never_whole(save, now)
             await compare_copies(plan, found, barrier.has_latecomers)
-        # This fences older launches, and tells later leaders to wait for the hosts. It is needed only once.
-        if save.is_snapshot and not self.ledger.record.takes_snapshots:
+        # This tells later leaders to wait for the hosts. The first snapshot also fences older launches.
+        if save.is_snapshot:
             try:
-                if not await self.ledger.update(partial(self._accept, save, self.membership.intent(barrier.resumed))):
+                if self.ledger.record.takes_snapshots:
+                    await self.uploads.admit_snapshot()
+                elif not await self.ledger.update(partial(self._accept, save, self.membership.intent(barrier.resumed))):
                     return None
             except UnavailableError:  # this coordinator no longer leads, and the hosts will tell the next
                 return None

@@ -171,6 +171,17 @@ class Timekeeper:
         why = f"Its hosts cannot upload it, and have got no further for {RESCUE_PATIENCE_SECONDS:g} s. {self.trouble}"
         return why.strip()
 
+    def is_the_last(self, save: LeaderSave) -> bool:
+        """Whether the job has failed, and no later snapshot is whole. Each host would have a part of such a one."""
+        others = (each for each in self._ledger.live.values() if each.is_snapshot and each is not save)
+        later = (each for each in others if not 0 < each.sequence < save.sequence)
+        return bool(self._membership.departed) and not any(
+            each.sequence or each.is_whole or each.barrier.is_complete or self._are_two_unheard() for each in later
+        )
+
+    def _are_two_unheard(self) -> bool:
+        return len(hosts.recorded(self._ledger.record) - self._membership.addresses()) > 1
+
     @property
     def _silence(self) -> Silence | None:
         return self._context.silences.get(self._ledger.launch)
@@ -199,8 +210,7 @@ class Timekeeper:
         def may_be_held_unheard(snapshot: LeaderSave) -> bool:
             if snapshot.outcome or snapshot.barrier.is_complete or self._mirroring.newest_held:
                 return False
-            unheard = hosts.recorded(self._ledger.record) - self._membership.addresses()
-            return self._membership.wants_mirror and len(unheard) > 1
+            return self._membership.wants_mirror and self._are_two_unheard()
 
         held = (each for each in self._ledger.uncommitted_snapshots() if each.may_be_held or may_be_held_unheard(each))
         return [each for each in held if each.lost_ranks(now, FALLBACK_SECONDS)]

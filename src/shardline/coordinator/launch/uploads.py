@@ -14,7 +14,7 @@ from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader, failure_of
 from shardline.coordinator.launch.snapshots import Schedule
 from shardline.coordinator.launch.timekeeper import Timekeeper
-from shardline.coordinator.records import rules
+from shardline.coordinator.records import hosts, rules
 from shardline.errors import UnavailableError
 from shardline.format.records import Checkpoint, Run, SaveId, SaveOutcome
 from shardline.limits import (
@@ -56,6 +56,8 @@ class Uploads:
         self._context = context
         self._wake = wake
         self._stalled: set[SaveId] = set()
+        self._may_be_drained = False
+        """A commit that sets the record's `is_drained` may still be on its way."""
 
     def upload_assignment(self, request: GetUploadAssignment) -> UploadAssignmentReply:
         plan = {each.plan.digest: each.plan for each in self._ledger.live.values() if each.plan}.get(
@@ -70,6 +72,12 @@ class Uploads:
             assignment.first_segment,
             plan.copy_check.weights(assignment.host) if self._planner.tallied[0] == plan.digest else None,
         )
+
+    async def admit_snapshot(self) -> None:
+        """Call this before a snapshot counts as staged, so that later leaders wait for its hosts."""
+        if self._may_be_drained or self._ledger.record.is_drained:
+            await self._ledger.update(lambda run: hosts.set_drained(run, self._ledger.launch.token, False))
+            self._may_be_drained = False
 
     async def open(self, save: LeaderSave) -> SaveOutcome | None:
         """Open the save in the catalog, which closes any other of this launch, and let the hosts upload."""
@@ -176,6 +184,9 @@ class Uploads:
         def rule(run: Run, checkpoint: Checkpoint, warnings: tuple[str, ...], plan_digest: bytes) -> None:
             marked = msgspec.structs.replace(checkpoint, is_rescue=is_rescue)
             rules.commit_save(run, token, marked, warnings, intent, plan_digest)
+            if ledger.record.takes_snapshots and self._timekeeper.is_the_last(save):
+                self._may_be_drained = True
+                hosts.set_drained(run, token, True)
 
         def is_rushed() -> bool:
             return self._schedule.holds_up_a_rescue(save, ledger.uncommitted_snapshots(), clock.now())

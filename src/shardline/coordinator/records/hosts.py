@@ -23,6 +23,11 @@ def note(run: Run, token: str, addresses: Set[str], members: Collection[LaunchMe
             launch.hosts = b""
 
 
+def set_drained(run: Run, token: str, is_drained: bool) -> None:
+    if launch := rules.find_launch(run, token):
+        launch.is_drained = is_drained
+
+
 @lru_cache(maxsize=64)
 def _unpack(packed: bytes) -> frozenset[str]:
     return frozenset(zlib.decompress(packed).decode().split("\n") if packed else ())
