@@ -157,6 +157,7 @@ class PartFailure(msgspec.Struct, frozen=True):
     """The upload that has failed, or None if the host's copy is of no more use at all."""
     is_shut_out: bool = False
     """Whether the storage has not answered this host, or has refused its key."""
+    is_key_refused: bool = False
 
 
 class HostSave(msgspec.Struct, omit_defaults=True):

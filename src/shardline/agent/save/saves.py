@@ -332,9 +332,7 @@ class HostSaves:
                 part.uploading, serial = None, None if isinstance(error, CopyLostError) else upload.serial
                 part.move(StateOnHost.PACKED)
                 reason = f"The upload of {name_ranks(part.ranks)} failed. {_explain(error)}"
-                is_shut_out = isinstance(error, AuthenticationError | UnavailableError)
-                is_shut_out &= not isinstance(error.__cause__, DiskError)
-                self._give_up(part, reason, serial=serial, is_shut_out=is_shut_out)
+                self._give_up(part, reason, serial=serial, error=error)
             else:
                 part.move(StateOnHost.REPORTED)
                 part.report, part.may_have_reported = report, True
@@ -421,7 +419,7 @@ class HostSaves:
         status: Status = "failed",
         is_invalid: bool = False,
         serial: int | None = None,
-        is_shut_out: bool = False,
+        error: Exception | None = None,
     ) -> None:
         """Abort a save here if that is safe, and otherwise report the failure and let the leader decide.
 
@@ -429,7 +427,7 @@ class HostSaves:
         """
         outcome = SaveOutcome(part.attempt, status, reason, is_invalid=is_invalid).abridged()
         if part.attempt.is_snapshot or part.may_have_reported:
-            part.failure = PartFailure(outcome, serial, is_shut_out)
+            part.failure = PartFailure(outcome, serial, _is_shut_out(error), isinstance(error, AuthenticationError))
             self._report_status(True)
         else:
             self._refuse_and_conclude(part, outcome)
@@ -486,3 +484,8 @@ def _require_reportable(part: HostSaveState, layout: HostLayout) -> None:
 
 def _explain(error: Exception) -> ShardlineError:
     return as_shardline_error(error, "agent")
+
+
+def _is_shut_out(error: Exception | None) -> bool:
+    """Whether an upload's failure may be this host's alone. A lack of room is not, though a few bytes may still fit."""
+    return isinstance(error, AuthenticationError | UnavailableError) and not isinstance(error.__cause__, DiskError)

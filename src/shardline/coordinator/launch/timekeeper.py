@@ -2,7 +2,8 @@
 
 - The part's holders are known not to have it any more.
 - Or they have all been silent for a minute in which the store served somebody who waited.
-- Or they show signs of life, but for five minutes have not found the leader, or have been shut out of the storage.
+- Or they show signs of life, but for five minutes have not found the leader, or have been shut out of storage
+  that takes bytes from others.
 
 Nothing else counts. In an outage, and full storage is one, a wait ends with an error at its caller's timeout, and the
 agents keep the snapshot. Work that was never held gets only the time that a live host needs to call.
@@ -220,12 +221,16 @@ class Timekeeper:
         wanted, opened, last = self._ledger.uncommitted_snapshots(), self._ledger.opened(), self._ledger.commit_failure
         if not any(self._can_be_tried(each, now) for each in wanted):
             return True
-        if any(each.disk_trouble for each in self._context.keeper.targets().rows.values()):
-            return False
         if not (last and self._patience.is_failing):
-            return opened is not None and opened.stands_still(now)
+            upload = opened.upload if opened and opened.stands_still(now) else None
+            return upload is not None and self._takes_bytes(upload.serial)
         failures = (failure for each in wanted for failure in each.barrier.failures.values())
-        return any(each.is_shut_out and each.outcome == last.outcome for each in failures)
+        shut_out = (each for each in failures if each.is_shut_out and each.outcome == last.outcome)
+        return any(each.is_key_refused or self._takes_bytes(each.serial) for each in shut_out)
+
+    def _takes_bytes(self, serial: int | None) -> bool:
+        """A host's error does not tell whether all others would meet it too."""
+        return serial is not None and self._context.keeper.takes_bytes(SaveId(self._ledger.launch.run, serial))
 
     def _can_be_tried(self, snapshot: LeaderSave, now: float) -> bool:
         return snapshots.is_at_hand(snapshot, now) and not self._membership.is_cut_off_from_nodes(now)

@@ -122,6 +122,9 @@ class NodeKeeper:
     def why_saves_are_refused(self) -> str:
         return self._registry.why_saves_are_refused()
 
+    def takes_bytes(self, save: SaveId) -> bool:
+        return not any(each.disk_trouble for each in self.targets().rows.values())
+
     def note_stalled(self, stalled: set[SaveId], before: set[SaveId]) -> None:
         self._registry.stalled_saves -= before
         self._registry.stalled_saves |= stalled

@@ -9,7 +9,7 @@ from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.format.store import RecordCopy, Serials
 from shardline.format.timeline import Timeline
-from shardline.limits import CONTROL_SECONDS
+from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS
 from shardline.objects import layout
 from shardline.objects.interface import Listing, Objects
 from shardline.objects.patient import Patient
@@ -21,6 +21,8 @@ from shardline.tiers.interface import Writer
 from shardline.tiers.objects.sweeper import Look, Sweeper
 from shardline.tiers.objects.tier import ObjectTier
 
+_PROBE_BYTES = 4096
+
 
 class ObjectKeeper:
     def __init__(self, objects: Objects, background: TaskScope, look: Look) -> None:
@@ -31,6 +33,7 @@ class ObjectKeeper:
         self._sweeper = Sweeper(objects, background, look)
         self._serials: dict[str, Serials] = {}
         self._asked_at, self._is_asking, self._has_answered = -math.inf, False, True
+        self._next_probe_at = self._stored_at = -math.inf
 
     def writer(self, save: SaveId) -> Writer:
         return self._tier.writer(save, self.targets)
@@ -98,6 +101,13 @@ class ObjectKeeper:
             self._background.spawn(self._ask(save.run))
         return self._has_answered
 
+    def takes_bytes(self, save: SaveId) -> bool:
+        """The probe goes where the hosts write, since a bucket throttles and refuses by prefix."""
+        if clock.now() > self._next_probe_at:
+            self._next_probe_at = math.inf
+            self._background.spawn(self._probe(layout.segment(save.run, save.serial, clock.new_id())))
+        return clock.now() - self._stored_at < LOST_HOST_SECONDS
+
     def why_saves_are_refused(self) -> str:
         return ""
 
@@ -109,6 +119,17 @@ class ObjectKeeper:
 
     async def _list_save(self, folder: str) -> Listing:
         return await self._tier.for_saves.list(folder)
+
+    async def _probe(self, name: str) -> None:
+        """It goes as an orphan, or with its save."""
+
+        async def fill(_: int, piece: memoryview) -> None:
+            piece[:] = bytes(len(piece))
+
+        with contextlib.suppress(ShardlineError):
+            await self._objects.put(name, [_PROBE_BYTES], fill)
+            self._stored_at = clock.now()
+        self._next_probe_at = clock.now() + LOST_HOST_SECONDS / 2
 
     async def _ask(self, run: str) -> None:
         try:
