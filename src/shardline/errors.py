@@ -56,6 +56,11 @@ class DataLossError(ShardlineError):
 class StorageError(ShardlineError):
     """A store's folder or bucket is missing, full, read-only or unfit. Somebody must act before another try."""
 
+    def __init__(self, *args: object, is_of_the_mount: bool = False) -> None:
+        super().__init__(*args)
+        self.is_of_the_mount = is_of_the_mount
+        """Whether this process finds the folder gone or read-only, as other hosts may not."""
+
 
 class DiskError(ShardlineError):
     """A storage node could not write or read its disk."""

@@ -113,9 +113,10 @@ class Folder:
         if isinstance(error, PermissionError):
             return AuthenticationError(f"{text} Check the owner and the mode of {error.filename or self.address}.")
         if error.errno in _REMEDIES:
-            return StorageError(f"{text} {_REMEDIES[error.errno]}")
+            return StorageError(f"{text} {_REMEDIES[error.errno]}", is_of_the_mount=error.errno == errno.EROFS)
         if isinstance(error, FileNotFoundError) and not os.path.isdir(self._root):
-            return StorageError(f"The folder {self.address} does not exist. Check its path, and that it is mounted.")
+            text = f"The folder {self.address} does not exist. Check its path, and that it is mounted."
+            return StorageError(text, is_of_the_mount=True)
         return UnavailableError(text)
 
     def _make(self) -> None:
@@ -125,7 +126,8 @@ class Folder:
     def _require_mounted(self, name: str) -> None:
         """A lost mount leaves an empty folder, which must neither take a run's files nor deny that they exist."""
         if self._was_a_store and "/" in name and self._look(layout.MARKER, os.stat) is None:
-            raise StorageError(f"The folder {self.address} no longer holds a store. Check that it is mounted.")
+            text = f"The folder {self.address} no longer holds a store. Check that it is mounted."
+            raise StorageError(text, is_of_the_mount=True)
 
     def _open(self, file: "_Unfinished", name: str) -> None:
         self._require_mounted(name)

@@ -15,7 +15,14 @@ from shardline.agent.save.memory import require_room_for_snapshots
 from shardline.agent.save.sealed import TAKEN, CopyLostError, Lost, require_not_overwritten
 from shardline.agent.save.state import HostSaveState, Staging, StateOnHost
 from shardline.agent.save.upload import Standing, Uploader, fingerprints
-from shardline.errors import AuthenticationError, DiskError, ShardlineError, StagingError, UnavailableError
+from shardline.errors import (
+    AuthenticationError,
+    DiskError,
+    ShardlineError,
+    StagingError,
+    StorageError,
+    UnavailableError,
+)
 from shardline.format.records import Attempt, SaveId, SaveOutcome, Status
 from shardline.format.timeline import HostTrace
 from shardline.limits import ARENAS, JOB_REQUEST_BYTES_MAX, MIB
@@ -488,4 +495,6 @@ def _explain(error: Exception) -> ShardlineError:
 
 def _is_shut_out(error: Exception | None) -> bool:
     """Whether an upload's failure may be this host's alone. A lack of room is not, though a few bytes may still fit."""
+    if isinstance(error, StorageError):
+        return error.is_of_the_mount
     return isinstance(error, AuthenticationError | UnavailableError) and not isinstance(error.__cause__, DiskError)
