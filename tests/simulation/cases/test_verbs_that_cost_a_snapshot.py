@@ -104,3 +104,30 @@ def test_a_copy_of_an_earlier_step_does_not_end_a_dead_job_s_snapshot(hosts):
         assert step == 5
 
     stories.tell(script, Shape(domains=3, hosts=3), is_audited=False)
+
+
+def test_nor_does_it_without_servers_if_the_leader_has_gone_with_the_job():
+    async def script(story):
+        cluster, other = story.cluster, FakeBucket(story.cluster.random, "s3://simulated/other")
+
+        async def copy_between(*buckets):
+            source, target = (Storage(Patient(each.client()), 120) for each in buckets)
+            async with source.connect() as leader:
+                await copy(leader, target, RUN, 2, lambda *_: None)
+
+        await story.commit(2)
+        await cluster.new_process("copy out", NEAR_DESK).spawn(copy_between(cluster.bucket, other))
+        job = story.job(Action("rewind", step=1), *[Action("snapshot")] * 4, FOR_GOOD, ranks=2)
+        assert await outcomes(job, 4) == ["held"] * 4
+        await story.operator.run(lambda router: router.call(Remove(RUN, [2], False), Done), NEAR_DESK)
+        for agent in (agents := [cluster.processes[f"agent@{host}"] for host in cluster.training_hosts]):
+            agent.pause()
+        job.kill()
+        with pytest.raises(RefusedError, match="may have left a later snapshot"):
+            await cluster.new_process("copy back", NEAR_DESK).spawn(copy_between(other, cluster.bucket))
+        for agent in agents:
+            agent.resume()
+        await story.finish(new := story.job(Action("restore")), 120)
+        assert story.restored(new) == [5]
+
+    tell(script)
