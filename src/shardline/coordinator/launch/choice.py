@@ -1,9 +1,11 @@
 """Chooses what a restore reads: the snapshot that the hosts hold, or the latest commit once any rescue is over."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from enum import Enum, auto
 from typing import NamedTuple
 
+from shardline.coordinator.launch.patience import Streak
 from shardline.coordinator.launch.rescue import LAST_WORD_SECONDS, Launches, Rescue
 from shardline.coordinator.launch.save import LeaderSave
 from shardline.coordinator.launch.saves import Saves
@@ -42,6 +44,8 @@ class Choice:
         self._launches, self._own, self._want, self._began = launches, own, want, now
         self._warning = ""
         self._lost = lost
+        self._streaks = defaultdict[str, Streak](Streak)
+        self._missed_at: dict[LeaderSave, float] = {}
         self._floors: dict[str, int] = {}
         """By launch, the sequence of the first snapshot that would have done. Any later one does too."""
         for saves in self._lenders() if want != "commit" else ():
@@ -122,13 +126,25 @@ class Choice:
         token = saves.ledger.record.token
         if token in self.rescue.warnings and snapshot.lost_ranks(now, FALLBACK_SECONDS):
             return True
-        if self.rescue.awaits(token) or now - self._began < LOST_HOST_SECONDS:
+        if self.rescue.awaits(token) or not self._has_waited(saves, snapshot, now):
             return False
         self._warning = (
             f"A restore did not wait for the snapshot of step {snapshot.attempt.step} that launch {token!r} has left. "
             "No host that has some part of it answers."
         )
         return True
+
+    def _has_waited(self, saves: Saves, snapshot: LeaderSave, now: float) -> bool:
+        """No rescue waits for the restore's own launch, or for one that was alive as the restore began."""
+        if not snapshot.may_be_held:
+            return now - self._began >= LOST_HOST_SECONDS
+        timekeeper, streak = saves.timekeeper, self._streaks[saves.ledger.record.token]
+        own, is_restart = self._own.membership, not self._own.ledger.record.read_only
+        timekeeper.note_wait(streak, own.hears_a_host(now) and timekeeper.is_readable(), now)
+        if not snapshot.lost_ranks(now, FALLBACK_SECONDS):  # its holders call, but may only just have returned
+            return now - self._missed_at.get(snapshot, self._began) >= LOST_HOST_SECONDS
+        self._missed_at[snapshot] = now
+        return timekeeper.has_waited(streak, now, is_restart, own.addresses)
 
     def _in_turn(self, newest: Offer, now: float) -> Offer | Otherwise:
         """A job lends one snapshot at a time, so readers join those who have a recent one, or else wait for them."""
