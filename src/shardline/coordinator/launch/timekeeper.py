@@ -202,7 +202,7 @@ class Timekeeper:
 
     def _may_a_held_one_return(self, now: float) -> bool:
         if self._missing.are_holders_unheard:
-            return not self._search.have_the_unheard_nothing()
+            return not (self._ledger.record.is_unmirrored or self._search.have_the_unheard_nothing())
         return not all(map(self._search.is_a_part_gone, self._held_out_of_reach(now)))
 
     def _held_out_of_reach(self, now: float) -> list[LeaderSave]:

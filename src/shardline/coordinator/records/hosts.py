@@ -19,6 +19,7 @@ def note(run: Run, token: str, addresses: Set[str], members: Collection[LaunchMe
         if launch.token == token:
             launch.hosts = zlib.compress("\n".join(sorted(addresses)).encode()) if addresses else b""
             launch.dies_with_agents = sum(each.lacks_files for each in members) == launch.world_size
+            launch.is_unmirrored |= not all(each.mirror for each in members)
         elif not (rules.may_have_staged_work(run, launch) or rules.has_left_unsaved(run, launch)):
             launch.hosts = b""
 
