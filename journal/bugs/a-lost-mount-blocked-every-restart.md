@@ -11,3 +11,5 @@
 **Test.** `tests/simulation/cases/test_lost_mounts.py`.
 
 **Cost.** Such a snapshot is given up after five minutes, as the manual says.
+
+**What is left.** With both holders' mounts read-only, one run on real processes resumed after 304 s, and one had not after 483 s. A guess is that the leader first saw the sound host's bytes in a late try, and took that for progress.
