@@ -2,7 +2,8 @@
 
 - The part's holders are known not to have it any more.
 - Or they have all been silent for a minute in which the store served somebody who waited.
-- Or they show signs of life, but for five minutes have not found the leader, or have been shut out of the storage.
+- Or they show signs of life, but for five minutes have not found the leader, or have been shut out of storage
+  that takes bytes from others.
 
 Nothing else counts. In an outage, and full storage is one, a wait ends with an error at its caller's timeout, and the
 agents keep the snapshot. Work that was never held gets only the time that a live host needs to call.
@@ -171,6 +172,17 @@ class Timekeeper:
         why = f"Its hosts cannot upload it, and have got no further for {RESCUE_PATIENCE_SECONDS:g} s. {self.trouble}"
         return why.strip()
 
+    def is_the_last(self, save: LeaderSave) -> bool:
+        """Whether the job has failed, and no later snapshot is whole. Each host would have a part of such a one."""
+        others = (each for each in self._ledger.live.values() if each.is_snapshot and each is not save)
+        later = (each for each in others if not 0 < each.sequence < save.sequence)
+        return bool(self._membership.departed) and not any(
+            each.sequence or each.is_whole or each.barrier.is_complete or self._are_two_unheard() for each in later
+        )
+
+    def _are_two_unheard(self) -> bool:
+        return len(hosts.recorded(self._ledger.record) - self._membership.addresses()) > 1
+
     @property
     def _silence(self) -> Silence | None:
         return self._context.silences.get(self._ledger.launch)
@@ -190,7 +202,7 @@ class Timekeeper:
 
     def _may_a_held_one_return(self, now: float) -> bool:
         if self._missing.are_holders_unheard:
-            return not self._search.have_the_unheard_nothing()
+            return not (self._ledger.record.is_unmirrored or self._search.have_the_unheard_nothing())
         return not all(map(self._search.is_a_part_gone, self._held_out_of_reach(now)))
 
     def _held_out_of_reach(self, now: float) -> list[LeaderSave]:
@@ -199,8 +211,7 @@ class Timekeeper:
         def may_be_held_unheard(snapshot: LeaderSave) -> bool:
             if snapshot.outcome or snapshot.barrier.is_complete or self._mirroring.newest_held:
                 return False
-            unheard = hosts.recorded(self._ledger.record) - self._membership.addresses()
-            return self._membership.wants_mirror and len(unheard) > 1
+            return self._membership.wants_mirror and self._are_two_unheard()
 
         held = (each for each in self._ledger.uncommitted_snapshots() if each.may_be_held or may_be_held_unheard(each))
         return [each for each in held if each.lost_ranks(now, FALLBACK_SECONDS)]
@@ -210,12 +221,16 @@ class Timekeeper:
         wanted, opened, last = self._ledger.uncommitted_snapshots(), self._ledger.opened(), self._ledger.commit_failure
         if not any(self._can_be_tried(each, now) for each in wanted):
             return True
-        if any(each.disk_trouble for each in self._context.keeper.targets().rows.values()):
-            return False
         if not (last and self._patience.is_failing):
-            return opened is not None and opened.stands_still(now)
+            upload = opened.upload if opened and opened.stands_still(now) else None
+            return upload is not None and self._takes_bytes(upload.serial)
         failures = (failure for each in wanted for failure in each.barrier.failures.values())
-        return any(each.is_shut_out and each.outcome == last.outcome for each in failures)
+        shut_out = (each for each in failures if each.is_shut_out and each.outcome == last.outcome)
+        return any(each.is_key_refused or self._takes_bytes(each.serial) for each in shut_out)
+
+    def _takes_bytes(self, serial: int | None) -> bool:
+        """A host's error does not tell whether all others would meet it too."""
+        return serial is not None and self._context.keeper.takes_bytes(SaveId(self._ledger.launch.run, serial))
 
     def _can_be_tried(self, snapshot: LeaderSave, now: float) -> bool:
         return snapshots.is_at_hand(snapshot, now) and not self._membership.is_cut_off_from_nodes(now)
