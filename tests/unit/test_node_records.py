@@ -1,5 +1,6 @@
 """What a node does with terms and records, whoever sends them."""
 
+import os
 from pathlib import Path
 
 import pytest
@@ -61,6 +62,23 @@ def test_a_node_without_the_store_s_record_still_shows_whose_records_it_has(tmp_
     (tmp_path / "notes/store").write_bytes(b"rotten")
     origin = Disk(tmp_path, Files()).records.origin()
     assert (origin.caught_up_in, origin.written_in) == (None, TERM)
+
+
+@pytest.mark.parametrize("goes_on", [False, True], ids=["filled once", "kept full"])
+def test_large_and_small_records_take_turns_on_a_full_disk(goes_on):
+    drive = Drive()
+    taken = lead(disk := Disk(Path("/disk"), Mount(drive)))
+    large, smalls = replace(RUN, body=bytes(100_000)), [replace(RUN, key=f"run.small{n}") for n in range(40)]
+    for each in (large, *smalls, STORE):
+        disk.records.keep(taken, each)
+    disk.records.refill_reserve()
+    drive.is_full = True
+    for turn, small in enumerate(smalls[:4] * 10 if goes_on else smalls, 1):
+        for each in (large, small):
+            disk.records.keep(taken, replace(each, version=each.version + turn))
+            if goes_on:
+                drive._size_when_filled = drive.root.room_taken()
+    assert disk.records.reserved_bytes > 500_000
 
 
 def test_rot_is_mended_before_a_restart_meets_it(tmp_path):

@@ -24,38 +24,40 @@ class Reserve:
     """A file that shrinks when a record finds no room. Every method blocks. Call one at a time.
 
     Whoever has filled the disk takes every block that is freed. So on a full disk, a file that is replaced is kept as
-    the spare, and the next record is written over it.
+    a spare, and the next record of about its size is written over it.
     """
 
     def __init__(self, folder: NodeFolder) -> None:
         self.size = 0
         self._folder, self._files, self._path = folder, folder.files, folder.root / RESERVE_FILE
-        self._spare: Path | None = None
+        self._spares: dict[int, Path] = {}
+        """By `_size_class`."""
 
     def write(self, path: Path, value: msgspec.Struct) -> None:
-        if not self._spare:
+        if not self._spares:
             with self._unless_full():
                 return self._folder.write(path, with_crc(msgspec.msgpack.encode(value)))
+        data = _padded(value)
         while True:
             with self._unless_full():
-                return self._write_over_spare(path, value)
-            self._resize(max(self.size - len(_padded(value, 0)) - _STEP_BYTES, 0))
+                return self._write_over_spare(path, data)
+            self._resize(max(self.size - len(data) - _STEP_BYTES, 0))
 
     def refill(self, record_bytes_max: int) -> None:
         """It leaves as much free as it takes, since a catalog on the same disk may just have freed that for itself."""
         with contextlib.suppress(OSError):
-            self.size = self._files.size(self._path) if self._files.exists(self._path) else 0
+            self.size = self._size_of(self._path)
             wanted = _BYTES_MIN + 2 * (record_bytes_max - record_bytes_max % _STEP_BYTES)
             if self.size < wanted and self._files.usage(self._folder.root).free >= 2 * (wanted - self.size):
                 self._resize(wanted)
-            if self._spare and self.size >= wanted:
-                self._files.remove_file(self._spare)
-                self._spare = None
+            while self._spares and self.size >= wanted:
+                self._files.remove_file(self._spares.popitem()[1])
 
-    def _write_over_spare(self, path: Path, value: msgspec.Struct) -> None:
+    def _write_over_spare(self, path: Path, data: bytes) -> None:
         replaced = self._folder.new_incoming_path()
-        self._spare = spare = self._spare or self._folder.new_incoming_path()
-        data = _padded(value, self._files.size(spare) if self._files.exists(spare) else 0)
+        spare = self._spares.setdefault(_size_class(len(data)), self._folder.new_incoming_path())
+        if self._size_of(spare) > len(data):
+            self._files.allocate(spare, len(data))
         self._files.overwrite(spare, data)
         with contextlib.suppress(OSError):  # a new record replaces no file
             self._files.link(path, replaced)
@@ -64,7 +66,12 @@ class Reserve:
         except OSError:
             self._files.remove_file(replaced)  # it may still be the record, if only after a power cut
             raise
-        self._spare = replaced
+        del self._spares[_size_class(len(data))]
+        if self._spares.setdefault(_size_class(self._size_of(replaced) or len(data)), replaced) != replaced:
+            self._files.remove_file(replaced)
+
+    def _size_of(self, path: Path) -> int:
+        return self._files.size(path) if self._files.exists(path) else 0
 
     @contextlib.contextmanager
     def _unless_full(self) -> Iterator[None]:
@@ -80,7 +87,12 @@ class Reserve:
         self.size = size
 
 
-def _padded(value: msgspec.Struct, size_min: int) -> bytes:
+def _size_class(size: int) -> int:
+    """Sizes in one class differ by less than a factor of two."""
+    return (round_up(size) - 1).bit_length()
+
+
+def _padded(value: msgspec.Struct) -> bytes:
     """Fill whole blocks with a field that readers pass over."""
 
     def encode(padding: int) -> bytes:
@@ -88,4 +100,4 @@ def _padded(value: msgspec.Struct, size_min: int) -> bytes:
         return with_crc(msgspec.msgpack.encode(msgspec.structs.asdict(value) | {"padding": field}))
 
     size = len(encode(0))
-    return encode(round_up(max(size, size_min)) - size)
+    return encode(round_up(size) - size)
