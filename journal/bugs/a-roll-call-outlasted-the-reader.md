@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Test.** `test_a_reader_with_a_short_timeout_gets_the_commit_and_gives_nobody_up` in `tests/simulation/cases/test_roll_calls.py`.
 
-**Cost.** One field in the protocol. Each such reader waits for half its `timeout`, until somebody has waited the minute or the job is restarted.
+**Cost.** One field in the protocol. Each such reader waits [once](a-reader-waited-at-every-restore.md) for half its `timeout`, until somebody has waited the minute or the job is restarted.

@@ -29,6 +29,8 @@ _TOKENS_KEPT = 4
 
 GiveWay = Callable[[Seat], Awaitable[bool]]
 """Is given the run's leader, and says whether the readers' own coordinator must end in its favour."""
+Silences = dict[tuple[int, int | None], float]
+"""For how many seconds readers have waited in vain, by the leader and its mark in `Entry.called`."""
 
 
 class Coordinator(Protocol):
@@ -50,7 +52,12 @@ class Coordinators(Protocol):
     async def take_over(self, objects: Objects, run: str, seen_term: int, seat: str) -> Coordinator | None: ...
 
     async def beside(
-        self, objects: Objects, run: str, may_write: bool, give_way: GiveWay | None = None
+        self,
+        objects: Objects,
+        run: str,
+        may_write: bool,
+        give_way: GiveWay | None = None,
+        silences: Silences | None = None,
     ) -> Coordinator: ...
 
     def is_void(self, run: Run, launch: Launch) -> bool: ...
@@ -81,6 +88,8 @@ class Offices:
         self.on_leader = Notifier()
         self._host, self._listen = host, listen
         self._offices: dict[Seat, Office] = {}
+        self._silences: Silences = {}
+        """They outlast the readers' coordinators, since on full storage each restore has a new one."""
         self._background = TaskScope()
 
     def runs(self) -> set[str]:
@@ -110,8 +119,9 @@ class Offices:
 
     async def host_readers(self, launch: LaunchId, post: ReadersPost, seen: Post, give_way: GiveWay) -> Seat | None:
         async def begin(seat: Seat) -> Coordinator | None:
-            is_ours = await post.take(seen.term, seat)
-            return await self.coordinators.beside(self.objects, launch.run, True, give_way) if is_ours else None
+            if not await post.take(seen.term, seat):
+                return None
+            return await self.coordinators.beside(self.objects, launch.run, True, give_way, self._silences)
 
         return await self._open(launch, seen.seat, begin, tidy=post.remove)
 

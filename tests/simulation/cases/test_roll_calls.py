@@ -100,3 +100,19 @@ def test_a_reader_with_a_short_timeout_gets_the_commit_and_gives_nobody_up(timeo
         assert story.entry.leader not in silent_in(story.entry)
 
     tell(script, hosts=3)
+
+
+def test_a_reader_with_a_short_timeout_waits_for_a_lost_job_only_once():
+    async def script(story):
+        story.job(*HOLD_STEP_2, ranks=2, hosts=JOB_HOSTS)
+        await asyncio.sleep(5)
+        for host in JOB_HOSTS:
+            story.cluster.power_off(host)
+        reader = story.job(*[Action("restore")] * 4, hosts=["host2"], read_only=True, timeout=40)
+        await story.until(lambda: 1 in story.restored(reader), 60, "the first restore")
+        for count in (2, 3, 4):  # each tries the lost host, but must not take half of the timeout
+            await story.until(lambda count=count: story.restored(reader).count(1) >= count, 15, "a later restore")
+        assert story.restored(reader) == [1] * 4 and is_warned(story)
+        assert story.entry.leader not in silent_in(story.entry)
+
+    tell(script, hosts=3)

@@ -21,10 +21,10 @@ from shardline.coordinator.run.records import LogRecords
 from shardline.coordinator.run.roll_call import call_roll, silent_in, watch_guest
 from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
 from shardline.format.records import RUN_KEY_PREFIX, Launch
-from shardline.format.run_log import Entry
+from shardline.format.run_log import SILENT, Entry
 from shardline.format.store import RecordCopy
 from shardline.hosting import cards
-from shardline.hosting.offices import GiveWay
+from shardline.hosting.offices import GiveWay, Silences
 from shardline.hosting.seats import unpack_seat
 from shardline.limits import PIN_SECONDS
 from shardline.objects.interface import Listing, Objects
@@ -78,9 +78,10 @@ class _Context(LeaderContext):
         client: Client,
         background: TaskScope,
         give_way: GiveWay | None,
+        silences: Silences,
     ) -> None:
         super().__init__(records, keeper, ManifestStore(records, keeper), client, background)
-        self._objects, self._give_way = run_log.objects, give_way
+        self._objects, self._give_way, self._silences = run_log.objects, give_way, silences
         self._is_private = isinstance(run_log, PrivateLog)
 
     async def addresses_left(self, launch: LaunchId) -> set[str]:
@@ -97,10 +98,10 @@ class _Context(LeaderContext):
         await records.confirm()
         await self._give_way_if_reached()
         is_due = self._give_way and step is None and any(each.takes_snapshots or each.open for each in self._led())
-        is_silent = False
+        seconds, leader = min(IDLE_SECONDS, timeout / 2), records.entry.leader
+        is_silent = self._silences.get((leader, records.entry.called.get(leader)), -1) >= seconds
         while is_due and not (is_silent or records.entry.leader in silent_in(records.entry)):
-            seconds = min(IDLE_SECONDS, timeout / 2)
-            is_silent = await call_roll(records, [records.entry.leader], seconds, is_binding=seconds == IDLE_SECONDS)
+            is_silent = await self._is_leader_silent_for(seconds)
             await self._give_way_if_reached()
             is_due = any(each.open and each.open.is_rescue for each in self._led())
         is_known_to_live = self._give_way and not (is_silent or records.entry.leader in silent_in(records.entry))
@@ -111,6 +112,14 @@ class _Context(LeaderContext):
                     "commits, since it cannot reach that job's coordinator, or could not write to the run."
                 )
         return ""
+
+    async def _is_leader_silent_for(self, seconds: float) -> bool:
+        """Note a call that stays unanswered, so that the next restore does not wait for it again."""
+        records, leader = self.records, self.records.entry.leader
+        is_silent = await call_roll(records, [leader], seconds, is_binding=seconds == IDLE_SECONDS)
+        if is_silent and (call := records.entry.called.get(leader, SILENT)) > SILENT:
+            self._silences[leader, call] = seconds
+        return is_silent
 
     def _led(self) -> list[Launch]:
         return [each for each in self.records.unseen() if each.token not in self.records.entry.guests]
@@ -132,7 +141,15 @@ class _Context(LeaderContext):
 
 
 class RunCoordinator:
-    def __init__(self, run_log: RunLog, entry: Entry, coordinator: int, give_way: GiveWay | None = None) -> None:
+    def __init__(
+        self,
+        run_log: RunLog,
+        entry: Entry,
+        coordinator: int,
+        give_way: GiveWay | None = None,
+        silences: Silences | None = None,
+    ) -> None:
+        self._silences = {} if silences is None else silences
         self._log, self._give_way = run_log, give_way
         self._background, self._tidying = TaskScope(), TaskScope()
         self._records = LogRecords(run_log, entry, coordinator, self._background)
@@ -157,11 +174,18 @@ class RunCoordinator:
         return cls(run_log, entry, coordinator) if entry.leader == coordinator else None
 
     @classmethod
-    async def beside(cls, objects: Objects, run: str, may_write: bool, give_way: GiveWay | None = None) -> Self:
+    async def beside(
+        cls,
+        objects: Objects,
+        run: str,
+        may_write: bool,
+        give_way: GiveWay | None = None,
+        silences: Silences | None = None,
+    ) -> Self:
         """Return one that deposes nobody. It serves verbs, imports, and the launches that cannot save."""
         coordinator = clock.new_id() or 1
         run_log = RunLog(objects, run) if may_write else PrivateLog(objects, run, coordinator)
-        return cls(run_log, await run_log.newest(), coordinator, give_way)
+        return cls(run_log, await run_log.newest(), coordinator, give_way, silences)
 
     is_void = staticmethod(rules.is_void)
 
@@ -220,7 +244,7 @@ class RunCoordinator:
     async def running(self, client: Client) -> AsyncIterator[None]:
         """Within this, `handle` answers. The `client` is for asking agents about their warm caches."""
         records = self._records
-        context = _Context(self._log, records, self._keeper, client, self._background, self._give_way)
+        context = _Context(self._log, records, self._keeper, client, self._background, self._give_way, self._silences)
         self._handlers = RunHandlers(context, PIN_SECONDS, self._hand_back)
         records.on_record = self._follow
         try:
