@@ -75,6 +75,29 @@ def test_a_current_catalog_deletes_nothing_on_disks_from_a_backup(case):
     tell(script, Shape(domains=3), is_audited=False)
 
 
+@pytest.mark.parametrize("empty", [0, 1, 2])
+def test_an_empty_disk_is_no_witness_against_disks_from_a_backup(empty):
+    async def script(story):
+        images = await back_up_step_1_and_retire_it(story)
+        for name, image in (images | {f"node{empty}": None}).items():
+            story.replace_disk(name, image)
+        story.start(*images)
+        await asyncio.sleep(120)
+        assert [story.serials_on(name) for name in images].count({1}) == 2
+
+    tell(script, Shape(domains=3), is_audited=False)
+
+
+async def back_up_step_1_and_retire_it(story):
+    story.start(*story.servers)
+    job = story.job(Action("save"), Action("save", 20), Action("save", 9999), keep_last=1)
+    await asyncio.sleep(15)
+    images = {name: story.image(name) for name in story.cluster.nodes}
+    assert await job.changed.until(lambda: job.outcomes == ["committed"] * 2, 30)
+    await asyncio.sleep(5)
+    return images
+
+
 def test_disks_that_go_back_one_at_a_time_catch_up_and_the_store_serves_on():
     async def script(story):
         await story.begin()

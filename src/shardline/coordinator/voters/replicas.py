@@ -59,10 +59,9 @@ class Replica:
         return self.has_taken(term) and STORE_KEY in self.stamps and self.stamps[STORE_KEY].term == term
 
     def is_ahead_of(self, listing: api.RecordList) -> bool:
-        """Whether the node has held a version of a run's record that it now lacks, though it misses no file."""
+        """Whether the node has held a version of a run's record that the listing lacks."""
         held = ((key, each) for key, each in self.stamps.items() if key != STORE_KEY and key not in self.unknown)
-        lacks = any(key not in listing.stamps or listing.stamps[key].version < each.version for key, each in held)
-        return lacks and listing.origin.caught_up_in is not None
+        return any(key not in listing.stamps or listing.stamps[key].version < each.version for key, each in held)
 
 
 class Replicas:
