@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from leading import TERM, keep, lead
 from msgspec.structs import replace
+from open_bugs import beside_a_control, demand
 from simulation.disk import Drive, Mount
 
 from shardline.errors import DiskError, RefusedError
@@ -87,6 +88,35 @@ def test_rot_is_mended_before_a_restart_meets_it(tmp_path):
         path.write_bytes(b"rotten")
         disk.records.mend(path)
     assert Disk(tmp_path, Files()).records.origin().caught_up_in == TERM
+
+
+@pytest.mark.parametrize("looks_meanwhile", [False, True])
+def test_a_node_deletes_nothing_of_a_backup_that_is_copied_in_while_it_runs(tmp_path, looks_meanwhile):
+    disk, taken = caught_up(tmp_path)
+    backup = (tmp_path / "notes/run.run").read_bytes()
+    disk.records.keep(
+        taken, retired := RecordCopy("store", RUN.key, RUN.version + 1, b"", 3, (2,), (2,), term_id=TERM.id)
+    )
+    disk.delete_dead(TERM, {"run": retired.serials})
+    (tmp_path / "notes/run.run").unlink()
+    if looks_meanwhile:
+        disk.records.check_files()
+    (tmp_path / "notes/run.run").write_bytes(backup)
+    os.utime(tmp_path / "notes", (1, 1))
+    path = add_save(tmp_path, SaveId("run", 1))
+    disk.delete_dead(TERM, {"run": retired.serials})
+    assert path.exists()
+
+
+@beside_a_control("sets_times", True, False, reason="Only a change of the folder makes a node read its copies again.")
+def test_a_running_node_notices_a_record_that_is_overwritten_in_place(tmp_path, sets_times):
+    disk, taken = caught_up(tmp_path)
+    backup = (tmp_path / "notes/run.run").read_bytes()
+    disk.records.keep(taken, replace(RUN, version=RUN.version + 1))
+    (tmp_path / "notes/run.run").write_bytes(backup)
+    if sets_times:
+        os.utime(tmp_path / "notes", (1, 1))
+    demand(disk.records.has_gone_back(), "the node goes by the record in its memory")
 
 
 def test_a_record_deletes_nothing_until_a_majority_has_it(tmp_path):

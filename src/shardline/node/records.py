@@ -36,7 +36,7 @@ class Promise(msgspec.Struct, frozen=True):
 
 
 class RecordFolder:
-    """Methods may be called from any thread. Only `check_files` and those that write can block."""
+    """Methods may be called from any thread. Only the checks of files and those that write can block."""
 
     def __init__(self, folder: NodeFolder, is_synced: bool) -> None:
         self.lock = clock.lock()
@@ -46,6 +46,9 @@ class RecordFolder:
         self._reserve = Reserve(folder)
         self._life = clock.new_id()
         self._is_synced = is_synced
+        self._has_gone_back = False
+        self._notes_seen_at: int | None = self._notes_changed_at()
+        """As the node has last left the folder, or None while it stores a copy there."""
         found = read_copies(self._files, self._notes)
         self.copies = {key: each for key, each in found.items() if each}
         self._spoilt = sorted(found.keys() - self.copies.keys())
@@ -90,12 +93,14 @@ class RecordFolder:
     def check_files(self) -> None:
         """Begin a new life if a file has gone. The node then has no vote until a leader has caught it up."""
         self._folder.identity.check()
+        self._follow_files_back()
         held, had_term_file, aside = self.copies.copy(), self._has_term_file, list(self._set_aside)
         names = set(self._files.entries(self._notes))
         gone = [key for key in held if key not in names and key in self.copies]
         has_lost_term = had_term_file and not self._files.exists(self._term_file)
         if gone or has_lost_term:
             self._life = clock.new_id()
+            self._has_gone_back = True
             self._has_term_file &= not has_lost_term
             for key in (STORE_KEY, *gone):
                 self.copies.pop(key, None)
@@ -103,6 +108,11 @@ class RecordFolder:
         for name in aside:
             if not self._files.exists(self._aside / name):  # an operator has let its checkpoints go
                 self._set_aside.pop(name, None)
+
+    def has_gone_back(self) -> bool:
+        """Check whether files have been lost or put back, and no leader has sent a record since."""
+        self.check_files()
+        return self._has_gone_back
 
     def take_term(self, lead: Lead, former_ids: Collection[str]) -> RecordList:
         with self.lock, disk_errors():
@@ -133,11 +143,19 @@ class RecordFolder:
             held = self.copies.get(key := record_copy.key)
             if held and held.version >= record_copy.version and not self._must_yield(held, lead):
                 record_copy = held  # the request is late or repeated, and the file may have gone since
-            self._reserve.write(self._notes / key, record_copy)
+            else:
+                self._follow_files_back()
+                self._require_life(lead)
+            self._notes_seen_at = None
+            try:
+                self._reserve.write(self._notes / key, record_copy)
+            finally:
+                self._notes_seen_at = self._notes_changed_at()
             if key == STORE_KEY:  # it says that the node has all other records
                 self.check_files()
             self._require_life(lead)
             self.copies[key] = record_copy
+            self._has_gone_back = False
 
     def set_aside(self, lead: Lead, key: str, stamp: Stamp, is_replaced: bool) -> None:
         """A copy that `is_replaced` stays in notes/ until then, or the node would vote without that record."""
@@ -175,6 +193,24 @@ class RecordFolder:
     def refill_reserve(self) -> None:
         with self.lock:
             self._reserve.refill(max((len(each.body) for each in list(self.copies.values())), default=0))
+
+    def _follow_files_back(self) -> None:
+        """If somebody has put older copies in the folder, begin a new life with those, as a restart would."""
+        held, changed_at = self.copies.copy(), self._notes_changed_at()
+        if self._notes_seen_at in (None, changed_at):
+            return
+        found = {key: each for key, each in read_copies(self._files, self._notes).items() if each and key in held}
+        if older := {key: each for key, each in found.items() if each.version < held[key].version}:
+            self._life = clock.new_id()
+            self._has_gone_back = True
+            self.copies.update(older)
+            self._life = clock.new_id()  # a listing that was made meanwhile is void too
+        self._notes_seen_at = changed_at
+
+    def _notes_changed_at(self) -> int:
+        with contextlib.suppress(OSError):
+            return self._files.changed_at(self._notes)
+        return 0
 
     def _value_at(self, path: Path) -> Promise | RecordCopy | None:
         if STORE_KEY not in self.copies:  # the damage has cost the vote already, and must do so after a restart too

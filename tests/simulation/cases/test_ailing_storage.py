@@ -88,6 +88,21 @@ def test_an_empty_disk_is_no_witness_against_disks_from_a_backup(empty):
     tell(script, Shape(domains=3), is_audited=False)
 
 
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_backup_under_running_nodes_is_deleted_only_beside_a_current_disk(count):
+    async def script(story):
+        images = await back_up_step_1_and_retire_it(story)
+        for name in list(images)[:count]:
+            story.cluster.drives[name].root = images[name]
+        await asyncio.sleep(120)
+        assert [1 in story.serials_on(name) for name in images] == [count == 3] * 3
+        if count == 1:
+            story.kill("node2")
+            assert await story.restore() == 2
+
+    tell(script, Shape(domains=3), is_audited=False)
+
+
 async def back_up_step_1_and_retire_it(story):
     story.start(*story.servers)
     job = story.job(Action("save"), Action("save", 20), Action("save", 9999), keep_last=1)
