@@ -216,7 +216,7 @@ def note_held(run: Run, token: str) -> None:
             disown(run, old.token)
         else:
             old.adopted = old.continued
-            if old.open and old.open.sequence > old.adopted:
+            if old.open and old.open.sequence != old.continued:
                 old.open = None
 
 
