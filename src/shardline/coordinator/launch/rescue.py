@@ -258,6 +258,8 @@ class _Wait:
         is_held_safe = saves.mirroring.newest_held <= saves.ledger.record.committed_sequence
         if is_gone := is_in_doubt and self._has_waited(now) and all(is_lost(each, now) for each in wanted):
             why = saves.timekeeper.why_given_up(now) or _SILENT
+            if saves.missing.are_holders_unheard:
+                saves.missing.give_up_hosts(why, for_good=not self.is_read_only)
         elif why := saves.why_too_slow(wanted, hosts):
             is_gone = True
         elif is_held_safe and all(each.needs_a_spent_notice(membership, hosts) for each in wanted):
