@@ -60,6 +60,26 @@ def test_three_voters_serve_again_after_one_gets_an_old_disk_and_another_an_empt
     stories.tell(script, Shape(domains=3), is_audited=False)
 
 
+@beside_a_control("old_disks", 1, 2, reason="Three of four voters lack a change, as if their disks were a backup.")
+def test_four_voters_serve_again_after_some_get_old_disks_and_another_has_missed_a_commit(old_disks):
+    async def script(story):
+        await story.begin()
+        old = {name: story.image(name) for name in stories.nodes(*range(old_disks))}
+        story.kill("node3")
+        await story.commit()
+        story.kill("coordinator0")
+        for name, disk in old.items():
+            story.replace_disk(name, disk)
+        story.start("coordinator0", "node3", *old)
+        await asyncio.sleep(30)
+        steps = await story.steps()
+        if steps is None:
+            assert (await story.recover()).is_done and await story.steps() == [1, 2]
+        demand(steps == [1, 2], "the leader has taken an intact catalog for lost")
+
+    stories.tell(script, Shape(domains=4), is_audited=False)
+
+
 @beside_a_control("domains", 3, 2, reason="One of two voters is no majority, so the other cannot catch up.")
 def test_a_store_serves_again_after_one_disk_has_been_replaced(domains):
     async def script(story):
