@@ -12,7 +12,7 @@ from simulation.faults import next_message, rot_snapshot, slow_down
 from simulation.history import History
 from simulation.programs import Action, Job, Model, Program
 from simulation.progress import CALL_SECONDS, Aftermath, Progress
-from simulation.snapshot_checks import launches_on
+from simulation.snapshot_checks import launches_on, seconds_for_lost_holders
 
 _FAULTS = [
     *("", "", "", "host", "host", "two hosts", "agent", "worker", "job"),
@@ -43,7 +43,8 @@ class CrashLoop:
             job.kill()
         cluster.network.slow_receivers.clear()
         last = Job(cluster, self._history, self._model, Program([Action("restore"), Action("save")], 2))
-        if not await last.changed.until(lambda: last.is_over, CALL_SECONDS) or last.outcomes != ["committed"] * 2:
+        seconds = CALL_SECONDS + seconds_for_lost_holders(cluster, self._history, self._model.run)
+        if not await last.changed.until(lambda: last.is_over, seconds) or last.outcomes != ["committed"] * 2:
             cluster.violate("progress", "restart", f"{last.launch} has had {last.outcomes} and {last.errors}")
         await asyncio.sleep(CALL_SECONDS / 4)
         if holders := [host for host in cluster.hosts if self._launches_in_memory(host)]:

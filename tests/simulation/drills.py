@@ -363,7 +363,8 @@ class Drill:
         job = Job(cluster, self._history, self._model, Program([Action("restore")], self._random.randint(1, 4)))
         cluster.hosts = hosts
         may_elect = bool(plot.leader_fault or plot.loses_domain)
-        extra = seconds_for_lost_holders(cluster, self._history, self._model.run, may_elect)
+        silent = [each for each in hosts if plot.loss == "host cut off" and {each} in cut_off]
+        extra = seconds_for_lost_holders(cluster, self._history, self._model.run, may_elect, silent)
         seconds = CALL_SECONDS + extra
         await self._until("restart", seconds, lambda: job.is_over, self._does_a_slow_host_upload_an_only_copy)
         if plot.loss == "host and partner" and not (plot.node_delay or plot.loses_domain):

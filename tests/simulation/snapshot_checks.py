@@ -58,7 +58,9 @@ def bytes_held_on(cluster: Cluster, host: str, run: str) -> int:
     return sum(arena.capacity for arena in {*own, *cached}) + sum(each.mirrors.size for each in saves)
 
 
-def seconds_for_lost_holders(cluster: Cluster, history: History, run: str, may_elect: bool = False) -> float:
+def seconds_for_lost_holders(
+    cluster: Cluster, history: History, run: str, may_elect: bool = False, cut_off: Iterable[str] = ()
+) -> float:
     """How much longer than for any lost host a restore may wait, since silent hosts may have all copies of a part."""
     snapshots = [each for each in history.versions.values() if each.launch.run == run and each.calls[0].is_snapshot]
     commits = [each.launch.seniority for each in history.commits if each.launch.run == run]
@@ -73,7 +75,7 @@ def seconds_for_lost_holders(cluster: Cluster, history: History, run: str, may_e
         is_unheard = has_new_leader and not is_on_a_host
         # An agent with a memory folder comes back, and calls unless it has found nothing there.
         losses = cluster.memory_losses + (cluster.agent_deaths if is_unheard else [])
-        lost = {host for at, host in losses if at >= launch.started} & launch.hosts
+        lost = {host for at, host in losses if at >= launch.started}.union(cut_off) & launch.hosts
         statuses = {call.status for each in snapshots if each.launch is launch for call in each.calls}
         may_be_held = has_new_leader or not statuses.isdisjoint({"held", None})
         racks = {min(cluster.rack_mates(host, launch.hosts)) for host in lost}
