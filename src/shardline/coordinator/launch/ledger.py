@@ -76,6 +76,8 @@ class Ledger:
         record = self.record
         later = (each for each in self.snapshots() if each.sequence > record.committed_sequence)
         later = (each for each in later if each.sequence <= (record.adopted or each.sequence))
+        if 0 < record.adopted == record.continued:  # a newer launch holds a snapshot
+            later = (each for each in later if each.sequence == record.continued)
         return [each for each in later if not (each.is_given_up or rules.why_undone(record, each.attempt))]
 
     def may_commit_a_snapshot_of(self, step: int) -> bool:
