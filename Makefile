@@ -53,8 +53,10 @@ test: .venv/installed-dev
 test-all: test
 	$(MAKE) --jobs 2 --no-print-directory rest-real rest-simulated
 
+# A store of the history checker keeps about six cores busy, and its jobs time out on fewer.
 rest-real:
-	$(PYTEST) --numprocesses $(JOBS) -m 'not quick' --durations 15 --ignore tests/simulation
+	$(PYTEST) --numprocesses $$((($(JOBS) + 1) / 3)) -m 'not quick' --durations 5 tests/history
+	$(PYTEST) --numprocesses $(JOBS) -m 'not quick' --durations 15 --ignore tests/simulation --ignore tests/history
 
 # The simulator's time is virtual, so it can take the cores that the other tests leave idle, and give way to them.
 rest-simulated:

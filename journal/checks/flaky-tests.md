@@ -68,3 +68,9 @@ The closest bounds that were measured are on memory: 232 of 256 MiB for an agent
 | The simulator's tests run beside the others at the lowest priority. Five tests on real processes had left half of seven cores idle. | Not measured on a whole machine. |
 
 The next whole run, on b81bacd2, had one failure, from [a watch that had yet to close](../replaced-tests/a-watch-that-has-yet-to-close.md).
+
+## Why the history tests fail on a starved machine
+
+On 6c5882cc, the test with whole domains failed once, since one launch had not joined after its 15 s. The machine's load was about 100 on 32 cores, and the conductor's probe was starved in most seconds of the run. About ten launches of that one run were joining, restoring or failing. A run's changes are written one at a time, and their calls took up to 13 s each. So the line of changes is the likely cause. One write for all waiting changes would shorten it, and has not been tried.
+
+The tests' limits and loads are unchanged. The suite used to run them beside nine or more other tests on real processes. It now gives each about six cores, before the others begin.

@@ -69,10 +69,11 @@ def test_a_held_snapshot_ends_those_of_the_fenced_job_that_nobody_has_restored(h
         as_in_a_new_process()
         with healthy.launch("adopted", 3, site="spare") as new:
             assert_gets(new, 2)
+            eventually(lambda: all(each.run != "adopted" for each in healthy.status().pins))
             assert snapshot(old, 3, 4) == {"held"} and healthy.steps("adopted") == []
             assert snapshot(new, 7) == {"held"}
             old.assert_is_fenced()
-            assert healthy.steps("adopted") == []
+            assert healthy.steps("adopted") in ([], [7])
     assert [(each.step, each.rescued) for each in healthy.listing("adopted")] == [(7, False)]
     healthy.assert_restores("adopted", 7, named=True)
 
