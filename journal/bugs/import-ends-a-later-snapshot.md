@@ -13,3 +13,5 @@
 **Test.** `tests/simulation/cases/test_imports_behind_snapshots.py`.
 
 **Cost.** If the job passes the import's step just as it is fenced, the job ends and the import is refused too. If the leader has heard no host of a job that took snapshots, an import commits up to a minute later. That minute is plain time since this leader granted the upload, so an outage within it counts.
+
+**A form on servers is open too.** An independent tester of the fix paused a dead job's agents and restarted the coordinator. The import waited its minute and then ended step 50, with no warning. `newest_unsaved_step` passes over a snapshot whose step is not known, where `copy` refuses. `test_an_import_ends_no_later_snapshot_of_hosts_that_a_new_leader_has_not_heard` is expected to fail.

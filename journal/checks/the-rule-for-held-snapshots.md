@@ -17,7 +17,7 @@ A tester timed restarts of three hosts in network namespaces with 4 MiB, from th
 | One host is lost | 2.14 to 2.23 | 2.13 to 2.23 |
 | The agents die with the job, and start again on the same hosts | 10.59 to 10.75 | 10.64 to 10.77 |
 
-If that second restart is on other hosts, it takes 60 to 62 s in place of 10. Lightning's new work at each batch and save was not timed.
+If that second restart is on other hosts, it takes 60 to 62 s in place of 10. After all agents have died with a job, an `import` takes 62 s in place of 2, and a `copy` into a folder is refused until a rewind. Lightning's new work at each batch and save was not timed.
 
 ## What independent testers found
 
@@ -28,6 +28,8 @@ If that second restart is on other hosts, it takes 60 to 62 s in place of 10. Li
 | The operator's tools | 7cca0c57 | 7 | 3 |
 | The rule for held snapshots | 17266002 | 5 | 2 |
 | Readers, servers and security | 40aef52b | 4 | 2 |
+| The fixes of the last two rows | 6c5882cc | 1 | 0 |
+| Lightning's place in the data | 6c5882cc | 5 | 4 |
 
 Three finds are in both the first row and the third. No random run restored wrong bytes, mixed steps or lost a commit.
 
@@ -37,7 +39,7 @@ Three finds are in both the first row and the third. No random run restored wron
 
 | Check | Result |
 |---|---|
-| Simulator | Nine seeds failed among the first 2,600 or so: 95000011, 95000395, 95001126, 95001658, 95001892, 95002075, 95002162, 95002342 and 95002591. |
+| Simulator | Nine seeds failed among the first 2,600 or so: 95000011, 95000395, 95001126, 95001658, 95001892, 95002075, 95002162, 95002342 and 95002591. Four were bugs that are fixed, four were [a check's fault](../replaced-tests/a-minute-in-crash-loops-and-drills.md), and 95001126 is open. |
 | History, first seed | It failed with 1,119 violations in 413 faults, all of them errors, timeouts or too little work. Four of its six stores gave up in their first two minutes, before any fault, while the trainers' tests had the same cores. So starvation is likely, but no idle run has confirmed it. |
 | History, with outages | It was stopped after 646 faults. Its records have one violation, a `flush` that got no answer for 2.5 s, which was not traced. |
 | The three soaks | They passed. |

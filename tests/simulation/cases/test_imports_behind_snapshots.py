@@ -112,6 +112,21 @@ def test_an_import_waits_only_a_minute_for_hosts_that_are_gone():
     tell(script, SHAPE)
 
 
+@beside_a_control("seconds", 30, 90, reason="It passes over hosts of which the leader has heard nothing.")
+def test_an_import_ends_no_later_snapshot_of_hosts_that_a_new_leader_has_not_heard(seconds):
+    async def script(story):
+        job = await hold(story, 2)
+        cut_off(story.cluster, story.cluster.hosts)
+        job.kill()
+        change_leader(story.cluster)
+        importing = begin_import(story, 1)
+        await asyncio.sleep(seconds)
+        heal(story.cluster)
+        demand(await importing, "an import of step 1 has ended the held step 2")
+
+    tell(script, SHAPE)
+
+
 @beside_a_control("step", 9, 1, reason="The import has a coordinator of its own, which hears none of the job's hosts.")
 def test_an_import_into_a_bucket_ends_no_later_snapshot(step):
     async def script(story):
