@@ -15,7 +15,7 @@ import torch
 from lightning.pytorch.callbacks import EMAWeightAveraging, ModelCheckpoint
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 from torch.optim import lr_scheduler
-from torch.utils.data import DataLoader, IterableDataset, WeightedRandomSampler
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, WeightedRandomSampler
 from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
@@ -182,6 +182,14 @@ class StreamWithState(IterableDataset):
         self.state = dict(state)
 
 
+class LoaderWithEpoch(DataLoader):
+    def state_dict(self):
+        return {"epoch": self.sampler.epoch}
+
+    def load_state_dict(self, state):
+        self.sampler.set_epoch(state["epoch"])
+
+
 def weighted(kind, **options):
     return kind(ROWS, 6, sampler=WeightedRandomSampler([1.0] * len(ROWS), len(ROWS), False), **options)
 
@@ -197,6 +205,9 @@ LOADERS = {
     "weighted": lambda: weighted(DataLoader),
     "weighted and stateful": lambda: weighted(StatefulDataLoader),
     "weighted with a worker": lambda: weighted(DataLoader, num_workers=1, persistent_workers=True),
+}
+OTHERS = {
+    "own with its epoch": lambda: LoaderWithEpoch(ROWS, 6, sampler=DistributedSampler(ROWS, 1, 0)),
 }
 
 
@@ -219,13 +230,13 @@ def read(loader, snapshot_every, count=None, is_stock=False):
     deaths = [Death("on_train_batch_start", count + 1, "raise")] if count else []
     trainer = make_trainer(saver, *deaths, is_stock=is_stock, ours={"snapshot_every": snapshot_every}, max_epochs=3)
     with contextlib.suppress(InterruptedError):
-        trainer.fit(model := Reading(), LOADERS[loader](), ckpt_path=None if is_stock else LATEST)
+        trainer.fit(model := Reading(), (LOADERS | OTHERS)[loader](), ckpt_path=None if is_stock else LATEST)
     return model.batches
 
 
-def read_in_parts(loader, snapshot_every):
-    """The jobs end within the first epoch, at its end, and twice within the next."""
-    parts = [batch for count in (3, 1, 1, 1, None) for batch in read(loader, snapshot_every, count)]
+def read_in_parts(loader, snapshot_every, counts=(3, 1, 1, 1)):
+    """By default the jobs end within the first epoch, at its end, and twice within the next."""
+    parts = [batch for count in (*counts, None) for batch in read(loader, snapshot_every, count)]
     return parts, read(loader, snapshot_every, is_stock=True)
 
 
@@ -233,4 +244,9 @@ def read_in_parts(loader, snapshot_every):
 @pytest.mark.parametrize("loader", LOADERS)
 def test_resumed_jobs_train_on_the_batches_of_an_unbroken_one(job, loader, snapshot_every):
     resumed, unbroken = job(read_in_parts, loader, snapshot_every)
+    assert resumed == unbroken
+
+
+def test_a_loader_s_own_state_does_not_undo_the_new_epoch(job):
+    resumed, unbroken = job(read_in_parts, "own with its epoch", 99, [4])
     assert resumed == unbroken

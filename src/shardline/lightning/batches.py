@@ -98,6 +98,9 @@ def go_on(trainer: Any, is_between_epochs: bool) -> None:
         return
     if resume := _pending(trainer):
         resume.is_between_epochs = True
+        if resume.is_left_to_data:  # Such a state may have the last epoch's number, so it goes before the new one.
+            ended = [each | {_FINISHED: True} if _FINISHED in each else each for each in resume.states]
+            loop._combined_loader._load_state_dicts(ended)
     for each in loop, batches, batches.val_loop:
         each.on_iteration_done()
     loop._resuming_from_checkpoint = True  # Lightning then begins no second pass.
@@ -147,7 +150,7 @@ class _Resume:
     def _load(self, combined: Any) -> bool:
         """Load the states and return True, if any of them tells the place."""
         pairs = zip((each for each in combined.flattened if isinstance(each, _Stateful)), self.states, strict=False)
-        if is_told := self.is_left_to_data or any(_tells_place(*pair) for pair in pairs):
+        if is_told := any(_tells_place(*pair) for pair in pairs):
             combined._load_state_dicts(self.states)
         return is_told
 
@@ -158,7 +161,7 @@ class _Resume:
         """
         loop = self.trainer.fit_loop
         is_continued = loop.epoch_loop.restarting or (self.is_between_epochs and not self._has_new_loaders())
-        if not is_continued or not self._load(combined) or self.is_left_to_data:
+        if self.is_left_to_data or not is_continued or not self._load(combined):
             return
         loaders = (each for each in combined.flattened if isinstance(each, _Stateful))
         for loader, state in zip(loaders, self.states, strict=True):
