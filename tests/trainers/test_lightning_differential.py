@@ -12,7 +12,7 @@ from types import SimpleNamespace
 
 import pytest
 import torch
-from lightning.pytorch.callbacks import EMAWeightAveraging, ModelCheckpoint
+from lightning.pytorch.callbacks import EMAWeightAveraging, LambdaCallback, ModelCheckpoint
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 from torch.optim import lr_scheduler
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, WeightedRandomSampler
@@ -190,6 +190,24 @@ class LoaderWithEpoch(DataLoader):
         self.sampler.set_epoch(state["epoch"])
 
 
+class CountsAfterwards(IterableDataset):
+    """It has a state only once it has begun, and that names the batch that it gave last."""
+
+    first = 0
+
+    def __iter__(self):
+        first, self.first = self.first, 0
+        for number in range(first, 4):
+            self.number = number
+            yield torch.tensor([number])
+
+    def state_dict(self):
+        return {"number": self.number}
+
+    def load_state_dict(self, state):
+        self.first = state["number"]
+
+
 def weighted(kind, **options):
     return kind(ROWS, 6, sampler=WeightedRandomSampler([1.0] * len(ROWS), len(ROWS), False), **options)
 
@@ -207,6 +225,8 @@ LOADERS = {
     "weighted with a worker": lambda: weighted(DataLoader, num_workers=1, persistent_workers=True),
 }
 OTHERS = {
+    "own that counts afterwards": CountsAfterwards,
+    "stream that counts afterwards": lambda: StatefulDataLoader(CountsAfterwards(), None),
     "own with its epoch": lambda: LoaderWithEpoch(ROWS, 6, sampler=DistributedSampler(ROWS, 1, 0)),
 }
 
@@ -249,4 +269,22 @@ def test_resumed_jobs_train_on_the_batches_of_an_unbroken_one(job, loader, snaps
 
 def test_a_loader_s_own_state_does_not_undo_the_new_epoch(job):
     resumed, unbroken = job(read_in_parts, "own with its epoch", 99, [4])
+    assert resumed == unbroken
+
+
+@pytest.mark.parametrize("loader", ["own that counts afterwards", "stream that counts afterwards"])
+def test_no_state_is_asked_for_before_the_first_batch(job, loader):
+    assert len(job(read, loader, None)) == 12
+
+
+def read_after_a_save_before_the_first_batch():
+    saver = LambdaCallback(on_train_epoch_start=lambda trainer, _: trainer.save_checkpoint(LATEST))
+    for model in (models := [Net(), Net()]):
+        trainer = make_trainer(saver, max_epochs=1, enable_checkpointing=False)
+        trainer.fit(model, LOADERS["stream with a state"](), ckpt_path=LATEST)
+    return [model.batches for model in models]
+
+
+def test_a_save_before_the_first_batch_loses_none(job):
+    unbroken, resumed = job(read_after_a_save_before_the_first_batch)
     assert resumed == unbroken

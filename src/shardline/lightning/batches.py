@@ -161,7 +161,8 @@ class _Resume:
         """
         loop = self.trainer.fit_loop
         is_continued = loop.epoch_loop.restarting or (self.is_between_epochs and not self._has_new_loaders())
-        if self.is_left_to_data or not is_continued or not self._load(combined):
+        has_trained = loop.epoch_loop.batch_progress.total.ready
+        if self.is_left_to_data or not (has_trained and is_continued) or not self._load(combined):
             return
         loaders = (each for each in combined.flattened if isinstance(each, _Stateful))
         for loader, state in zip(loaders, self.states, strict=True):

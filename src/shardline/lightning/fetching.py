@@ -51,8 +51,8 @@ class Fetcher(_PrefetchDataFetcher):
         return self
 
     def __next__(self) -> Any:
-        if self.length is None:
-            self._states = [_state_of(each) for each in self.combined_loader.flattened if isinstance(each, _Stateful)]
+        asked = self._stateful() if self.batches else []  # A stream may have no state before its first batch.
+        self._states = [_state_of(each) for each in asked]
         if "at_first_batch" in self._order:
             return super().__next__()
         with self.generators.watched() as self._order["at_first_batch"]:
@@ -87,6 +87,9 @@ class Fetcher(_PrefetchDataFetcher):
             is_cold = is_wanted and _keeps_workers(loader) and loader._iterator is None
             if is_cold and not isinstance(loader.dataset, IterableDataset):
                 iter(loader)
+
+    def _stateful(self) -> list[Any]:
+        return [each for each in self.combined_loader.flattened if isinstance(each, _Stateful)]
 
     def _skip_in_plain_loaders(self, count: int) -> None:
         mode = self.combined_loader._iterator
