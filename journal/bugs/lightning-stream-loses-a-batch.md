@@ -11,3 +11,5 @@ An independent tester found this.
 **Test.** `test_resumed_jobs_train_on_the_batches_of_an_unbroken_one` in `tests/trainers/test_lightning_differential.py`.
 
 **Cost.** Such a loader is asked for its state at each batch, and that is copied if it has no workers. This was not timed.
+
+This holds [only for torchdata's loaders](lightning-own-loader-repeats-a-batch.md).

@@ -288,3 +288,8 @@ def read_after_a_save_before_the_first_batch():
 def test_a_save_before_the_first_batch_loses_none(job):
     unbroken, resumed = job(read_after_a_save_before_the_first_batch)
     assert resumed == unbroken
+
+
+def test_a_loader_s_own_state_is_saved_as_lightning_takes_it(job):
+    resumed, unbroken = job(read_in_parts, "own that counts afterwards", None, [2])
+    assert resumed == unbroken

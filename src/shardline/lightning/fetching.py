@@ -29,8 +29,8 @@ class Fetcher(_PrefetchDataFetcher):
         self.waits = waits
         """Whether `iter` begins no pass. Lightning calls it before the samplers of a resumed job know their epoch."""
         self._order = Order()
-        self._states: list[Any] = []
-        """The loaders' states before they gave the batch that has been fetched ahead."""
+        self._states: dict[int, Any] = {}
+        """The states of torchdata's loaders before they gave the batch that has been fetched ahead."""
 
     @property
     def generators(self) -> Generators:
@@ -52,7 +52,7 @@ class Fetcher(_PrefetchDataFetcher):
 
     def __next__(self) -> Any:
         asked = self._stateful() if self.batches else []  # A stream may have no state before its first batch.
-        self._states = [_state_of(each) for each in asked]
+        self._states = {number: _state_of(each) for number, each in enumerate(asked) if _is_torchdata_s(each)}
         if "at_first_batch" in self._order:
             return super().__next__()
         with self.generators.watched() as self._order["at_first_batch"]:
@@ -63,8 +63,10 @@ class Fetcher(_PrefetchDataFetcher):
         return self._order | Order(at_save=generators.states(generators.own))
 
     def states(self) -> list[Any]:
-        """Return the loaders' states after the last batch that was handed out, if they have gone on since."""
-        return self._states if self.batches else []
+        """Return the loaders' states, with torchdata's as after the last batch handed out, if those have gone on."""
+        if not (self.batches and (kept := self._states)):
+            return []
+        return [kept[number] if number in kept else each.state_dict() for number, each in enumerate(self._stateful())]
 
     def begin_again(self, order: Order, trained: int, has_states: bool) -> None:
         """Begin the pass that had this order, and leave out the trained batches of loaders that loaded no state."""
@@ -107,6 +109,11 @@ class Fetcher(_PrefetchDataFetcher):
 
 def _keeps_workers(loader: Any) -> bool:
     return bool(getattr(loader, "persistent_workers", False)) and hasattr(loader, "_iterator")
+
+
+def _is_torchdata_s(loader: Any) -> bool:
+    """Any other loader may itself allow for the batch that Lightning fetches ahead."""
+    return any(each.__module__.startswith("torchdata.") for each in type(loader).__mro__)
 
 
 def _state_of(loader: Any) -> Any:
