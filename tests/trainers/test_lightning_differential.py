@@ -14,6 +14,7 @@ import pytest
 import torch
 from lightning.pytorch.callbacks import EMAWeightAveraging, LambdaCallback, ModelCheckpoint
 from lightning.pytorch.utilities.exceptions import SIGTERMException
+from open_bugs import demand, open_bug
 from torch.optim import lr_scheduler
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, WeightedRandomSampler
 from torchdata.stateful_dataloader import StatefulDataLoader
@@ -208,6 +209,11 @@ class CountsAfterwards(IterableDataset):
         self.first = state["number"]
 
 
+class CountsFirst(CountsAfterwards):
+    def state_dict(self):
+        return {"number": self.number + 1}
+
+
 def weighted(kind, **options):
     return kind(ROWS, 6, sampler=WeightedRandomSampler([1.0] * len(ROWS), len(ROWS), False), **options)
 
@@ -225,6 +231,7 @@ LOADERS = {
     "weighted with a worker": lambda: weighted(DataLoader, num_workers=1, persistent_workers=True),
 }
 OTHERS = {
+    "own that counts first": CountsFirst,
     "own that counts afterwards": CountsAfterwards,
     "stream that counts afterwards": lambda: StatefulDataLoader(CountsAfterwards(), None),
     "own with its epoch": lambda: LoaderWithEpoch(ROWS, 6, sampler=DistributedSampler(ROWS, 1, 0)),
@@ -293,3 +300,41 @@ def test_a_save_before_the_first_batch_loses_none(job):
 def test_a_loader_s_own_state_is_saved_as_lightning_takes_it(job):
     resumed, unbroken = job(read_in_parts, "own that counts afterwards", None, [2])
     assert resumed == unbroken
+
+
+@open_bug("A state does not say whether it counts the batch that was given last.")
+@pytest.mark.parametrize("loader", ["own that counts first", "stream that counts afterwards"])
+def test_a_stream_may_count_before_or_after_it_yields(job, loader):
+    resumed, unbroken = job(read_in_parts, loader, None, [2])
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
+
+
+class StreamOfAnEpoch(StreamWithState):
+    def __iter__(self):
+        for row in super().__iter__():
+            yield row + self.state.get("epoch", 0)
+
+
+def read_with_a_stop_after_an_epoch(kind, options):
+    def tell_epoch(trainer, _):
+        trainer.train_dataloader.dataset.state["epoch"] = trainer.current_epoch
+
+    def batches(epochs, path):
+        callbacks = ModelCheckpoint(f"top-{path}"), LambdaCallback(on_train_epoch_start=tell_epoch)
+        trainer = make_trainer(*callbacks, is_stock=not path, max_epochs=epochs, **options)
+        trainer.fit(model := Net(), StatefulDataLoader(kind(), 2), ckpt_path=path)
+        return model.batches
+
+    return batches(1, LATEST) + batches(2, LATEST), batches(2, None)
+
+
+@open_bug("The dataset gets its state after on_train_epoch_start.")
+def test_a_dataset_keeps_the_epoch_that_a_hook_gave_it(job):
+    resumed, unbroken = job(read_with_a_stop_after_an_epoch, StreamOfAnEpoch, {"ours": {"snapshot_every": 99}})
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
+
+
+@open_bug("The state in a save at an epoch's end is not loaded.")
+def test_a_stream_that_outlasts_an_epoch_goes_on(job):
+    resumed, unbroken = job(read_with_a_stop_after_an_epoch, StreamWithState, {"limit_train_batches": 4})
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
