@@ -12,10 +12,11 @@ from types import SimpleNamespace
 
 import pytest
 import torch
-from lightning.pytorch.callbacks import EMAWeightAveraging, ModelCheckpoint
+from lightning.pytorch.callbacks import EMAWeightAveraging, LambdaCallback, ModelCheckpoint
 from lightning.pytorch.utilities.exceptions import SIGTERMException
+from open_bugs import demand, open_bug
 from torch.optim import lr_scheduler
-from torch.utils.data import DataLoader, IterableDataset, WeightedRandomSampler
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, WeightedRandomSampler
 from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
@@ -182,6 +183,37 @@ class StreamWithState(IterableDataset):
         self.state = dict(state)
 
 
+class LoaderWithEpoch(DataLoader):
+    def state_dict(self):
+        return {"epoch": self.sampler.epoch}
+
+    def load_state_dict(self, state):
+        self.sampler.set_epoch(state["epoch"])
+
+
+class CountsAfterwards(IterableDataset):
+    """It has a state only once it has begun, and that names the batch that it gave last."""
+
+    first = 0
+
+    def __iter__(self):
+        first, self.first = self.first, 0
+        for number in range(first, 4):
+            self.number = number
+            yield torch.tensor([number])
+
+    def state_dict(self):
+        return {"number": self.number}
+
+    def load_state_dict(self, state):
+        self.first = state["number"]
+
+
+class CountsFirst(CountsAfterwards):
+    def state_dict(self):
+        return {"number": self.number + 1}
+
+
 def weighted(kind, **options):
     return kind(ROWS, 6, sampler=WeightedRandomSampler([1.0] * len(ROWS), len(ROWS), False), **options)
 
@@ -197,6 +229,12 @@ LOADERS = {
     "weighted": lambda: weighted(DataLoader),
     "weighted and stateful": lambda: weighted(StatefulDataLoader),
     "weighted with a worker": lambda: weighted(DataLoader, num_workers=1, persistent_workers=True),
+}
+OTHERS = {
+    "own that counts first": CountsFirst,
+    "own that counts afterwards": CountsAfterwards,
+    "stream that counts afterwards": lambda: StatefulDataLoader(CountsAfterwards(), None),
+    "own with its epoch": lambda: LoaderWithEpoch(ROWS, 6, sampler=DistributedSampler(ROWS, 1, 0)),
 }
 
 
@@ -219,13 +257,13 @@ def read(loader, snapshot_every, count=None, is_stock=False):
     deaths = [Death("on_train_batch_start", count + 1, "raise")] if count else []
     trainer = make_trainer(saver, *deaths, is_stock=is_stock, ours={"snapshot_every": snapshot_every}, max_epochs=3)
     with contextlib.suppress(InterruptedError):
-        trainer.fit(model := Reading(), LOADERS[loader](), ckpt_path=None if is_stock else LATEST)
+        trainer.fit(model := Reading(), (LOADERS | OTHERS)[loader](), ckpt_path=None if is_stock else LATEST)
     return model.batches
 
 
-def read_in_parts(loader, snapshot_every):
-    """The jobs end within the first epoch, at its end, and twice within the next."""
-    parts = [batch for count in (3, 1, 1, 1, None) for batch in read(loader, snapshot_every, count)]
+def read_in_parts(loader, snapshot_every, counts=(3, 1, 1, 1)):
+    """By default the jobs end within the first epoch, at its end, and twice within the next."""
+    parts = [batch for count in (*counts, None) for batch in read(loader, snapshot_every, count)]
     return parts, read(loader, snapshot_every, is_stock=True)
 
 
@@ -234,3 +272,69 @@ def read_in_parts(loader, snapshot_every):
 def test_resumed_jobs_train_on_the_batches_of_an_unbroken_one(job, loader, snapshot_every):
     resumed, unbroken = job(read_in_parts, loader, snapshot_every)
     assert resumed == unbroken
+
+
+def test_a_loader_s_own_state_does_not_undo_the_new_epoch(job):
+    resumed, unbroken = job(read_in_parts, "own with its epoch", 99, [4])
+    assert resumed == unbroken
+
+
+@pytest.mark.parametrize("loader", ["own that counts afterwards", "stream that counts afterwards"])
+def test_no_state_is_asked_for_before_the_first_batch(job, loader):
+    assert len(job(read, loader, None)) == 12
+
+
+def read_after_a_save_before_the_first_batch():
+    saver = LambdaCallback(on_train_epoch_start=lambda trainer, _: trainer.save_checkpoint(LATEST))
+    for model in (models := [Net(), Net()]):
+        trainer = make_trainer(saver, max_epochs=1, enable_checkpointing=False)
+        trainer.fit(model, LOADERS["stream with a state"](), ckpt_path=LATEST)
+    return [model.batches for model in models]
+
+
+def test_a_save_before_the_first_batch_loses_none(job):
+    unbroken, resumed = job(read_after_a_save_before_the_first_batch)
+    assert resumed == unbroken
+
+
+def test_a_loader_s_own_state_is_saved_as_lightning_takes_it(job):
+    resumed, unbroken = job(read_in_parts, "own that counts afterwards", None, [2])
+    assert resumed == unbroken
+
+
+@open_bug("A state does not say whether it counts the batch that was given last.")
+@pytest.mark.parametrize("loader", ["own that counts first", "stream that counts afterwards"])
+def test_a_stream_may_count_before_or_after_it_yields(job, loader):
+    resumed, unbroken = job(read_in_parts, loader, None, [2])
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
+
+
+class StreamOfAnEpoch(StreamWithState):
+    def __iter__(self):
+        for row in super().__iter__():
+            yield row + self.state.get("epoch", 0)
+
+
+def read_with_a_stop_after_an_epoch(kind, options):
+    def tell_epoch(trainer, _):
+        trainer.train_dataloader.dataset.state["epoch"] = trainer.current_epoch
+
+    def batches(epochs, path):
+        callbacks = ModelCheckpoint(f"top-{path}"), LambdaCallback(on_train_epoch_start=tell_epoch)
+        trainer = make_trainer(*callbacks, is_stock=not path, max_epochs=epochs, **options)
+        trainer.fit(model := Net(), StatefulDataLoader(kind(), 2), ckpt_path=path)
+        return model.batches
+
+    return batches(1, LATEST) + batches(2, LATEST), batches(2, None)
+
+
+@open_bug("The dataset gets its state after on_train_epoch_start.")
+def test_a_dataset_keeps_the_epoch_that_a_hook_gave_it(job):
+    resumed, unbroken = job(read_with_a_stop_after_an_epoch, StreamOfAnEpoch, {"ours": {"snapshot_every": 99}})
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
+
+
+@open_bug("The state in a save at an epoch's end is not loaded.")
+def test_a_stream_that_outlasts_an_epoch_goes_on(job):
+    resumed, unbroken = job(read_with_a_stop_after_an_epoch, StreamWithState, {"limit_train_batches": 4})
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
