@@ -370,6 +370,8 @@ class Repair:
                 self._barred_at |= {(job.fragment, state): clock.now() for state in states}
             except ShardlineError as error:
                 self._held_until[key] = clock.now() + _RETRY_SECONDS
+                if await self._was_only_catching_up(states):
+                    continue
                 if self._failures_of(job):
                     retry_at = clock.now() + (clock.now() - began)
                 self._failures.setdefault(save, Counter())[job.fragment.segment.id] += 1
@@ -382,6 +384,13 @@ class Repair:
                 self.rebuilt += 1
                 self._bytes_unreported.update(written := {node: job.fragment.segment.fragment_size})
                 asyncio.get_running_loop().call_later(_SURVEYED_SECONDS, self._bytes_unreported.subtract, written)
+
+    async def _was_only_catching_up(self, states: list[NodeState]) -> bool:
+        """A new disk is up before it has taken the term, and refuses all work until then. It must not be avoided."""
+        behind = [each for each in states if each.has_store_record_since == math.inf]
+        return bool(behind) and await self._registry.changed.until(
+            lambda: all(each.has_all_records for each in behind), _SURVEYED_SECONDS
+        )
 
     def _least_read_first(self, job: RepairJob) -> list[tuple[int, str]]:
         """The node reads from the first k, and turns to the others only if one of those fails or lags."""
