@@ -6,7 +6,7 @@ An independent tester found this.
 
 **Cause.** The table always overruled a pointer at its own path, since a crash could leave the pointer behind it.
 
-**Fix.** A save replaces its own pointer before it begins, and the table notes one that it could not replace. So an older pointer was put there from outside, and decides, with a warning. If its step is gone, its path and "last" warn and give the last save. Times of files were no option, since `mv` and `cp -p` keep them.
+**Fix.** A save replaces its own pointer before it begins, and the table notes one that it could not replace. So an older pointer was put there from outside, and decides, with a warning. If its step is gone, its path raises, and "last" warns and gives the last save. Times of files were no option, since `mv` and `cp -p` keep them.
 
 **Test.** `a_pointer_that_is_put_back_names_its_step` and the case after it in `tests/trainers/test_lightning_paths.py`.
 

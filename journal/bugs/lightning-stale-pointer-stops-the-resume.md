@@ -1,13 +1,11 @@
-# A stale pointer stopped a resume
+# A stale pointer stops a resume from its path
 
-An independent tester found this.
+An independent tester of the fixes found this. 2221d449 had no pointers. **It is open.**
 
-**How it showed.** With an older `last.ckpt` in the folder, a `fit` from that path raised `FileNotFoundError`, though the store had the path's newest save. No release had this.
+**How it shows.** `last.ckpt` names a step that is gone, though the store has a later save under that path. A resume from that path raises `FileNotFoundError`, and names the way on.
 
-**Cause.** An older pointer decided even when its step was gone.
+**Cause.** A stale pointer cannot be told from [one that a user has put back](lightning-pointer-put-back-gives-a-newer-step.md).
 
-**Fix.** It then gives way to the table, with a warning that names both steps. "last" needs no rule of its own for that any more. A copy under another path still raises.
+**What was tried.** Loading the later save with a warning was built and taken back. A user who had put a good file back would have got the weights that they meant to leave.
 
-**Test.** `a_pointer_that_is_put_back_names_its_step` in `tests/trainers/test_lightning_paths.py`.
-
-**Cost.** Whoever puts back a pointer to a removed step on purpose gets the newer weights and a warning.
+**Test.** `a_pointer_that_is_put_back_names_its_step` in `tests/trainers/test_lightning_paths.py` demands the error.

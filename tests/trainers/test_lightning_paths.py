@@ -173,11 +173,9 @@ def a_pointer_that_is_put_back_names_its_step():
     assert steps() == [2, 3]
     shutil.copy2("good.ckpt", "top/last.ckpt")
     with pytest.raises(FileNotFoundError, match="has been removed"):
-        loaded("good.ckpt")
+        loaded("top/last.ckpt")
     with pytest.warns(UserWarning, match="does not have the save"):
         assert loaded("last", saver()).trained == 12
-    with pytest.warns(UserWarning, match="does not have the save"):
-        assert len(fit(4, saver(), path="top/last.ckpt", ours=keeps_two).lightning_module.batches) == 4
 
 
 def a_pointer_that_a_save_left_behind_is_not_taken_for_that():

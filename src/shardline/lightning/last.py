@@ -36,6 +36,7 @@ def find_last(trainer: Any, run: Run) -> str | None:
     is_lost = listed and run.is_lost(broadcast(real_path(listed)))
     if is_lost and (kept or (is_fitting(trainer) and not broadcast(run.ckpt.steps()))):
         path, instead = kept, f"{kept} is loaded" if kept else "the run begins anew"
+        run.passed_over = kept
         warnings.warn(f"The store does not have the save that {listed} names, so {instead}.", stacklevel=1)
     connector._ckpt_path = path and (listed or kept)
     return path

@@ -33,6 +33,8 @@ class Run:
         self.has_resumed = self.has_found_nothing = False
         self.goes_by_files = False
         """Whether `fit` has resumed from a path, and so leaves in place a pointer that was put back."""
+        self.passed_over: str | None = None
+        """A path whose pointer "last" has found to name nothing. The table speaks for it."""
         self.is_at_held = False
         """Whether `fit` has resumed without waiting for that step's commit, and has saved nothing since."""
         self._is_known = False
@@ -153,7 +155,7 @@ class Run:
         self.learn()
         pointer, is_there = self._broadcast(None if self.ckpt.rank else (self._pointer_for(path), exists(path)))
         if pointer or is_there:
-            return self._unless_stale(Pointer(*pointer), path) if pointer else None
+            return Pointer(*pointer) if pointer else None
         for step in self._broadcast(self.ckpt.steps()[::-1]):  # Each Trainer of an earlier release began a new table.
             rest = _rest_of(self.ckpt, step)
             is_listed, found = self._broadcast((mentions(rest, path), older_paths(rest).steps.get(path)))
@@ -212,19 +214,11 @@ class Run:
         is_foreign = found and (found.run, found.path) != (self.ckpt.run, path)
         if is_foreign or path not in self.paths.steps or self._has_newer_file(path):
             return found
-        if found and self._is_put_back(found, path):
+        if found and self._is_put_back(found, path) and path != self.passed_over:
+            later = f"though step {self.paths.steps[path]} was saved there later"
+            warnings.warn(f"{path} names step {found.step}, {later}. The file decides.", stacklevel=1)
             return found
         return Pointer(self.ckpt.run, self.paths.steps[path], path)
-
-    def _unless_stale(self, found: Pointer, path: str) -> Pointer:
-        """A pointer that was put back decides for as long as the store has its save."""
-        if (later := self._broadcast(self.paths.steps[path] if self._is_put_back(found, path) else None)) is None:
-            return found
-        is_kept = self._broadcast(step_of(self.ckpt, found.step, path)) == found.step
-        both = f"{path} names step {found.step}, though step {later} was saved there later"
-        choice = "The file decides" if is_kept else "The store does not have the save that it names, so the later loads"
-        warnings.warn(f"{both}. {choice}.", stacklevel=1)
-        return found if is_kept else Pointer(found.run, later, path)
 
     def _is_listed(self, found: Pointer, path: str) -> bool:
         return (found.run, found.path) == (self.ckpt.run, path) and path in self.paths.steps
