@@ -74,3 +74,9 @@ The next whole run, on b81bacd2, had one failure, from [a watch that had yet to 
 On 6c5882cc, the test with whole domains failed once, since one launch had not joined after its 15 s. The machine's load was about 100 on 32 cores, and the conductor's probe was starved in most seconds of the run. About ten launches of that one run were joining, restoring or failing. A run's changes are written one at a time, and their calls took up to 13 s each. So the line of changes is the likely cause. One write for all waiting changes would shorten it, and has not been tried.
 
 The tests' limits and loads are unchanged. The suite used to run them beside nine or more other tests on real processes. It now gives each about six cores, before the others begin.
+
+### The verdict of a second reader
+
+**No.** The two commands of `rest-real` select the same tests as the one did, and a failure of either fails the target. No checker, limit, floor or seed changes with it, so a given history gets the same verdict.
+
+The suite is now less likely to meet a starved machine. That does not mend the slow join, whose cause is not proved.

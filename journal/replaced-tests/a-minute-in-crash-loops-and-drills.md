@@ -12,4 +12,14 @@ The complaints of "memory given back" in those crash loops came only from lookin
 
 The last two tests in `tests/simulation/cases/test_one_minute.py` show both stories. In the second, the host returns after 50 s and the restart gets the held step, which a wait within the old bound would have lost.
 
-No second reader has checked this yet.
+## The verdict of a second reader
+
+As first written, **yes**. In these histories a restart waits a minute for nothing, though the store must go on without data that can be recomputed. Each fails the old 45 s and passes the new 95 s. They come from reading, and none was run.
+
+| What passes | The narrower check |
+|---|---|
+| A job with `mirror=False` loses hosts in two racks, or its only one. It never held a snapshot, but a new leader or a call with no outcome makes `may_be_held` true. | Only a launch with mirrors earns the 50 s. |
+| In a crash loop, bits flip on hosts in two racks, or on a job's only host. They count as lost, though all answer. | At least one of the losses must be no rot. |
+| A drill kills an agent, the mirrors are made again, and then another host is cut off. Every part has a copy in reach. | That host counts only if it has the only copy of a part that may be held. |
+
+No wrong step or lost snapshot passes, since the checks of safety are unchanged. The two stories in `test_one_minute.py` do need the minute.
