@@ -22,4 +22,4 @@ As first written, **yes**. In these histories a restart waits a minute for nothi
 | In a crash loop, bits flip on hosts in two racks, or on a job's only host. They count as lost, though all answer. | At least one of the losses must be no rot. |
 | A drill kills an agent, the mirrors are made again, and then another host is cut off. Every part has a copy in reach. | That host counts only if it has the only copy of a part that may be held. |
 
-No wrong step or lost snapshot passes, since the checks of safety are unchanged. The two stories in `test_one_minute.py` do need the minute.
+The checks now have all three conditions. No wrong step or lost snapshot passes, since the checks of safety are unchanged. The two stories in `test_one_minute.py` do need the minute.

@@ -364,6 +364,16 @@ class Drill:
         cluster.hosts = hosts
         may_elect = bool(plot.leader_fault or plot.loses_domain)
         silent = [each for each in hosts if plot.loss == "host cut off" and {each} in cut_off]
+        parts = [
+            (host, (launch.id, part.attempt, tuple(part.ranks)), part.status)
+            for host in hosts
+            for launch in launches_on(cluster, host)
+            for part in launch.saves.parts()
+            if part.attempt.is_snapshot and part.state is not StateOnHost.STAGING
+        ]
+        in_reach = [key for host, key, _ in parts if host not in silent]
+        only_copies = ((host, status) for host, key, status in parts if key not in in_reach)
+        silent = [host for host, status in only_copies if may_elect or (status and status.outcome == "held")]
         extra = seconds_for_lost_holders(cluster, self._history, self._model.run, may_elect, silent)
         seconds = CALL_SECONDS + extra
         await self._until("restart", seconds, lambda: job.is_over, self._does_a_slow_host_upload_an_only_copy)

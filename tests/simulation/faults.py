@@ -477,6 +477,7 @@ def rot_snapshot(cluster: Cluster, host: str, in_mirror: bool) -> bool:
     ctypes.c_uint8.from_address(int(content.spans(cluster.random.randrange(content.size), 1)[0, 0])).value ^= 4
     cluster.note(f"rot in {'a mirror' if in_mirror else 'an arena'}: step {part.attempt.step} on {host}", "FAULT")
     cluster.memory_losses.append((cluster.loop.now, host))
+    cluster.rots.append((cluster.loop.now, host))
     return True
 
 

@@ -77,7 +77,9 @@ def seconds_for_lost_holders(
         losses = cluster.memory_losses + (cluster.agent_deaths if is_unheard else [])
         lost = {host for at, host in losses if at >= launch.started}.union(cut_off) & launch.hosts
         statuses = {call.status for each in snapshots if each.launch is launch for call in each.calls}
-        may_be_held = has_new_leader or not statuses.isdisjoint({"held", None})
+        may_be_held = launch.mirror and (has_new_leader or not statuses.isdisjoint({"held", None}))
+        gone = {host for at, host in losses if at >= launch.started and (at, host) not in cluster.rots}
+        may_be_held &= bool(gone.union(cut_off) & launch.hosts)
         racks = {min(cluster.rack_mates(host, launch.hosts)) for host in lost}
         if may_be_held and len(racks) >= min(2, len(launch.hosts)):
             return _SILENCE_SECONDS["held"] - _SILENCE_SECONDS["staged"]
