@@ -322,8 +322,30 @@ def save_only_on_the_side():
     assert len(fit(3, own, path="own.ckpt", enable_checkpointing=False).lightning_module.batches) == 4
 
 
+def go_on_with_a_callback():
+    fit(4, ModelCheckpoint("top"), path="own.ckpt")
+    assert loaded(LATEST).trained == 16
+
+
 def test_a_job_with_only_its_own_saves_does_not_begin_anew(job):
     assert job(save_only_on_the_side, ranks=2) is None
+    assert job(go_on_with_a_callback, ranks=2) is None
+
+
+def put_a_pointer_back_and_save_elsewhere():
+    saver, keeps_two = partial(ModelCheckpoint, "top", save_top_k=0, save_last=True), {"options": {"keep_last": 2}}
+    fit(1, saver(), ours=keeps_two)
+    shutil.copy2("top/last.ckpt", "good.ckpt")
+    fit(2, saver(), path="last", ours=keeps_two)
+    shutil.copy2("good.ckpt", "top/last.ckpt")
+    fit(4, ModelCheckpoint("other"), path="top/last.ckpt", ours=keeps_two)
+    assert loaded("top/last.ckpt").trained == 4
+    fit(6, ModelCheckpoint("other"), path=LATEST, ours=keeps_two)
+    assert loaded("top/last.ckpt").trained == 8 and 1 not in steps()
+
+
+def test_a_step_stays_while_a_pointer_that_was_put_back_names_it(job):
+    assert job(put_a_pointer_back_and_save_elsewhere) is None
 
 
 def in_folders_of_their_own():

@@ -19,6 +19,8 @@ class Paths:
     last_save: int = 0
     stuck: dict[str, int] = field(default_factory=dict)
     """The step that each pointer names which the last save under its path could not replace."""
+    put_back: dict[str, int] = field(default_factory=dict)
+    """The earlier step that each pointer names which somebody has put back. It stays for as long as that does."""
 
     def save(self, path: str, step: int) -> None:
         self.last_save = step
@@ -29,9 +31,17 @@ class Paths:
         """Lightning removes a path once it has saved what takes its place."""
         self.outdated.pop(path, None)
         self.stuck.pop(path, None)
+        self.note_put_back(path, None)
         if (old := self.steps.pop(path, None)) is not None:
             waiting = [each for each, new in self.replaced.items() if new == old]
             self.replaced |= dict.fromkeys([*waiting, old], self.last_save)
+
+    def note_put_back(self, path: str, step: int | None) -> None:
+        if (old := self.put_back.pop(path, None)) is not None:
+            self.replaced[old] = self.last_save
+        if step is not None:
+            self.put_back[path] = step
+            self.replaced.pop(step, None)
 
     def unneeded(self, committed: set[int]) -> list[int]:
         return [old for old, new in self.replaced.items() if new in committed]

@@ -37,7 +37,7 @@ class Run:
         """A path whose pointer "last" has found to name nothing. The table speaks for it."""
         self.is_at_held = False
         """Whether `fit` has resumed without waiting for that step's commit, and has saved nothing since."""
-        self._is_known = False
+        self._is_known = self._has_placeholder = False
         self._may_release = False
         """A job that only reads releases nothing."""
         self._highest = 0
@@ -60,6 +60,7 @@ class Run:
         self._is_known, self._committed, last = True, set(self.ckpt.steps()), self.ckpt.wait()
         if self._committed:  # Otherwise any table is that of the run from which this one branches.
             self.paths, self._is_older = _paths_in(rest), TABLE not in rest
+            self._has_placeholder = TABLE in rest and rest.get("resume", step) is None
         for path in self.paths.leaving:
             if not exists(path):
                 self.paths.remove(path)
@@ -88,6 +89,9 @@ class Run:
                 stays = (
                     self.goes_by_files and found and self._is_put_back(found, path) and found.step in self._committed
                 )
+                self.paths.note_put_back(path, found.step if found and stays else None)
+                if found and stays:
+                    self.ckpt.spare(found.step)
                 if found != pointer and not (is_of_another_run or is_unexplained or stays):
                     write_pointer(pointer)
 
@@ -143,6 +147,11 @@ class Run:
         if self.has_found_nothing and not self._highest:
             self._highest = 1
             self._save = self.ckpt.save(1, _with_table({"rest": ({"resume": None},)}, Paths()))
+
+    def note_resume_from_file(self) -> None:
+        """The step that stands for such files holds no work, so it must not keep this job from saving."""
+        if self._has_placeholder:
+            self.ckpt.restore({"rest": ({},)})
 
     def may_delete(self, path: str) -> bool:
         """A pointer can go at once, but one of Lightning's own files only when the step that replaces it is saved."""
