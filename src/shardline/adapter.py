@@ -5,7 +5,7 @@ Most adapters need only what `shardline` itself exports, as those for JAX, Megat
 change more often than the rest. No adapter in this project may import any other inner module, which `make test` checks.
 """
 
-from shardline.format.records import check_run_name
+from shardline.format.records import HAS_LOADED, check_run_name
 from shardline.format.values import pack_value
 from shardline.limits import MIB
 from shardline.native.library import pointer_to
@@ -54,6 +54,7 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     # Listing a checkpoint, and checking a state against it
     "Contents",
     "Filled",
+    "HAS_LOADED",
     "PER_RANK",
     "Tensor",
     "Tree",

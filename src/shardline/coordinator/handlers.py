@@ -394,7 +394,10 @@ class Handlers(abc.ABC):
     def _write_off(self, run: Run) -> set[str]:
         """Return the tokens of the launches whose jobs have long been gone, so that they do not hold up a removal."""
         states = self._launch_states.items()
-        return {launch.token for launch, state in states if launch.run == run.name and state.is_deserted}
+        loaders = (api.LaunchId(run.name, token) for token in rules.loaders(run))
+        gone = {each.token for each in loaders if self._may_watch(each) and each not in self._launch_states}
+        gone -= self._context.inherited_launches.get(run.name, frozenset())
+        return gone | {launch.token for launch, state in states if launch.run == run.name and state.is_deserted}
 
     def _save_in_flight(self, operation: api.OperationId) -> TraceBuilder | None:
         launch_state = self._launch_states.get(operation.launch)

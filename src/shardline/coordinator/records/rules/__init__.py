@@ -52,7 +52,13 @@ from shardline.coordinator.records.rules.pins import (
     settle_pin,
     warn_restore,
 )
-from shardline.coordinator.records.rules.removal import is_removed, may_have_left_work, remove_checkpoints, remove_run
+from shardline.coordinator.records.rules.removal import (
+    is_removed,
+    loaders,
+    may_have_left_work,
+    remove_checkpoints,
+    remove_run,
+)
 from shardline.coordinator.records.rules.rewinds import note_change, rewind, why_undone
 from shardline.coordinator.records.rules.saves import (
     Intent,
@@ -103,6 +109,7 @@ __all__ = [
     "is_removed",
     "is_void",
     "live_serials",
+    "loaders",
     "may_have_left_work",
     "may_have_staged_work",
     "may_return_with_a_snapshot",

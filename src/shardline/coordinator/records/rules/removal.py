@@ -10,6 +10,7 @@ from shardline.coordinator.records.rules.steps import readable
 from shardline.errors import RefusedError
 from shardline.format import ancestry
 from shardline.format.records import (
+    HAS_LOADED,
     Branch,
     Checkpoint,
     Retention,
@@ -57,6 +58,11 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
         raise RefusedError(f"Run {run.name!r} is being written: it has just committed step {unseen[-1]}.")
     if run.checkpoints:  # otherwise the request is a repeat, and a new run may be starting
         _require_no_branch(run, run.branches)
+        if any(token not in vanished for token in loaders(run)):
+            raise RefusedError(
+                f"Nothing was removed: a job has read run {run.name!r} with `dcp.load`, and may go on to save. Stop "
+                "that job first. If its hosts are gone, try again in a minute."
+            )
         remove_checkpoints(run, serials, gives_up=True, vanished=vanished)
         if readable(run):
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
@@ -66,6 +72,10 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
     elif not serials and may_have_left_work(run, vanished):
         _give_up_latest(run, [], vanished)
         run.retention, run.arrivals, run.branch_id = Retention(), [], 0
+
+
+def loaders(run: Run) -> list[str]:
+    return [each.token for each in run.launches if each.token.startswith(HAS_LOADED) and not each.has_ended]
 
 
 def may_have_left_work(run: Run, vanished: Collection[str]) -> bool:
