@@ -31,7 +31,8 @@ checked on the host that used them, and it needed collectives so that all ranks 
 - **A fenced job stays fenced when it turns to another way of saving.** Such a turn needs a new launch, which fenced the job's own successor. A flag set by a fenced save
   would miss a job that turns before it has heard, and one launch cannot serve two processes, which number their attempts apart. So before a new launch each rank asks the
   leader whether the job's last still has the run. That may be the background process's, so its name is kept in a tensor, which `async_save` shares with that process.
-  The question and the join are two steps: a newer job that joins between them still loses. Closing that gap needs a rule in the coordinator.
+  The question and the join were two steps, so a newer job that joined between them lost. The coordinator has since come to rank launches by their job first, as
+  `test_a_job_that_turns_to_another_way_while_its_successor_starts_cannot_fence_the_successor` shows.
 - **`StorageReader`'s metadata serves only for planning.** Each rank asks for it alone, so they could see different steps. The step is resolved once, in `read_data`.
 - **`import` speaks to the leader itself.** A worker stages all it saves, which would take the whole checkpoint in memory.
 

@@ -1,6 +1,7 @@
 import gc
 import os
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -29,6 +30,13 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     for item in items:
         if is_quick(item.nodeid):
             item.add_marker(pytest.mark.quick)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_teardown() -> None:
+    """A `dcp.load` leaves a launch while its process lives, which would restart the agent of a test's store."""
+    if presence := sys.modules.get("shardline.torch.dcp.presence"):
+        presence.leave_all()
 
 
 def pytest_collection_finish() -> None:

@@ -31,6 +31,7 @@ import shardline.torch
 from shardline.limits import MIB
 from shardline.local import LocalStore
 from shardline.rpc.host_channel import stop_agent
+from shardline.torch.dcp import presence
 from shardline.torch.dcp.launches import job_of
 
 sys.path.append(str(Path(__file__).parents[2] / "tests"))  # What Megatron needs on the CPU is there.
@@ -114,6 +115,7 @@ class _Backend:
     def close(self) -> None:
         """DCP closes no writer, and an open one would start its agent again."""
         job_of(*self._place).leave_all()
+        presence.leave_all()
 
 
 class Dcp(Torch):

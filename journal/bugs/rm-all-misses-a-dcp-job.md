@@ -1,11 +1,15 @@
-# `rm --all` removes the run of a live job that uses DCP
+# `rm --all` removed the run of a live job that uses DCP
 
-This is open. `rm --all` does not see a job between its `dcp.load` and its first `dcp.save`, and removes its checkpoints.
+A developer found this.
 
-**Who found it.** A developer, while testing a caveat in the manual.
+**How it showed.** A process loaded step 1 through `StorageReader` and lived on, and `rm --all` removed that step.
 
-**How it showed.** A process loaded step 1 through `StorageReader` and lived on, and `rm --all` removed that step. After a save through `StorageWriter`, the command was refused.
+**Cause.** The writer keeps its launch between saves, but had none before the first.
 
-**Cause.** The writer keeps its launch between saves, but has none before the first.
+**Fix.** After a load, rank 0 keeps a read-only launch of one rank until its first `dcp.save` or its exit. `rm --all` knows such a launch by its name, and is refused while that lives.
 
-**Test.** `test_rm_all_spares_the_run_of_a_live_job` in `tests/integration/torch/test_dcp_and_rm.py`, as a strict expected failure.
+**Not built.** A launch that may save would make every evaluator look like a restart, and needs the right to write. A pin would keep a whole step for as long as an evaluator lives.
+
+**Test.** `tests/integration/torch/test_dcp_and_rm.py`.
+
+**Cost.** A process's first load of a run joins once more, and its agent stays as long as the process does. An evaluator that has used `dcp.load` also holds `rm --all` up until it exits. A process is seen in only the last eight runs that it loaded.

@@ -1,19 +1,20 @@
-"""`rm --all` sees a job that uses DCP's calls only from its first save on. This is an open bug."""
+"""`rm --all` sees a job that uses DCP's calls from its load on."""
 
 import secrets
 import subprocess
+import sys
 
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
 from commands import argv
 from harness import PATIENCE, Cluster, eventually
-from open_bugs import beside_a_control, demand
+from hosted import Hosted
 
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
 
 
-@beside_a_control("has_saved", True, False, reason="The job has no launch between its load and its first save.")
+@pytest.mark.parametrize("has_saved", [True, False])
 @pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 def test_rm_all_spares_the_run_of_a_live_job(healthy: Cluster, has_saved: bool) -> None:
     def remove(*more: str) -> subprocess.CompletedProcess[str]:
@@ -29,5 +30,28 @@ def test_rm_all_spares_the_run_of_a_live_job(healthy: Cluster, has_saved: bool) 
     if has_saved:
         dcp.save(state, storage_writer=StorageWriter(healthy.store, run, 2))
     done = remove()
-    demand(healthy.steps(run), f"the live job's checkpoints are gone: {done.stdout}")
+    assert healthy.steps(run), done.stdout
     assert done.returncode == 6, done.stderr
+
+
+LOAD_AND_LIVE = """
+import sys, torch, torch.distributed.checkpoint as dcp, shardline.torch
+dcp.load({"w": torch.ones(4)}, storage_reader=shardline.torch.StorageReader(sys.argv[1], "run"))
+print("loaded", flush=True)
+sys.stdin.read()
+"""
+
+
+def test_a_run_in_a_folder_can_be_removed_only_once_its_loader_has_died(hosted_folder: Hosted) -> None:
+    def remove() -> int:
+        command = argv(hosted_folder, "rm", "run", "--all", "--yes")
+        return subprocess.run(command, capture_output=True, timeout=3 * PATIENCE).returncode
+
+    with Checkpointer(hosted_folder.store, "run") as earlier:
+        earlier.commit(1, {"w": torch.ones(4)})
+    command = [sys.executable, "-c", LOAD_AND_LIVE, hosted_folder.store]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        assert job.stdout and job.stdout.readline() == b"loaded\n"
+        assert remove() == 6
+        job.kill()
+    eventually(lambda: remove() == 0)

@@ -278,3 +278,10 @@ def test_a_planner_s_transform_is_honoured_or_refused(healthy: Cluster) -> None:
         dcp.save({"count": 4}, storage_writer=writer(2), planner=Encodes())
     job_of(healthy.store, run).leave_all()
     assert restore(healthy, run, {"count": 0}) == {"count": 8}
+
+
+@pytest.mark.parametrize("state", [{"model": {"fc.weight": torch.ones(2)}, "list": [torch.ones(1)]}, {"a.b": 1}])
+def test_the_metadata_has_the_paths_that_dcp_s_own_has(healthy: Cluster, tmp_path: Path, state: dict[str, Any]) -> None:
+    dcp.save(state, checkpoint_id=tmp_path)
+    reader = StorageReader(healthy.store, write(healthy, state), host=healthy.host("host-0"))
+    assert reader.read_metadata().planner_data == dcp.FileSystemReader(tmp_path).read_metadata().planner_data

@@ -17,6 +17,7 @@ import torch.distributed as dist
 
 from shardline import Checkpointer, NotSavedError, State
 from shardline.adapter import ProcessMemory, memory_of
+from shardline.torch.dcp import presence
 from shardline.torch.dcp.turns import Gate, Turns
 
 log = logging.getLogger("shardline")
@@ -87,6 +88,7 @@ class WriterJob:
                 self._store, self._run, rank=rank, world_size=world_size, launch=name, **options
             )
             self.launches[rank] = WriterLaunch(rank_info, options, checkpointer)
+            presence.leave(self._memory)
         launch = self.launches[rank]
         if options != launch.options:
             log.warning("Run %r goes on with the options of its first save, %s.", self._run, launch.options)

@@ -1,6 +1,7 @@
 """DCP's record of how a state was nested: for each flat name, the keys that led to it. Its converters need that."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Iterator, MutableMapping
+from functools import cached_property
 from typing import Any, cast
 
 from shardline.adapter import Tree
@@ -9,6 +10,38 @@ _DEPTH_MAX = 100
 """A tree keeps the name of every level, so its size grows with the square of a path's length."""
 
 _last: tuple[object, dict[str, bytes]] = None, {}
+
+
+class LaterPaths(MutableMapping[str, Any]):
+    """Reads the paths when they are first looked at, since that takes a launch and few programs want them."""
+
+    def __init__(self, read: Callable[[], dict[str, Any]]) -> None:
+        self._read = read
+
+    @cached_property
+    def _paths(self) -> dict[str, Any]:
+        return self._read()
+
+    def __getitem__(self, name: str) -> Any:
+        return self._paths[name]
+
+    def __setitem__(self, name: str, path: Any) -> None:
+        self._paths[name] = path
+
+    def __delitem__(self, name: str) -> None:
+        del self._paths[name]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._paths)
+
+    def __len__(self) -> int:
+        return len(self._paths)
+
+    def __repr__(self) -> str:
+        return repr(self._paths)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return dict, (self._paths,)
 
 
 def are_paths(planner_data: object) -> bool:

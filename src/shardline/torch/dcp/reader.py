@@ -1,5 +1,6 @@
 """The backend of `dcp.load`. DCP says which boxes each rank wants, and Shardline picks one step and fills them."""
 
+import contextlib
 import logging
 import os
 import secrets
@@ -7,7 +8,7 @@ import time
 from collections import defaultdict
 from collections.abc import Container
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, Literal, cast
 
 import numpy as np
@@ -34,9 +35,11 @@ from shardline.adapter import (
     require_saved_keys,
 )
 from shardline.torch.by_name import optimizer_of_group
+from shardline.torch.dcp import presence
 from shardline.torch.dcp.backend import done, refuse_checkpoint_id, seated
 from shardline.torch.dcp.endings import Load, frame_of
-from shardline.torch.dcp.paths import paths_in
+from shardline.torch.dcp.launches import RankInfo
+from shardline.torch.dcp.paths import LaterPaths, paths_in
 from shardline.torch.dcp.places import refuse_misplaced
 from shardline.torch.dcp.targets import (
     branches_of,
@@ -114,7 +117,9 @@ class StorageReader(dcp.StorageReader):
                 self._lists[name] = items
             if name in self._lists or (name in self._saved and isinstance(value, np.ndarray)):
                 described[name] = dcp.BytesStorageMetadata()
-        paths = {name: _path_of(name, described.keys()) for name in described}
+        paths: Any = {name: _path_of(name, described.keys()) for name in described}
+        if not frame_of("_load_state_dict"):
+            paths = LaterPaths(partial(self._saved_paths, found.step, paths))
         name = f"{self._run}/{found.step}"
         meta = dcp.metadata.StorageMeta(checkpoint_id=name, save_id=f"{name}/{found.epoch}", load_id=self.load_id)
         return dcp.Metadata(described, paths, storage_meta=meta)
@@ -173,6 +178,8 @@ class StorageReader(dcp.StorageReader):
                         nest_anew(planner, paths_in(Tree.joined(pinned.trees()), self._saved))
                     for item in values:
                         load_value(planner, item, self._value_in(state, item.storage_index.fqn))
+            if rank_info.rank == 0:
+                presence.stay(self._store, self._run, self._options)
         this_load.count_at_its_end()
         self.step = pinned.step
         return done(None)
@@ -199,6 +206,17 @@ class StorageReader(dcp.StorageReader):
             except UnavailableError:
                 if (seconds := deadline - time.monotonic()) <= 0:
                     raise
+
+    def _saved_paths(self, step: int, by_dots: dict[str, Any]) -> dict[str, Any]:
+        alone = RankInfo(0, 1, secrets.token_hex(8))._asdict()
+        with (
+            Checkpointer(self._store, self._run, read_only=True, **alone, **self._options) as reader,
+            contextlib.suppress(NotFoundError),  # The step may have been retired since it was listed.
+        ):
+            asked: Any = "held" if self._asked_step == "held" else step
+            trees = reader.peek_with(lambda pinned: pinned.trees(), asked)
+            return paths_in(Tree.joined(trees or []), by_dots)
+        return by_dots
 
     def _refuse_unplanned(
         self, names: set[str], step: int, planner: dcp.LoadPlanner, branches: list[tuple[str, Any]]
