@@ -10,4 +10,4 @@ An independent tester found this under DeepSpeed. Megatron's page had it as a ca
 
 **Test.** `check_a_restore_of_only_the_weights` in `tests/trainers/deepspeed_differential.py`, and `test_a_load_of_only_the_weights_lasts` in `tests/trainers/test_megatron.py`.
 
-**Cost.** Such a restore searches the process's objects once, for its engines or optimizers. That search does not see objects that `gc.freeze` has set aside.
+**Cost.** Such a restore searches the process's objects once, for its engines or optimizers.

@@ -31,9 +31,10 @@ class DeathError(Exception):
 
 
 class Model(torch.nn.Module):
-    def __init__(self, norm):
+    def __init__(self, norm, width):
         super().__init__()
-        self.embed, self.norm, self.head = torch.nn.Embedding(31, 7), getattr(torch.nn, norm)(7), torch.nn.Linear(7, 31)
+        self.embed, self.norm = torch.nn.Embedding(31, width), getattr(torch.nn, norm)(width)
+        self.head = torch.nn.Linear(width, 24 + width)  # With a width of 8, DeepSpeed pads no weight.
 
     def forward(self, tokens):
         return torch.nn.functional.cross_entropy(self.head(self.norm(self.embed(tokens))).float(), tokens // 2)
@@ -41,7 +42,9 @@ class Model(torch.nn.Module):
 
 def build(seed, zero, precision="fp32", norm="LayerNorm", optimizer="AdamW", is_tied=False, is_frozen=False, **more):
     torch.manual_seed(seed)
-    model = Model(norm).to({"fp32": torch.float32, "fp16": torch.float16}.get(precision, torch.bfloat16))
+    model = Model(norm, more.pop("width", 7)).to(
+        {"fp32": torch.float32, "fp16": torch.float16}.get(precision, torch.bfloat16)
+    )
     if is_tied:
         model.head.weight = model.embed.weight
     model.norm.requires_grad_(not is_frozen)
@@ -151,6 +154,27 @@ def check_a_restore_of_only_the_weights():
             assert masters(engine.module) == saved
 
 
+def check_that_a_step_keeps_restored_weights():
+    with Checkpointer(STORE, "deepspeed-kept") as ckpt:
+        ckpt.commit(1, {"engine": (first := build(0, {"stage": 2}, "bf16", width=8))})
+        for zero in {"stage": 2, "round_robin_gradients": True}, {"stage": 3, "stage3_param_persistence_threshold": 0}:
+            engine = build(1, zero, "bf16", width=8)
+            ckpt.restore({"engine": {"module": engine.module}})
+            engine.optimizer.param_groups[0]["lr"] = 0.0
+            step(engine)
+            assert engine(torch.arange(4)).item() == first(torch.arange(4)).item(), zero
+
+
+def check_that_restored_masters_stay():
+    first, second = (build(seed, {"stage": 0}, "bf16") for seed in (0, 1))
+    step(first)
+    with shardline.torch.Checkpointer(STORE, "deepspeed-stage-0") as ckpt:
+        ckpt.commit(1, {"model": first.module, "optimizer": first.optimizer})
+        ckpt.restore({"model": second.module, "optimizer": second.optimizer})
+    saved, restored = (each.optimizer.param_groups[0]["params"] for each in (first, second))
+    assert all(map(torch.equal, saved, restored))
+
+
 def check_a_restore_after_a_forward_pass():
     zero = {"stage": 3, "zero_hpz_partition_size": 2, "stage3_param_persistence_threshold": 0}
     first, second = (build(seed, zero, is_frozen=True) for seed in (0, 1))
@@ -185,6 +209,8 @@ if SEEDS == "frozen":
     note_masters_behind_a_freeze()
 elif SEEDS == "scripted":
     check_a_second_name_for_the_module()
+    check_that_a_step_keeps_restored_weights()
+    check_that_restored_masters_stay()
     check_a_restore_after_a_forward_pass()
     check_a_restore_of_only_the_weights()
     for each in (2, 3):

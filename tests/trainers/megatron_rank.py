@@ -1,6 +1,7 @@
 """One rank of a `MegatronJob`."""
 
 import contextlib
+import gc
 import logging
 import logging.handlers
 import sys
@@ -105,6 +106,13 @@ class Rank:
 
     def save_with_megatron(self, folder: str, step: int, sharding: str) -> None:
         dist_checkpointing.save(self.gpt.state(step, stock={"distrib_optim_sharding_type": sharding}), folder)
+
+    def load_weights_behind_a_freeze(self) -> None:
+        gc.freeze()
+        try:
+            self.load(without=("optimizer",))
+        finally:
+            gc.unfreeze()
 
     def reload_main_parameters(self) -> None:
         self.gpt.optimizer.reload_model_params()

@@ -36,7 +36,6 @@ def test_deepspeed_trains_on_what_was_restored(run_job):
     run_job("deepspeed_differential.py", "scripted")
 
 
-def test_masters_follow_their_weights_after_gc_freeze(run_job, request):
+def test_masters_follow_their_weights_after_gc_freeze(run_job):
     run_job("deepspeed_differential.py", "frozen")
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="No frozen engine is found."))
     assert Path("follow-0").read_text() == "True"

@@ -224,6 +224,8 @@ def test_a_load_of_only_the_weights_lasts(healthy: Cluster, four: MegatronJob, i
             four.call("reload_main_parameters")
         resumed.append(four.train(4, 5))
     assert resumed[0] == resumed[1] == close_to(losses[:2], 0.05)
+    start(four, healthy, run, seed=2, **model).call("load_weights_behind_a_freeze")
+    assert four.train(4, 5) == resumed[0]
 
 
 def test_what_is_not_sharded_and_differs_by_rank_is_never_lost_in_silence(healthy: Cluster, four: MegatronJob) -> None:

@@ -1,8 +1,10 @@
 """The `Checkpointer` for a loop that trains with a DeepSpeed engine."""
 
-from collections.abc import Mapping
+import contextlib
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Unpack, cast
 
+import torch
 from deepspeed import DeepSpeedEngine
 from torch.utils.hooks import RemovableHandle
 
@@ -44,10 +46,11 @@ class Checkpointer(shardline.torch.Checkpointer):
     def fill(self, pinned: Pinned, state: State, **options: Unpack[RestoreOptions]) -> None:
         engines, contents = _engines_in(state), pinned.contents(**options)
         filled = {**state, **{key: engine.to_fill(contents) for key, engine in engines.items()}}
-        restored, of_engines = self._fill(pinned, filled, options), tuple(f"{key}." for key in engines)
-        others = (each for name, each in restored.items() if not name.startswith(of_engines))
-        with_masters = {identity_of(each) for key in engines for each in state[key].module.parameters()}
-        refresh_masters([each for each in others if identity_of(each) not in with_masters])
+        with _whole_weights(() if engines or options.get("resize") else _modules_in(state)):
+            restored, of_engines = self._fill(pinned, filled, options), tuple(f"{key}." for key in engines)
+            others = (each for name, each in restored.items() if not name.startswith(of_engines))
+            with_masters = {identity_of(each) for key in engines for each in state[key].module.parameters()}
+            refresh_masters([each for each in others if identity_of(each) not in with_masters])
         cast(dict[str, Any], state).update({key: value for key, value in filled.items() if key not in engines})
         for key, engine in engines.items():
             engine.load(filled[key])
@@ -56,6 +59,27 @@ class Checkpointer(shardline.torch.Checkpointer):
         """It also takes an engine."""
         is_engine = isinstance(optimizer, DeepSpeedEngine)
         return super().wait_before_step(optimizer.optimizer.optimizer if is_engine else optimizer)
+
+
+def _modules_in(value: object) -> Iterator[torch.nn.Module]:
+    if isinstance(value, torch.nn.Module) and not isinstance(value, DeepSpeedEngine):
+        yield value
+    for _, item in items_of(value) if isinstance(value, Mapping | list) else ():
+        yield from _modules_in(item)
+
+
+@contextlib.contextmanager
+def _whole_weights(modules: Iterable[Any]) -> Iterator[None]:
+    """Stage 3 leaves a large weight empty. Give each room in the host's memory, from which its partition is taken."""
+    weights = (each for module in modules for each in module.parameters())
+    emptied = {each: each.data for each in weights if hasattr(each, "ds_shape") and not each.numel()}
+    try:
+        for each in emptied:
+            each.data = torch.empty(each.ds_shape, dtype=each.dtype, device="cpu")
+        yield
+    finally:
+        for each, data in emptied.items():
+            each.data = data
 
 
 def _engines_in(state: State) -> dict[str, EngineState]:

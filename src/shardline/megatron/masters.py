@@ -7,7 +7,7 @@ from megatron.core.dist_checkpointing.mapping import ShardedTensor, ShardedTenso
 from megatron.core.optimizer.distrib_optimizer import DistributedOptimizer
 
 from shardline.megatron.optimizer import unchained
-from shardline.torch.masters import instances_of
+from shardline.torch.instances import instances_of
 from shardline.torch.tensors import identity_of
 
 

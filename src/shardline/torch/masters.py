@@ -1,13 +1,13 @@
 """Gives restored weights to DeepSpeed's master copies, with which its next step would otherwise overwrite them."""
 
-import gc
 import sys
 from collections.abc import Collection
 from typing import Any
 
 import torch
 
-from shardline.torch.tensors import identity_of
+from shardline.torch.instances import instances_of
+from shardline.torch.tensors import identity_of, storage_id
 
 
 def refresh_masters(restored: Collection[torch.Tensor]) -> None:
@@ -16,18 +16,38 @@ def refresh_masters(restored: Collection[torch.Tensor]) -> None:
     if not (deepspeed and restored):
         return
     places = {identity_of(each) for each in restored if each.numel()}
+    storages = {each[0] for each in places if isinstance(each, tuple)}
     for engine in instances_of(deepspeed.DeepSpeedEngine):
         if not hasattr(optimizer := vars(engine).get("optimizer"), "refresh_fp32_params"):
             continue
-        weights = [each for each in engine.module.parameters() if identity_of(each) in places]
-        if engine.zero_optimization():
+        masters = (each for group in getattr(optimizer, "param_groups", ()) for each in group["params"])
+        if any(each.numel() and storage_id(each) in storages and not _is_weight(each, engine) for each in masters):
+            continue  # The state has the optimizer too.
+        weights = {each for each in engine.module.parameters() if identity_of(each) in places}
+        if engine.zero_optimization_partition_weights():
+            for each in (each for each in weights if hasattr(each, "ds_tensor")):
+                _refresh_partition(deepspeed, each)
+        elif hasattr(optimizer, "round_robin_bit16_groups"):
+            _refresh_flat_groups(optimizer, weights)
+        elif engine.zero_optimization():
             for each in weights:
-                if hasattr(each, "ds_tensor"):
-                    _refresh_partition(deepspeed, each)
-                elif each.requires_grad:
-                    deepspeed.utils.safe_set_full_fp32_param(each, each.detach())
+                deepspeed.utils.safe_set_full_fp32_param(each, each.detach())
         elif weights and optimizer:  # Without ZeRO, nothing leads from a weight to its master.
             optimizer.refresh_fp32_params()
+
+
+def _is_weight(master: torch.Tensor, engine: Any) -> bool:
+    return any(storage_id(each) == storage_id(master) for each in engine.module.parameters())
+
+
+def _refresh_flat_groups(zero: Any, weights: set[Any]) -> None:
+    """DeepSpeed's own links from the weights to their masters are wrong under `round_robin_gradients`."""
+    for number, master in enumerate(zero.single_partition_of_fp32_groups):
+        low = torch.distributed.get_rank(zero.real_dp_process_group[number]) * len(master)
+        for each in weights.intersection(zero.round_robin_bit16_groups[number]):
+            offset = each.storage_offset() - zero.bit16_groups_flat[number].storage_offset() - low
+            if (first := max(offset, 0)) < (end := min(offset + each.numel(), len(master))):
+                master.detach()[first:end].copy_(each.detach().flatten()[first - offset : end - offset])
 
 
 def _refresh_partition(deepspeed: Any, weight: Any) -> None:
@@ -37,13 +57,5 @@ def _refresh_partition(deepspeed: Any, weight: Any) -> None:
     own = weight.detach().flatten()[start : start + len(partition)]
     partition[: len(own)] = own
     weight.ds_secondary_tensor = None
-    if weight.requires_grad and hasattr(weight, "_z3_optimizer"):
+    if hasattr(weight, "_z3_optimizer"):
         deepspeed.utils.safe_set_local_fp32_param(weight, partition)
-
-
-def instances_of(kind: Any) -> list[Any]:
-    """Search the process, since a weight does not lead back to the engine or the optimizer that trains it."""
-    kinds = [kind]
-    for each in kinds:
-        kinds += each.__subclasses__()
-    return [each for each in gc.get_referrers(*kinds) if type(each) in kinds]
