@@ -1,13 +1,15 @@
-# Equal FP8 states on two ranks fail every save
+# Equal FP8 states on two ranks failed every save
 
-A tester of the clients found this, with the stand-in for Transformer Engine. **It is open.** Megatron's Checkpointer saves one copy, and does not have it.
+An independent tester found this.
 
-**How it shows.** The PyTorch Checkpointer says that the ranks' extra state differs, and names it.
+**How it showed.** With the stand-in for Transformer Engine, the PyTorch Checkpointer said that the ranks' extra state differs.
 
 **Cause.** The extra state is a pickle, and PyTorch puts each tensor's address into that. So the bytes do differ.
 
-**Why it is open.** To keep one rank's copy unasked would lose scales that really differ, in silence. To compare what the pickles hold would need a fingerprint of another kind, which was not built.
+**Fix.** The ranks compare a digest of the pickle without those addresses, and one rank's bytes are saved as they are. Scales that really differ still fail the save.
 
-**Way round.** Pass `may_differ=["*._extra_state"]`.
+**Not built.** To write the same addresses into all pickles would mend that too, but the restore would then give other bytes than were saved.
 
-**Test.** `test_equal_states_on_two_ranks_are_saved` in `tests/integration/security/test_extra_state.py` is expected to fail.
+**Test.** `test_equal_states_on_two_ranks_are_saved` in `tests/integration/security/test_extra_state.py`.
+
+**Cost.** Each such layer has one more entry of 32 bytes. Pickles whose addresses have different numbers of digits differ in length, and still fail the save.

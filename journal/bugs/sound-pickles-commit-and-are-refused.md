@@ -9,8 +9,10 @@ The checks against hostile pickles caused this, and their authors listed it as a
 
 **Fix.** The PyTorch and Megatron checkpointers and `StorageWriter` read such extra state as a restore would, and refuse it by name. Every save measures the shape of a loader's state. `import` gives the true reason, and says how to leave the value out.
 
+Two checks were later made more exact. A path can pass only once through each tree of objects that have one holder, so a parent with thousands of children that point back is no deep nest. And a pickle with NumPy's objects passes if pickling what the safe constructors have built gives the very same bytes.
+
 **Still open.** These fail loudly, and each limit is what stops a hostile pickle of the same shape.
-- A checkpoint that an earlier version wrote may have such a pickle. A class comes back once it is given to `add_safe_globals`. NumPy's objects in extra state come back only if the restore gets the module itself and that is not Transformer Engine's, and a loader's large circle does not come back.
+- A checkpoint that an earlier version wrote may have such a pickle. A class comes back once it is given to `add_safe_globals`. NumPy's objects beside tensors, or from another release of NumPy, come back only if the restore gets the module itself and that is not Transformer Engine's. A loader's circle of over 2,000 objects that each have several holders does not come back.
 - Raw bytes of extra state that happen to look like a dangerous pickle are still saved, and refused unless the restore gets the module itself. To refuse them at the save would stop a job at random.
 - A loader's state that grows past its allowance with no new name, as a `Counter` of one large array does, is refused only at the restore. To build the state at every save would run the program's own constructors each time.
 - `import` refuses a value that would take over 256 MiB and 256 times the folder's size.

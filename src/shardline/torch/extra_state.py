@@ -5,23 +5,31 @@ module gets it. The bytes themselves are never changed.
 """
 
 import contextlib
+import hashlib
 import io
 import pickle
+import pickletools
+import re
 import sys
 from collections.abc import Container, Iterator, Mapping
 from enum import EnumType
-from itertools import starmap
+from itertools import pairwise, starmap
 from typing import Any
 
+import numpy as np
 import torch
 
 from shardline import InvalidInputError
+from shardline.adapter import outline_key
 from shardline.torch.dcp.nesting import Outline
 from shardline.torch.dcp.unpickling import ZIP_MAGIC, StateUnpickler
 from shardline.torch.tensors import bytes_of
 
 _ENGINE = "transformer_engine"
 _MEGATRON_RECIPE = "megatron.core.extensions.transformer_engine", "TEDelayedScaling"
+_DIGEST = f"{outline_key([])}-digest-without-addresses"
+_STORAGE_START = pickle.dumps(torch.serialization.MAGIC_NUMBER, 2)
+_ADDRESS = re.compile(rb"Storage\nq.(X.\0\0\0\d+)q", re.DOTALL)
 _PICKLE_STARTS = [pickle.PROTO + bytes([protocol]) for protocol in range(2, pickle.HIGHEST_PROTOCOL + 1)]
 
 
@@ -51,6 +59,31 @@ def require_restorable_extra_state(name: str, value: Any, owners: Mapping[str, o
                     f"{full_name!r} could not be restored, since Transformer Engine is imported, and "
                     f"{str(error).rstrip('.')}."
                 ) from error
+
+
+def digests_of_pickles(tensors: Mapping[str, torch.Tensor], may_differ: Container[str]) -> dict[str, Any]:
+    """Return an entry under the name of each pickle that has tensors. Ranks compare that in the pickle's place.
+
+    PyTorch puts each tensor's address into a pickle, so equal states never have equal bytes.
+    """
+    digests = {}
+    for name, tensor in tensors.items() if has_engine() else ():
+        if is_extra_state(name) and name not in may_differ and _is_plainly_a_pickle(tensor):
+            with contextlib.suppress(ValueError):  # It is no pickle after all.
+                if _STORAGE_START in (data := tensor.cpu().numpy().tobytes()):
+                    digests[f"{name}.{_DIGEST}"] = np.array(list(_digest_of(data)), np.uint8)
+    return digests
+
+
+def _digest_of(data: bytes) -> bytes:
+    digest, steps = hashlib.sha256(), list(pickletools.genops(data))
+    for (opcode, argument, start), (*_, end) in pairwise([*steps, (steps[-1][0], None, len(data))]):
+        held = argument if isinstance(argument, bytes) else b""
+        if held.startswith(_STORAGE_START) and (address := _ADDRESS.search(held)):
+            digest.update(held.replace(address[1], b"", 2))  # It comes twice before the tensor's bytes.
+        elif opcode.name != "FRAME":
+            digest.update(data[start:end])
+    return digest.digest()
 
 
 def is_extra_state(name: str) -> bool:
@@ -105,8 +138,13 @@ def _read(value: object) -> None:
     """Transformer Engine gives a tensor of any dtype to `pickle.loads`, and a buffer to `torch.load`."""
     if type(value) in (torch.Tensor, torch.nn.Parameter) and isinstance(value, torch.Tensor) and not value.is_meta:
         data = bytes_of(value.detach().resolve_conj().resolve_neg()).cpu().numpy().tobytes()
-        if Outline(data).may_run_code:
-            _EngineUnpickler(io.BytesIO(data)).load()
+        try:
+            if Outline(data).may_run_code:
+                _EngineUnpickler(io.BytesIO(data)).load()
+        except _HasNumPyError:
+            # NumPy's own constructors do no harm with what it has itself written of sound objects.
+            if data[:2] not in _PICKLE_STARTS or pickle.dumps(_WithNumPy(io.BytesIO(data)).load(), data[1]) != data:
+                raise
     elif isinstance(value, io.BytesIO) and _may_be_saved_by_torch(data := value.getvalue()):
         _EngineUnpickler.load_saved(data)
 
@@ -119,12 +157,14 @@ def _may_be_saved_by_torch(data: bytes) -> bool:
     return False
 
 
-class _EngineUnpickler(StateUnpickler):
+class _HasNumPyError(pickle.UnpicklingError):
+    pass
+
+
+class _WithNumPy(StateUnpickler):
     device = "cpu"
 
     def find_class(self, module: str, name: str) -> Any:
-        if module.partition(".")[0] == "numpy":  # We put safe constructors in their place, and the engine would not.
-            raise pickle.UnpicklingError(f"it asks for {module}.{name}")
         if (module, name) in (("builtins", "getattr"), ("__builtin__", "getattr")):
             return _member_of
         is_recipe = module == f"{_ENGINE}.common.recipe" or (module, name) == _MEGATRON_RECIPE
@@ -132,6 +172,13 @@ class _EngineUnpickler(StateUnpickler):
             found = getattr(sys.modules.get(module), "__dict__", {}).get(name)
             if isinstance(found, type) and found.__module__ == module:
                 return found
+        return super().find_class(module, name)
+
+
+class _EngineUnpickler(_WithNumPy):
+    def find_class(self, module: str, name: str) -> Any:
+        if module.partition(".")[0] == "numpy":  # We put safe constructors in their place, and the engine would not.
+            raise _HasNumPyError(f"it asks for {module}.{name}")
         return super().find_class(module, name)
 
 

@@ -45,9 +45,13 @@ def carry(
 ) -> None:
     """A sound state must also pass the save's check. Any other gets past that, so that the restore meets it."""
     hiding = contextlib.nullcontext() if is_sound else standin_engine.hidden()
-    run, host, state = secrets.token_hex(8), cluster.host("host-0"), state_of(fresh, road)
-    with Checkpointer(cluster.store, run, host=host) as ckpt, hiding:
+    with Checkpointer(cluster.store, run := secrets.token_hex(8), host=cluster.host("host-0")) as ckpt, hiding:
         assert ckpt.save(1, state_of(saved, road)).wait(PATIENCE).status == "committed"
+    load(cluster, run, fresh, road)
+
+
+def load(cluster: Cluster, run: str, fresh: torch.nn.Module, road: str) -> None:
+    host, state = cluster.host("host-0"), state_of(fresh, road)
     if road == "dcp":
         dcp.load(state, storage_reader=StorageReader(cluster.store, run, host=host), no_dist=True)
     else:
@@ -116,16 +120,19 @@ def test_megatron_s_own_recipe_comes_back(healthy: Cluster, monkeypatch: pytest.
         carry(healthy, Linear(packed(module.TELinear())), Linear())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A tensor's pickle has its address in it.")
-def test_equal_states_on_two_ranks_are_saved(healthy: Cluster) -> None:
-    run, states = secrets.token_hex(8), [fp8_state(), fp8_state()]
+@pytest.mark.parametrize(("change", "status"), [({}, "committed"), ({"scale_fwd": torch.ones(3)}, "failed")])
+def test_equal_states_on_two_ranks_are_saved(healthy: Cluster, change: dict[str, Any], status: str) -> None:
+    run, states, host = secrets.token_hex(8), [fp8_state(), fp8_state() | change], healthy.host("host-0")
 
     def save_as(rank: int) -> str:
-        with Checkpointer(healthy.store, run, rank=rank, world_size=2, launch=run, host=healthy.host("host-0")) as ckpt:
-            return str(ckpt.save(1, {"fc": Linear(packed(states[rank]))}).wait(PATIENCE).status)
+        with Checkpointer(healthy.store, run, rank=rank, world_size=2, launch=run, host=host) as ckpt:
+            return str(ckpt.save(1, state_of(Linear(packed(states[rank])), "module")).wait(PATIENCE).status)
 
     with ThreadPoolExecutor(2) as pool:
-        assert list(pool.map(save_as, range(2))) == ["committed"] * 2
+        assert list(pool.map(save_as, range(2))) == [status] * 2
+    for road in ("module", "state dict", "dcp") if status == "committed" else ():
+        load(healthy, run, fresh := blank_for(packed(states[0]), road), road)
+        assert repr(fresh.loaded) == repr(states[0])
 
 
 class Other(torch.nn.Module):
@@ -200,8 +207,17 @@ def test_raw_bytes_stop_no_save_though_they_look_like_a_pickle(healthy: Cluster)
     save(healthy, secrets.token_hex(8), Other(LOOKS_LIKE_A_PICKLE), "state dict")
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="It cannot be told from a hostile pickle.")
-@pytest.mark.parametrize("kind", ["raw bytes", "NumPy"])
+def test_an_array_that_numpy_would_not_have_written_is_refused(healthy: Cluster) -> None:
+    """Our own constructor makes an empty array of this, and NumPy's would take a terabyte."""
+    forged = Call(np.ones(1).__reduce__()[0], (np.ndarray, (1 << 40,), b"b"))
+    with pytest.raises(InvalidInputError, match="numpy"):
+        carry(healthy, Linear(packed(forged)), Linear())
+
+
+IS_REFUSED = pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="It cannot be told from a hostile pickle.")
+
+
+@pytest.mark.parametrize("kind", [pytest.param("raw bytes", marks=IS_REFUSED), "NumPy"])
 def test_sound_extra_state_that_has_been_committed_comes_back(healthy: Cluster, kind: str) -> None:
     extra = LOOKS_LIKE_A_PICKLE if kind == "raw bytes" else packed(np.ones(2))
     carry(healthy, Other(extra), Other(torch.zeros_like(extra)), "state dict")

@@ -31,8 +31,14 @@ def test_a_value_that_repeats_one_array_is_imported(folder: Path) -> None:
     read_folder(Source(folder))
 
 
-@pytest.mark.xfail(strict=True, raises=pickle.UnpicklingError, reason="All of a circle counts as one nest.")
 def test_a_loader_s_state_with_thousands_of_objects_in_a_circle_is_read() -> None:
     parent: list[object] = []
     parent += [[parent] for _ in range(3000)]
     assert len(load_state(pickle.dumps(parent))) == 3000
+
+
+@pytest.mark.parametrize("ending", [b".", b"\x85."])
+def test_a_circle_that_is_one_long_path_is_still_refused(ending: bytes) -> None:
+    """The innermost of 3,000 lists holds the outermost, which may also be in a tuple."""
+    with pytest.raises(pickle.UnpicklingError, match="nests more than"):
+        load_state(b"]q\0" + b"]" * 3000 + b"h\0" + b"a" * 3001 + ending)

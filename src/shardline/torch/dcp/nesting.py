@@ -8,6 +8,7 @@ import contextlib
 import copyreg
 import pickle
 import pickletools
+from collections import defaultdict
 
 DEPTH_MAX = 2000
 """Python's own pickler gives up well before this, and a stack of 1 MiB has room for several times as much."""
@@ -120,7 +121,7 @@ class Outline:
         return end
 
     def _measure(self) -> None:
-        """Count from the inside out. What is left at the end leads to a circle, and may all lie on one path."""
+        """Count from the inside out. What is left at the end leads to a circle."""
         items = self._items
         holders: list[list[int]] = [[] for _ in items]
         for number, held in enumerate(items):
@@ -137,13 +138,25 @@ class Outline:
                     if not waiting[holder]:
                         level.append(holder)
         circular = [number for number, count in enumerate(waiting) if count]
-        if depth + len(circular) > DEPTH_MAX:
+        if depth + _longest_path_among(circular, holders) > DEPTH_MAX:
             raise pickle.UnpicklingError(f"it nests more than {DEPTH_MAX} objects")
         visits, left = [1] * len(items), _VISITS_MAX + _VISITS_PER_STEP * self._steps
         for number in order + circular:  # A tuple has a higher number than its items, so those are counted first.
             visits[number] += sum(map(visits.__getitem__, items[number]))
             if (left := left - visits[number]) < 0:
                 raise pickle.UnpicklingError("it repeats the same objects too often")
+
+
+def _longest_path_among(circular: list[int], holders: list[list[int]]) -> int:
+    """Return a bound. Objects with one holder form trees, and a path can enter each tree only once, at its root."""
+    children, roots = defaultdict[int, list[int]](list), list[int]()
+    for number in circular:
+        (children[holders[number][0]] if len(set(holders[number])) == 1 else roots).append(number)
+    length = len(circular)
+    for level in ([root] for root in roots):
+        while level := [child for each in level for child in children[each]]:
+            length -= len(level) - 1
+    return length
 
 
 def _index(argument: bytes, size: int) -> int:
