@@ -1,5 +1,6 @@
 """Keeps an optimizer's state with the right parameters, and in the types that were saved."""
 
+import contextlib
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
@@ -79,10 +80,22 @@ def load_state_dict_uncast(stateful: Any, state: Any, former_dtype: Callable[[to
     """
     is_cast = isinstance(stateful, torch.optim.Optimizer) and is_numbered(state)
     entries = [state["state"].get(number) for number in (numbers_of(state) if is_cast else [])]
-    stateful.load_state_dict(state)
+    is_module = isinstance(stateful, torch.nn.Module) and not isinstance(stateful, torch.jit.ScriptModule)
+    hook = partial(_expect_own_keys, state)
+    with stateful.register_load_state_dict_post_hook(hook) if is_module else contextlib.nullcontext():
+        stateful.load_state_dict(state)
     for parameter, saved in zip(parameters_of(stateful) if is_cast else [], entries, strict=False):
         if parameter in stateful.state:
             stateful.state[parameter] = _uncast(former_dtype(parameter), saved, stateful.state[parameter])
+
+
+def _expect_own_keys(state: Any, module: torch.nn.Module, keys: Any) -> None:
+    """A layer of bitsandbytes has entries that its own load does not know. That is no error if it has their values."""
+    own = module.state_dict() if keys.unexpected_keys else {}
+    for key in list(keys.unexpected_keys):
+        has, wanted = own.get(key), state.get(key)
+        if type(has) is torch.Tensor and type(wanted) is torch.Tensor and torch.equal(has.cpu(), wanted.cpu()):
+            keys.unexpected_keys.remove(key)
 
 
 def _uncast(former: object, saved: Any, loaded: Any) -> Any:
