@@ -189,6 +189,19 @@ def check_going_back():
     assert_same(again, job)
 
 
+def check_a_second_try_with_a_smaller_batch():
+    def run_out_of_memory(_, state, *__, **___):
+        if state.global_step == 5 and job.began_at == 1:
+            raise RuntimeError("CUDA out of memory.")
+
+    options = {"save_steps": 1, "save_total_limit": 1, "auto_find_batch_size": True}
+    Job("smaller", True, max_steps=1, **options).train()
+    job, watcher = Job("smaller", True, max_steps=6, **options), transformers.TrainerCallback()
+    watcher.on_step_begin = run_out_of_memory
+    job.trainer.add_callback(watcher)
+    assert job.train().steps()[-1] == 6 and job.began_at == 5
+
+
 if SEEDS == "scripted":
     assert compare("limit", ("on_step_begin", 7), **BEST, save_total_limit=2).steps() == [4, 8, 10]
     assert 4 in compare("only-best", None, **BEST, save_strategy="best", save_total_limit=1, snapshot_every=1).steps()
@@ -199,6 +212,7 @@ if SEEDS == "scripted":
     assert len(Job("lowered", True, ("on_step_begin", 6), max_steps=9, save_total_limit=1).train().steps()) == 6
     check_the_best_outlives_a_slip_and_its_folder()
     check_going_back()
+    check_a_second_try_with_a_smaller_batch()
 else:
     for each in SEEDS.split(","):
         compare_by_seed(int(each))

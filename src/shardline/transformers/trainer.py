@@ -93,6 +93,16 @@ class Trainer(transformers.Trainer):
                     Path(source, TRAINER_STATE_NAME).write_text(self._resumed_state)
             return super().train(source, None, *arguments, **keywords)
 
+    def _inner_training_loop(self, batch_size: Any = None, *arguments: Any, **keywords: Any) -> Any:
+        """`auto_find_batch_size` calls this again, and by then this job's saves may have ousted its resumed step."""
+        if self._resumed is not None and self._saved != self._resumed:
+            self._ckpt.wait()
+            self._rotation.rotate()
+            self._asked = None
+            self._restore_trainer_state(False)
+            Path(keywords["resume_from_checkpoint"], TRAINER_STATE_NAME).write_text(self._resumed_state)
+        return super()._inner_training_loop(batch_size, *arguments, **keywords)
+
     @property
     def _limit(self) -> int | None:
         return self._options.get("keep_last") or max(self.args.save_total_limit or 0, 0) or None
