@@ -6,7 +6,7 @@ torchtitan's page had this as a caveat.
 
 **Cause.** Each rank saves the tokens that it has seen itself, and the log has the sum over the present ranks.
 
-**Fix.** A checkpoint notes how many ranks share the count, and a restore divides it anew. Older and imported steps lack that number, so their count stays as it is.
+**Fix.** A checkpoint notes how many ranks share the count, and a restore divides it anew. Older and imported steps lack that number. It is known if each of several ranks saved a loader's state of its own. Otherwise the count stays as it is, which is open: such a step does not tell context parallelism, which shares the count, from tensor parallelism, which does not.
 
 **Test.** `test_a_resized_job_goes_on_with_the_run_s_count_of_tokens` in `tests/trainers/test_torchtitan.py`.
 

@@ -425,6 +425,17 @@ def test_a_resized_job_goes_on_with_the_run_s_count_of_tokens(healthy: Cluster, 
     assert before == after > 0
 
 
+def _save_as_an_earlier_release() -> None:
+    mock.patch("shardline.torchtitan.CheckpointManager._token_shares", lambda _: None).start()
+
+
+def test_so_it_does_from_an_older_step_whose_loaders_tell_its_size(healthy: Cluster, start: Start) -> None:
+    options = *TEXT, "--training.steps", 3, *use(healthy, "older-tokens", restart_data_on_resize=True)
+    jobs = start(2, *options, setup=_save_as_an_earlier_release).finish(), start(1, *options).finish()
+    before, after = (sum(each["tokens"] for each in job.records("state") if each["step"] == 3) for job in jobs)
+    assert before == after > 0
+
+
 def _commit_each_snapshot() -> None:
     """Every step then commits, however slow the machine is."""
     from shardline import Admin

@@ -220,13 +220,14 @@ class CheckpointManager(stock.CheckpointManager):
             assert pinned, "A step that is named is found, or `pin` raises."
             if is_by_name := has_changed_places(state.get(DATALOADER), pinned):
                 state[DATALOADER] = self.states[DATALOADER].state_dict()
-            if shares := TRAIN_STATE in state and _TOKEN_SHARES in pinned.contents() and self._token_shares():
+            if (shares := TRAIN_STATE in state and self._token_shares()) and _TOKEN_SHARES in pinned.contents():
                 state[_TOKEN_SHARES] = np.zeros(1, np.int64)
             with pinned.filling():
                 source.fill(pinned, state, cast=True)
                 if shares:
                     trainer = self.states[TRAIN_STATE]
-                    trainer.ntokens_seen = trainer.ntokens_seen * state.pop(_TOKEN_SHARES).item() // shares
+                    before = state.pop(_TOKEN_SHARES).item() if _TOKEN_SHARES in state else _token_shares_of(saved)
+                    trainer.ntokens_seen = trainer.ntokens_seen * (before or shares) // shares
                 if OPTIMIZER in state:
                     self.states[OPTIMIZER].load_state_dict(state[OPTIMIZER])
                 if is_by_name:
@@ -239,7 +240,7 @@ class CheckpointManager(stock.CheckpointManager):
     def _loader_can_resume(self, saved: Description) -> bool:
         """Raise if it cannot, unless the user has agreed to read the data again."""
         loader = self.states[DATALOADER]
-        saved_size = sum(name.startswith(f"{DATALOADER}.dp_rank_") for name in saved.values)
+        saved_size = _data_parallel_size_of(saved)
         if not isinstance(loader, ParallelAwareDataloader) or saved_size in (0, loader.dp_world_size):
             return True
         change = (
@@ -354,6 +355,15 @@ def _check(config: CheckpointManager.Config, store: str) -> None:
             raise InvalidInputError(f"Set checkpoint.{theirs} instead of the option `{ours}`.")
     if (path := config.initial_load_path or "").startswith("shardline:") and not _ADDRESS.fullmatch(path):
         raise InvalidInputError(f"Write initial_load_path as shardline://HOST:PORT/RUN[/step-N], and not as {path}.")
+
+
+def _data_parallel_size_of(saved: Description) -> int:
+    return sum(name.startswith(f"{DATALOADER}.dp_rank_") for name in saved.values)
+
+
+def _token_shares_of(saved: Description) -> int | None:
+    """Older and imported steps do not say. Their loaders tell it only if there was no room for context parallelism."""
+    return saved.world_size if _data_parallel_size_of(saved) == saved.world_size > 1 else None
 
 
 def _warn_of_excluded_loader() -> None:
