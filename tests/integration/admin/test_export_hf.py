@@ -56,6 +56,27 @@ def test_a_model_gets_its_side_files_and_its_tied_weights_once(place, tmp_path):
     assert not (out / "onnx").exists() and not (out / "pytorch_model.bin").exists()
 
 
+def test_the_config_does_not_name_the_old_weights(healthy, tmp_path):
+    like = template(tmp_path / "like", transformers_weights="model.safetensors")
+    export(committed(healthy.store, MODEL), out := tmp_path / "out", healthy.store, format=Format.HF, like=like)
+    assert "transformers_weights" not in json.loads((out / "config.json").read_text())
+
+
+@pytest.mark.parametrize("has_index", [True, False])
+def test_an_export_in_kilobytes_is_imported_after_a_stay_on_a_mac(healthy, tmp_path, has_index):
+    export(committed(healthy.store, MODEL), out := tmp_path / "out", healthy.store, file_size="1kB")
+    assert len(list(out.glob("*.safetensors"))) == 2
+    if not has_index:
+        (out / "model.safetensors.index.json").unlink()
+        (out / "shardline.json").unlink()
+    for each in list(out.iterdir()):
+        (out / f"._{each.name}").write_bytes(b"\0\5\x16\7".ljust(4096, b"\0"))
+    shardline_json(healthy, "import", out, run := secrets.token_hex(8), "--step", 1)
+    with Checkpointer(healthy.store, run, read_only=True) as ckpt:
+        ckpt.restore(state := {name: torch.zeros_like(each) for name, each in MODEL.items()})
+    torch.testing.assert_close(state, MODEL, rtol=0, atol=0)
+
+
 @pytest.mark.parametrize("dtype", Dtype)
 def test_floats_are_rounded_as_torch_rounds_them_across_batches(healthy, tmp_path, monkeypatch, dtype):
     monkeypatch.setattr(streaming, "BATCH_BYTES", 30001)

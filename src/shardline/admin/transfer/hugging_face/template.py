@@ -44,7 +44,9 @@ class Template:
     def write(self, folder: Path, dtype: str | None) -> None:
         """The config must name the weights' dtype, since `from_pretrained` converts them to the one that it names."""
         files = dict(self._files)
-        if dtype and (config := _with_dtype(self.config, dtype)) != self.config:
+        config = _with_dtype(self.config, dtype) if dtype else dict(self.config)
+        config.pop("transformers_weights", None)  # It names the file of the old weights.
+        if config != self.config:
             files[CONFIG] = lambda: [json.dumps(config, indent=2).encode() + b"\n"]
         for name, read in files.items():
             write_side_file(folder / name, read())

@@ -115,12 +115,17 @@ def _find_files(source: Source, kept: KeptHeaders) -> tuple[list[str], set[str]]
         if _OF_A_RANK.match(path.name):
             raise InvalidInputError(f"{path} has only one rank's pieces of the tensors. Name its folder.")
         return _read_index(source, path.name, kept) if path.suffix == ".json" else ([path.name], set())
-    if not (indexes := sorted(each.name for each in path.glob("*.safetensors.index.json"))):
+    if not (indexes := _names_like(path, "*.safetensors.index.json")):
         return _whole_set(path), set()
     names, listed = _read_index(source, indexes[0], kept)
     if others := indexes[1:] + [WHOLE_NAME] * ((path / WHOLE_NAME).exists() and WHOLE_NAME not in names):
         raise InvalidInputError(f"{path} has both {indexes[0]} and {others[0]}. Name the one to import.")
     return names, listed
+
+
+def _names_like(folder: Path, pattern: str) -> list[str]:
+    """On a foreign disk or in an archive, macOS keeps a file's attributes in another with "._" before its name."""
+    return sorted(each.name for each in folder.glob(pattern) if not each.name.startswith("._"))
 
 
 def _read_index(source: Source, name: str, kept: KeptHeaders) -> tuple[list[str], set[str]]:
@@ -135,7 +140,7 @@ def _read_index(source: Source, name: str, kept: KeptHeaders) -> tuple[list[str]
 
 def _whole_set(folder: Path) -> list[str]:
     """An index is written last, so a copy that was interrupted has none. The files' names then tell what is missing."""
-    if not (names := sorted(path.name for path in folder.glob("*.safetensors"))):
+    if not (names := _names_like(folder, "*.safetensors")):
         raise InvalidInputError(f"{folder} has neither DCP's .metadata nor any .safetensors file.")
     sets = defaultdict[tuple[str, int, str], set[int]](set)
     for match in filter(None, (_NUMBERED.fullmatch(_OF_A_RANK.sub("", name)) for name in names)):
