@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 from harness import Cluster
+from hosted import Hosted
 
 from trainers.test_torchtitan import LOAD_ONLY, PP_2, TEXT, TP_2, assert_resumes_closely, use
 from trainers.torchtitan_jobs import Job
@@ -44,7 +45,7 @@ def grow_a_circle_after_the_first_state() -> None:
 
     def state_dict(self: Any) -> Any:
         state = usual(self)
-        state["dp_rank_0"] = pickle.dumps(pickle.loads(state["dp_rank_0"]) | {"extra": circle})
+        state["dp_rank_0"] = pickle.dumps(pickle.loads(state["dp_rank_0"]) | {"extra": circle, "index": [*circle]})
         circle.extend([circle] for _ in range(3000))
         return state
 
@@ -70,3 +71,12 @@ def test_a_loaders_subclass_keeps_its_position_when_the_ranks_change_roles(healt
     changed = *chosen, *PP_2, LOAD_ONLY, "--checkpoint.load_step", 3
     second = Job(tmp_path / "second", 4, changed, setup=give_the_loader_its_own_state_dict).finish()
     assert_resumes_closely(second, first, 3)
+
+
+def test_a_folder_of_torchtitan_within_the_store_is_no_run(hosted_folder: Hosted, tmp_path: Path) -> None:
+    chosen, store = (*TEXT, "--training.steps", 2), Path(hosted_folder.store)
+    Job(tmp_path / "other", 1, (*chosen, *use(hosted_folder, "other"))).finish()
+    Job(tmp_path / "stock", 1, (*chosen, "--checkpoint.folder", store / "old")).finish()
+    start = "--checkpoint.initial_load_path", store / "old" / "step-2"
+    Job(tmp_path / "new", 1, (*chosen, *use(hosted_folder, "new"), *start)).finish()
+    assert hosted_folder.steps("new") == [2]

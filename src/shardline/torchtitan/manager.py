@@ -337,7 +337,9 @@ class CheckpointManager(stock.CheckpointManager):
 
 
 def _run_named_by(path: str, store: str) -> re.Match[str] | None:
-    """A path or a URL outside the job's own store is torchtitan's to load."""
+    """A path or a URL outside the job's own store is torchtitan's to load. So is a folder of DCP's within it."""
+    if os.path.isfile(f"{path}/.metadata"):
+        return None
     in_store = (found := _PATH.fullmatch(path)) and re.match("/|s3://.|gs://.|az://.", found["store"])
     return found if found and in_store and check_store(found["store"]) == store else _ADDRESS.fullmatch(path)
 
