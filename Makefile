@@ -60,7 +60,7 @@ rest-real:
 
 # The simulator's time is virtual, so it can take the cores that the other tests leave idle, and give way to them.
 rest-simulated:
-	nice -n 19 $(PYTEST) --numprocesses $$((($(JOBS) * 3 + 1) / 4)) -m 'not quick' --durations 15 tests/simulation
+	chrt --idle 0 $(PYTEST) --numprocesses $$((($(JOBS) * 3 + 1) / 4)) -m 'not quick' --durations 15 tests/simulation
 
 # The trainers bring many packages, so they get an environment of their own. Each of these tests runs several ranks.
 test-trainers: .venv-trainers/installed

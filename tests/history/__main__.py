@@ -73,7 +73,11 @@ def run(
         str(outages),
         str(outage_seconds),
     ]
-    stores = [subprocess.Popen([*command, each, str(seed * 100 + n), *arguments]) for n, each in enumerate(folders)]
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    stores = [
+        subprocess.Popen([*command, each, str(seed * 100 + n), *arguments], start_new_session=True)
+        for n, each in enumerate(folders)
+    ]
     try:
         if {store.wait() for store in stores} != {0}:
             raise SystemExit("The checker itself has failed.")

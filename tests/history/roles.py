@@ -94,7 +94,11 @@ class Roles:
 
 
 class Supervisor:
-    """Starts again whatever ends, as an init system would, unless it is being held down."""
+    """Starts again whatever ends, as an init system would, unless it is being held down.
+
+    Each command stands for a machine, and has a session of its own, since Linux shares the cores out among sessions.
+    In a common one, all servers and workers together would get no more time than one agent does.
+    """
 
     def __init__(self, commands: Mapping[str, Sequence[str]], logs: Path) -> None:
         self.exits: list[tuple[str, int]] = []
@@ -149,7 +153,12 @@ class Supervisor:
                 with (self._logs / f"{name}.log").open("ab") as log:
                     environment = os.environ | {"SHARDLINE_LOG_DIR": str(self._logs)}
                     self._children[name] = subprocess.Popen(
-                        self._commands[name], stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment
+                        self._commands[name],
+                        stdin=subprocess.DEVNULL,
+                        stdout=log,
+                        stderr=log,
+                        env=environment,
+                        start_new_session=True,
                     )
 
     def _kill(self, name: str) -> None:

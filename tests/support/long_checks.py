@@ -51,7 +51,7 @@ def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[list[Check
         [
             Check(
                 "simulator",
-                ["nice", "-n", "19", "make", "--silent", "--no-print-directory", "simulate", f"FIRST={first}"],
+                ["chrt", "--idle", "0", "make", "--silent", "--no-print-directory", "simulate", f"FIRST={first}"],
             )
         ],
         [
