@@ -18,6 +18,7 @@ import msgspec
 
 from shardline.protocol.agent_api import Proof
 from shardline.rpc.auth.tokens import job_token
+from shardline.runtime.tasks import until_readable
 
 _PACKET_BYTES = 256
 
@@ -58,12 +59,7 @@ def prove_to_agent(sock: socket.socket, token: str) -> None:
 async def greet_agent(sock: socket.socket, address: str, token: str) -> None:
     sock.setblocking(False)
     connect(sock, address)
-    loop, readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(sock, readable.set)
-    try:
-        await readable.wait()
-    finally:
-        loop.remove_reader(sock)
+    await until_readable(sock.fileno())
     check_agent(sock, token)
     prove_to_agent(sock, token)
 

@@ -24,7 +24,7 @@ from shardline.rpc.auth.tokens import is_guest_token
 from shardline.rpc.config import Tokens, family_of, parse_address
 from shardline.rpc.connection import Connection, limit_retransmission_pauses
 from shardline.rpc.transport import TRANSPORT
-from shardline.runtime.tasks import TaskScope, cancel_all
+from shardline.runtime.tasks import TaskScope, cancel_all, until_readable
 
 log = logging.getLogger(__name__)
 
@@ -106,18 +106,12 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
 
 async def _accept(listener: socket.socket) -> socket.socket:
     """asyncio's `sock_accept` logs an error if it is cancelled just as a client connects."""
-    loop = asyncio.get_running_loop()
     while True:
         with contextlib.suppress(BlockingIOError):
             sock, _ = listener.accept()
             sock.setblocking(False)
             return sock
-        descriptor, has_client = listener.fileno(), asyncio.Event()
-        loop.add_reader(descriptor, has_client.set)
-        try:
-            await has_client.wait()
-        finally:
-            loop.remove_reader(descriptor)
+        await until_readable(listener.fileno())
 
 
 def _has_given_up(sock: socket.socket) -> bool:
