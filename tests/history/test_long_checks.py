@@ -14,7 +14,7 @@ def ending(name: str, exit_code: int) -> Check:
 def test_a_check_that_fails_stops_no_other_and_fails_the_whole(
     tmp_path: Path, capsys: pytest.CaptureFixture[str]
 ) -> None:
-    assert run_all([[ending("first", 2), ending("second", 0)], [ending("beside", 0)]], tmp_path / "logs") == 1
+    assert run_all([[[ending("first", 2)], [ending("second", 0)]], [[ending("beside", 0)]]], tmp_path / "logs") == 1
     rows = [line.split() for line in capsys.readouterr().out.splitlines()[-3:]]
     assert [(row[0], row[1], *row[3:]) for row in rows] == [
         ("first", "FAILED", "2", "violations"),
@@ -24,10 +24,10 @@ def test_a_check_that_fails_stops_no_other_and_fails_the_whole(
 
 
 def test_first_moves_every_seed(tmp_path: Path) -> None:
-    commands = [check.argv for lane in lanes(tmp_path, 1, 1, first=700) for check in lane]
+    commands = [check.argv for lane in lanes(tmp_path, 1, 1, first=700) for group in lane for check in group]
     assert "FIRST=700" in commands[0]
     assert [argv[argv.index("--seed") + 1] for argv in commands if "--seed" in argv] == ["701", "703", "701", "701"]
 
 
 def test_checks_that_all_pass_exit_with_0(tmp_path: Path) -> None:
-    assert run_all([[ending("first", 0)], [ending("beside", 0)]], tmp_path / "logs") == 0
+    assert run_all([[[ending("first", 0), ending("with", 0)]], [[ending("beside", 0)]]], tmp_path / "logs") == 0

@@ -24,6 +24,10 @@ class Check(NamedTuple):
     argv: list[str]
 
 
+Lane = Sequence[Sequence[Check]]
+"""Groups of checks that take turns. The checks of a group run side by side."""
+
+
 class Result(NamedTuple):
     name: str
     exit_code: int
@@ -32,11 +36,11 @@ class Result(NamedTuple):
     """The last line of its output."""
 
 
-def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[list[Check]]:
-    """The lanes run side by side, and the checks of each lane in turn.
+def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[Lane]:
+    """The lanes run side by side.
 
     Real processes have deadlines to meet, and the simulator has none, so it gets only the cores that they leave.
-    A run of the history checker has six stores and can keep half of the cores busy, so those runs take turns.
+    A run of the history checker has six stores and keeps all cores busy, so it has its turn alone.
     """
 
     def history(name: str, *options: str) -> Check:
@@ -47,38 +51,41 @@ def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[list[Check
         return Check(name, [sys.executable, "-m", "benchmarks.failures.soak", "--saves", str(saves), *options])
 
     with_domains = ",".join(["domains-sqlite", "domains-etcd"] * 3)
+    simulate = ["chrt", "--idle", "0", "make", "--silent", "--no-print-directory", "simulate", f"FIRST={first}"]
     return [
+        [[Check("simulator", simulate)]],
         [
-            Check(
-                "simulator",
-                ["chrt", "--idle", "0", "make", "--silent", "--no-print-directory", "simulate", f"FIRST={first}"],
-            )
+            [history("history-seed-1", "--seed", str(first + 1))],
+            [history("history-seed-3", "--seed", str(first + 3), "--outages", "3")],
+            [history("history-domains", "--seed", str(first + 1), "--catalogs", with_domains, "--low-limits")],
+            [history("history-serverless", "--seed", str(first + 1), "--catalogs", ",".join(["folder", "bucket"] * 3))],
+            [
+                Check("trainers", ["env", f"SHARDLINE_DIFFERENTIAL_SEEDS={first}:96", *_DIFFERENTIAL]),
+                soak("soak-sqlite"),
+                soak("soak-warm", "--warm"),
+                soak("soak-etcd", "--etcd", "3"),
+            ],
         ],
-        [
-            history("history-seed-1", "--seed", str(first + 1)),
-            history("history-seed-3", "--seed", str(first + 3), "--outages", "3"),
-            history("history-domains", "--seed", str(first + 1), "--catalogs", with_domains, "--low-limits"),
-            history("history-serverless", "--seed", str(first + 1), "--catalogs", ",".join(["folder", "bucket"] * 3)),
-            Check("trainers", ["env", f"SHARDLINE_DIFFERENTIAL_SEEDS={first}:96", *_DIFFERENTIAL]),
-        ],
-        [soak("soak-sqlite")],
-        [soak("soak-warm", "--warm")],
-        [soak("soak-etcd", "--etcd", "3")],
     ]
 
 
-def run_all(checks: Sequence[Sequence[Check]], out: Path) -> int:
+def run_all(checks: Sequence[Lane], out: Path) -> int:
     """Return the exit code. A check that fails stops no other."""
     out.mkdir(parents=True)
     print(f"The logs are in {out}.", flush=True)
     with ThreadPoolExecutor(len(checks)) as threads:
-        by_lane = threads.map(lambda lane: [_run(check, out / f"{check.name}.log") for check in lane], checks)
+        by_lane = threads.map(lambda lane: [result for group in lane for result in _run_group(group, out)], checks)
         results = [result for lane in by_lane for result in lane]
     width = max(len(name) for name in ["Check", *(result.name for result in results)]) + 2
     print(f"\n{'Check':{width}}{'Result':8}{'Minutes':>7}  Last line")
     for name, exit_code, seconds, summary in results:
         print(f"{name:{width}}{'FAILED' if exit_code else 'passed':8}{seconds / 60:7.1f}  {summary}")
     return int(any(result.exit_code for result in results))
+
+
+def _run_group(group: Sequence[Check], out: Path) -> list[Result]:
+    with ThreadPoolExecutor(len(group)) as threads:
+        return list(threads.map(lambda check: _run(check, out / f"{check.name}.log"), group))
 
 
 def _run(check: Check, log: Path) -> Result:
