@@ -80,3 +80,16 @@ The tests' limits and loads are unchanged. The suite used to run them beside nin
 **No.** The two commands of `rest-real` select the same tests as the one did, and a failure of either fails the target. No checker, limit, floor or seed changes with it, so a given history gets the same verdict.
 
 The suite is now less likely to meet a starved machine. That does not mend the slow join, whose cause is not proved.
+
+### The cause, measured
+
+Six stores and three soaks ran on 16 cores, which is less than half of what they need. Linux shares the cores out among sessions, and only then among a session's processes. Each agent has a session of its own, while all servers and workers had one between them. By `/proc/PID/schedstat`, a coordinator waited 4 s for each second that it ran, a node 8 s, and an agent 0.3 s. The simulator was in that session too, and took 3.5 of the 16 cores in spite of `nice`.
+
+| Six stores on 16 cores | Minutes | Faults | Commits | Violations |
+|---|--:|--:|--:|--:|
+| One session | 5 | 108 | 374 | 863 |
+| A session for each machine, and the simulator under `chrt --idle` | 3.5 | 226 | 939 | 80 |
+
+The violations that were printed were errors, timeouts, one stall and too little work. The soaks starved in their turn, so they now run beside the trainers.
+
+What is left is the line of changes. With two etcd stores on five cores, a change of a run's record took 0.9 s, of which etcd had 0.4 s. A launch makes about five, and a change waited for its turn for up to 13.5 s, against a join's 15. One write for all waiting changes was not built. Callers rely on their change being the last one when they resume, and a starved leader only costs time.
