@@ -6,7 +6,7 @@ An independent tester found this.
 
 **Cause.** An object's tensors are filled in place, since one that was written for DCP loads only its plain values.
 
-**It is open.** One fix was built and taken back.
+**The first fix was taken back.**
 
 That fix kept the old bytes of such tensors on the host, asked the object for its state again after loading, and gave the old bytes back to each tensor that the object had replaced. It passed the first case and 671 other tests. An independent tester then found five ways in which it broke programs that had worked, three of them in silence:
 
@@ -18,6 +18,14 @@ That fix kept the old bytes of such tensors on the host, asked the object for it
 
 Five forms of the bug also remained. So nothing may be undone after loading, and no object may be asked again.
 
-What is left to try is the other order: to fill only the copies, and after loading to fill just those tensors whose copies the loading code has neither read nor kept. That is exact for every object that works with `torch.load`. It would break an object for DCP that derives something from its own tensors while it loads, unless that read is seen too.
+**Fix.** The order is now the other one (`torch/originals.py`). The restore reads into the copy that the object was going to get anyway. It fills the original when any loading code first uses that, which a `TorchFunctionMode` sees, or when its object has loaded. It leaves the original alone if an attribute that held it has new memory by then.
+Asking whether the copy was read or kept would not do, since an object for DCP may check its copy or keep the whole dict.
 
-**Test.** `test_a_constant_that_a_fresh_object_starts_from_keeps_its_value` in `tests/integration/torch/test_own_loading.py` is expected to fail. The test after it guards against the failed fix.
+These are filled at once, as before: what any module or optimizer of the process saves, a tensor that requires a gradient or that NumPy has seen, the data of a `Shard`, and one that is not found among the object's attributes.
+An optimizer whose state began as some module's weights gets new tensors.
+
+**Still open.** Loading code that reads the constant's bytes before it replaces its reference still overwrites it. Up to that read, it has done just what an object for DCP does that derives something from its own tensor, and the two need different bytes there.
+
+**Test.** `test_a_constant_that_a_fresh_object_starts_from_keeps_its_value` and those after it, in `tests/integration/torch/test_own_loading.py`. The last is expected to fail.
+
+**Cost.** A restore of such an object, or into an optimizer that has state, searches the process for modules. Nothing more is copied. An object can no longer count on a tensor being filled that it replaces, nor on its NumPy arrays being filled before it loads.

@@ -2,6 +2,7 @@
 
 import secrets
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -173,7 +174,6 @@ class Carrying:
         self.then(self)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is filled in place, as an object for DCP needs.")
 def test_a_constant_that_a_fresh_object_starts_from_keeps_its_value(ckpt):
     ckpt.commit(1, {"app": Carrying(ROWS)})
     ckpt.restore({"app": (app := Carrying(constant := -ROWS))})
@@ -188,3 +188,93 @@ def test_what_an_object_has_loaded_is_neither_undone_nor_asked_for_again(ckpt):
     ckpt.commit(1, {"app": Carrying(ROWS)})
     ckpt.restore({"app": Carrying(weights := -ROWS, load_the_weights)})
     assert torch.equal(weights, ROWS)
+
+
+class Custom:
+    def __init__(self, hidden, load, save=lambda hidden: hidden):
+        self.start, self.hidden, self.load, self.save = hidden, hidden, load, save
+
+    def state_dict(self):
+        return {"hidden": self.save(self.hidden)}
+
+    def load_state_dict(self, state):
+        if (new := self.load(self, state["hidden"])) is not None:
+            self.hidden = new
+
+
+def same(value):
+    return value
+
+
+REPLACING = {  # How the object holds the rows, loads them and saves them.
+    "moved": (same, lambda app, new: new.to(app.hidden).view(app.hidden.shape).clone(), torch.detach),
+    "made alike": (same, lambda app, new: torch.empty_like(app.hidden).copy_(new), same),
+    "tuple": (lambda rows: (rows,), lambda _, new: new, same),
+    "list of views": (list, lambda _, new: new, same),
+    "array": (torch.Tensor.numpy, lambda _, new: new.copy(), same),
+    "saved as an array": (same, lambda _, new: torch.from_numpy(new), torch.Tensor.numpy),
+    "PerRank": (same, lambda _, new: new.value, PerRank),
+    "data": (torch.detach, lambda app, new: setattr(app.hidden, "data", new), same),
+}
+
+
+@pytest.mark.parametrize("kind", REPLACING)
+def test_a_constant_keeps_its_value_however_the_object_replaces_it(ckpt, kind):
+    hold, *code = REPLACING[kind]
+    ckpt.commit(1, {"app": Custom(hold(ROWS.clone()), *code)})
+    ckpt.restore({"app": (app := Custom(hold(constant := -ROWS), *code))})
+    assert np.ravel([each.tolist() for each in app.hidden]).tolist() == ROWS.flatten().tolist()
+    assert torch.equal(constant, -ROWS)
+
+
+KEEPING = {
+    "nothing": lambda *_: None,
+    "reads the copy": lambda app, new: setattr(app, "total", new.sum()),
+    "keeps the copy": lambda app, new: setattr(app, "last", new),
+    "reads its own": lambda app, _: setattr(app, "total", sum(map(sum, app.hidden.tolist()))),
+    "reads its own in a list": lambda app, _: setattr(app, "total", torch.cat(tensors=[app.hidden.data]).sum()),
+    "takes a view of its own": lambda app, _: app.hidden.data,
+}
+
+
+@pytest.mark.parametrize("kind", KEEPING)
+def test_an_object_that_was_written_for_dcp_finds_its_tensors_filled(ckpt, kind):
+    ckpt.commit(1, {"app": Carrying(ROWS)})
+    ckpt.restore({"app": (app := Custom(own := -ROWS, KEEPING[kind]))})
+    assert torch.equal(own, ROWS) and getattr(app, "total", 120) == 120
+
+
+def test_an_array_that_an_object_has_loaded_in_another_order_stays_so(ckpt):
+    def reverse(app, new):
+        app.hidden[:] = new[::-1]
+
+    ckpt.commit(1, {"app": Carrying(np.arange(3))})
+    ckpt.restore({"app": Custom(own := np.zeros(3, int), reverse)})
+    assert own.tolist() == [2, 1, 0]
+
+
+def test_a_module_s_tensors_are_filled_through_an_object_that_only_holds_them(ckpt):
+    ckpt.commit(1, {"app": Carrying([ROWS[0], ROWS[1]])})
+    model = nn.BatchNorm1d(3)
+    ckpt.restore({"app": Carrying([model.weight.data, model.running_mean])})
+    assert torch.equal(model.weight, ROWS[0]) and model.get_buffer("running_mean").tolist() == ROWS[1].tolist()
+
+
+def test_a_teacher_from_whose_weights_an_optimizer_s_state_starts_keeps_them(ckpt):
+    def state(anchor):
+        optimizer = torch.optim.SGD((model := nn.Linear(3, 5)).parameters())
+        optimizer.state[model.weight]["anchor"] = anchor
+        return {"model": model, "optimizer": optimizer}
+
+    ckpt.commit(1, state(ROWS))
+    before = (teacher := nn.Linear(3, 5)).weight.clone()
+    ckpt.restore(fresh := state(teacher.weight.detach()))
+    assert torch.equal(fresh["optimizer"].state[fresh["model"].weight]["anchor"], ROWS)
+    assert torch.equal(teacher.weight, before)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An object for DCP needs it filled at that very read.")
+def test_a_constant_that_is_read_before_it_is_replaced_keeps_its_value(ckpt):
+    ckpt.commit(1, {"app": Carrying(ROWS)})
+    ckpt.restore({"app": Custom(constant := -ROWS, lambda app, new: new + 0 * app.start)})
+    assert torch.equal(constant, -ROWS)
