@@ -135,6 +135,13 @@ class Pinned:
             trees = list(trees_of_outlines(self.read_aside(outlines)))
         return Saved(contents, trees, values, is_own=False)
 
+    def entries_of_all_ranks(self) -> list[RankEntry]:
+        """In order of rank, without those whose state was flat."""
+        entries = PerRank([], merge=list, always_merge=True)
+        if any(each.name == TREES for each in self.listed[self._ours]):
+            self._fill_aside({TREES: entries})
+        return [RankEntry(*each) for each in entries.value]
+
     def read_aside(self, names: Iterable[str]) -> dict[str, Any]:
         """Return a few plain values by their saved names. This does not count as the first call to `fill`."""
         values = dict.fromkeys(names)
