@@ -105,7 +105,7 @@ class CopyCheck:
                 "of a split tensor or optimizer. If each rank needs its own back, put it in PerRank(...), or "
                 "give each pipeline stage's state a name of its own."
             )
-        advice = "Only one copy was saved. State that differs by rank belongs in PerRank(...)."
+        advice = "Each gets its own back only within an object, on the same layout. Otherwise use PerRank(...)."
         return [f"{describe(number)} {advice}" for number in numbers[:_WARNINGS_MAX]]
 
     def _in_bundles(
