@@ -10,8 +10,8 @@ An independent tester found this.
 
 The first form did more, and an independent tester broke it three ways. It fitted any list of another length, though the groups were unchanged. It let stages merge if their first rates were equal, and so gave one the other's peak rate. And it reset base rates that the program had lowered. Merged stages are refused again.
 
-One part is open. A stage that has moved still gets another stage's other plain values, such as a decay of its own. A cure must find a saved rank with the same role, and today that takes a read of every rank's entry. It would also let stages merge.
+A stage that had moved still got another stage's other plain values, such as a decay of its own. [That is fixed too](one-ranks-values-for-all.md).
 
-**Test.** `test_a_scheduler_s_lists_follow_the_groups` and the three tests after it, in `tests/integration/torch/test_new_splits.py`. One case of the last is expected to fail.
+**Test.** `test_a_scheduler_s_lists_follow_the_groups` and the three tests after it, in `tests/integration/torch/test_new_splits.py`.
 
 **Cost.** A restore of several stages onto another number of groups is refused, even for a scheduler that never reads its lists.

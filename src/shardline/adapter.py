@@ -25,6 +25,7 @@ from shardline.state.names import (
 )
 from shardline.state.rebuilding import Later, Mode, Rebuilder, warn_of_passed_over
 from shardline.state.recording import PLAIN_MAPPINGS, Recorder
+from shardline.state.roles import ValuesOfRanks
 from shardline.state.tree import ARRAY, ITSELF, OBJECT, PLACED, Branch, Note, Tree, is_hidden
 from shardline.worker.arguments import check_if_named
 from shardline.worker.devices import Index, PageLocker, Read
@@ -79,6 +80,7 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "Rebuilder",
     "Recorder",
     "Template",
+    "ValuesOfRanks",
     "beginnings",
     "blank_array",
     "holds_dicts",

@@ -1,22 +1,26 @@
-"""On another world size, every rank's loader gets one rank's place. This is an open bug."""
+"""On another world size, a loader goes on at the row that the job had reached."""
 
 import secrets
 from itertools import islice
 
+import pytest
+import torch
 import torch.distributed as dist
-from open_bugs import beside_a_control, demand
 from torch_ranks import on_ranks
 from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
+from shardline import InvalidInputError
 from shardline.torch import Checkpointer
 
 ROWS, GLOBAL_BATCH = range(48), 4
 
 
-def read(store, run, batches):
-    sampler = StatefulDistributedSampler(ROWS, shuffle=False)
-    loader = StatefulDataLoader(ROWS, GLOBAL_BATCH // dist.get_world_size(), sampler=sampler)
+def read(store, run, batches, kind=StatefulDistributedSampler, workers=0):
+    torch.manual_seed(dist.get_rank())
+    sampler, context = kind(ROWS, shuffle=bool(workers)), "fork" if workers else None
+    size = GLOBAL_BATCH // dist.get_world_size()
+    loader = StatefulDataLoader(ROWS, size, sampler=sampler, num_workers=workers, multiprocessing_context=context)
     with Checkpointer(store, run) as ckpt:
         step = ckpt.restore({"loader": loader}) or 0
         rows = [row for batch in islice(loader, batches) for row in batch.tolist()]
@@ -24,9 +28,20 @@ def read(store, run, batches):
     return rows
 
 
-@beside_a_control("ranks", 2, 1, reason="A loader's place counts the rows of one rank of the old world.")
-def test_a_resumed_job_reads_each_row_of_its_epoch_once(healthy, ranks):
+@pytest.mark.parametrize(
+    ("ranks", "how"),
+    [(2, ()), (1, ()), (4, (StatefulDistributedSampler, 2)), (1, (torch.utils.data.DistributedSampler, 2))],
+)
+def test_a_resumed_job_reads_each_row_of_its_epoch_once(healthy, ranks, how):
     run = secrets.token_hex(8)
-    shares = [*on_ranks(healthy, 2, read, run, 4), *on_ranks(healthy, ranks, read, run, None)]
+    shares = [*on_ranks(healthy, 2, read, run, 4, *how), *on_ranks(healthy, ranks, read, run, None, *how)]
     rows = sorted(row for share in shares for row in share)
-    demand(rows == list(ROWS), f"the epoch had the rows {rows}")
+    assert rows == list(ROWS)
+
+
+def test_rows_that_the_ranks_cannot_share_are_refused_only_within_a_pass(healthy):
+    on_ranks(healthy, 2, read, run := secrets.token_hex(8), 4, kind := torch.utils.data.DistributedSampler)
+    with pytest.raises(InvalidInputError, match="within a pass of 2 ranks, and 3 cannot go on"):
+        on_ranks(healthy, 3, read, run, None, kind)
+    on_ranks(healthy, 2, read, run, None, kind)
+    assert sorted(row for share in on_ranks(healthy, 3, read, run, None, kind) for row in share) == list(ROWS)

@@ -38,6 +38,11 @@ class Regrouping(NamedTuple):
         for pair in zip(getattr(scheduler, "_schedulers", ()), state.get("_schedulers", ()), strict=False):
             self.apply(name, *pair)
 
+    def are_first_rates(self, lists: list[Any]) -> bool:
+        """Whether several stages saved the optimizer, and these lists have only rates that its groups began with."""
+        first = self.rates + self.rates_of_others
+        return bool(first) and all(any(is_equal(rate, each) for each in first) for rates in lists for rate in rates)
+
     def _are_another_stage_s(self, rates: list[Any]) -> bool:
         """The program may have changed them during the run."""
 

@@ -31,6 +31,7 @@ from shardline.adapter import (
 from shardline.torch.blanks import LOW_BIT, Blanks, order_of
 from shardline.torch.broadcast.reading import Broadcast
 from shardline.torch.copies import Copies, is_wrapper
+from shardline.torch.differing import DifferingValues, Reader
 from shardline.torch.extra_state import is_extra_state, is_no_pickle, names_of_other_modules, require_safe_extra_state
 from shardline.torch.loaders import let_loaders_be_asked
 from shardline.torch.low_bit import blank_low_bit, is_low_bit
@@ -47,6 +48,7 @@ from shardline.torch.optimizers import (
 )
 from shardline.torch.originals import Entry, Originals, memory_saved_by
 from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
+from shardline.torch.samplers import WORKERS_SEED, fit_place, sampler_of
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
 from shardline.torch.tensors import PLAIN_TYPES, Sharder, dtype_named, identity_of, name_of, storage_id
 from shardline.torch.tree import holds_leaves, is_stateful, parts_to_store, require_dict, viewed
@@ -138,7 +140,13 @@ class _Owner(NamedTuple):
 
 class TorchTemplate(Template):
     def __init__(
-        self, pinned: Pinned, state: State, options: RestoreOptions, sharder: Sharder, broadcast: Broadcast | None
+        self,
+        pinned: Pinned,
+        state: State,
+        options: RestoreOptions,
+        sharder: Sharder,
+        broadcast: Broadcast | None,
+        reader: Reader,
     ) -> None:
         self._broadcast = broadcast
         self.held = held = Held(state, contents := pinned.contents(**options))
@@ -149,6 +157,7 @@ class TorchTemplate(Template):
         self._sharder, self._blanks = sharder, Blanks(held.tensors, self.contents, self.saved.notes)
         self.claimed.update(identity_of(held.tensors[name]) for name in held.fixed)
         self.objects = held.objects
+        self._reader, self._differing = reader, DifferingValues(self, reader, names)
         self._copies = Copies()
         self._originals, self._surveyed = Originals(self._copies.exempt), 0
         self._by_name: dict[int, OptimizerTarget] = {}
@@ -161,7 +170,9 @@ class TorchTemplate(Template):
 
     def restore(self, state: State) -> None:
         try:
-            self.plan(state)()
+            fill = self.plan(state)
+            self._differing.refuse([name for name in self._differing.undecided if not self._will_any_do(name)])
+            fill()
         finally:
             self._copies.release()
             self._originals.release()
@@ -232,6 +243,8 @@ class TorchTemplate(Template):
         return bool(owner and (saved.shape == owner.parameter.shape if saved else self._was_low_bit(name)))
 
     def leaf(self, name: str, held: Any, mode: Mode) -> Later:
+        if mode is not Mode.CHOSEN and (saved := self.contents.get(name)) and not saved.is_array:
+            self._differing.choose(name, self._object_with(name))
         is_ready = isinstance(held, torch.Tensor) and is_low_bit(held)
         if not is_ready and self._was_low_bit(name) and (owner := self._owner_of(name)):
             held = self._copies.exempt(blank_low_bit(name, *owner, name.rpartition(".")[2]))
@@ -351,6 +364,8 @@ class TorchTemplate(Template):
                 state = self.held.modules[f"{name}."].wrapped(state)
             if isinstance(stateful, LRScheduler) and (target := self._by_name.get(id(vars(stateful).get("optimizer")))):
                 target.regrouping().apply(name, stateful, state)
+            if (sampler := sampler_of(stateful)) is not None:
+                fit_place(name, sampler, state, self.saved.notes.get(f"{name}.{ITSELF}", ()), self.pinned, self._reader)
             with self._originals.loading(stateful):
                 load_state_dict_uncast(stand_in, state, self._former_dtype)
             return stateful
@@ -380,6 +395,18 @@ class TorchTemplate(Template):
             return loaded
 
         return finish
+
+    def _object_with(self, name: str) -> Any:
+        return next((self.held.objects[each] for each in beginnings(name) if each in self.objects), None)
+
+    def _will_any_do(self, name: str) -> bool:
+        """A scheduler's first rates follow its optimizer's groups, whichever stage's it gets."""
+        owner, (prefix, _, key) = self._object_with(name), name.rpartition(".")
+        if not (isinstance(owner, LRScheduler) and key in ("base_lrs", "_last_lr")):
+            return name.endswith(WORKERS_SEED)
+        target = self._by_name.get(id(vars(owner).get("optimizer")))
+        versions = self._differing.undecided.get(f"{prefix}.base_lrs", [])
+        return bool(target and target.regrouping().are_first_rates(versions))
 
     def _is_told_whole(self, name: str) -> bool:
         """Whether the entry comes back the same, whatever the state has in its place."""

@@ -38,6 +38,7 @@ from shardline.torch.extra_state import has_engine, is_extra_state, require_rest
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.modules import state_of, unwrapped_state
 from shardline.torch.optimizers import is_optimizer_state, is_usual
+from shardline.torch.samplers import shares_of
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
 from shardline.torch.tensors import PLAIN_TYPES, data_of, parts_of
 from shardline.torch.values import from_plain, to_plain
@@ -100,7 +101,7 @@ class TreeToSave:
         """Return the entries that hold the tree. Ordinary tensors with equal `signatures` are laid out alike."""
         others = {name: note_of(each) for name, each in self._mutable.items() if isinstance(each, torch.Tensor)}
         others |= notes_on((self._mutable | self.shards).items()) | {
-            f"{name}.{ITSELF}": (OBJECT,) for name in self.objects
+            f"{name}.{ITSELF}": (OBJECT, *shares_of(each)) for name, each in self.objects.items()
         }
         tensors = self.ordinary.values()
         traits = signatures, list(map(attrgetter("requires_grad"), tensors)), list(map(type, tensors))

@@ -116,14 +116,47 @@ def test_a_scheduler_s_lists_stay_as_they_were_if_the_groups_do(healthy):
     assert restored["scheduler"].state_dict() == saved["scheduler"].state_dict()
 
 
-OTHER_VALUES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only its rates follow the parameters.")
-
-
-@pytest.mark.parametrize("kind", ["lambda", pytest.param("own decay", marks=OTHER_VALUES)])
+@pytest.mark.parametrize("kind", ["lambda", "own decay"])
 def test_a_stage_that_has_moved_to_another_rank_keeps_its_schedule(healthy, kind):
     unbroken = rates_on(healthy, run := secrets.token_hex(8), [[0], [1]], [kind], False)
     for stages in ([[1], [0]], [[0], [1], [1]]):
         assert rates_on(healthy, run, stages, [kind], False) == unbroken
+
+
+def test_layers_of_several_stages_share_a_scheduler_only_if_just_their_rates_differed(healthy):
+    unbroken = rates_on(healthy, run := secrets.token_hex(8), [[0, 1], [2, 3]], ["lambda", "own decay"], False)
+    resumed = rates_on(healthy, run, [[0, 3], [2, 1]], ["lambda"], False)
+    assert resumed == {key: rate for key, rate in unbroken.items() if key[0] == "lambda"}
+    with pytest.raises(InvalidInputError, match=r"'lr_scheduler\.gamma' was saved with different values"):
+        rates_on(healthy, run, [[0, 3]], ["own decay"], False)
+
+
+def save_places(store, run):
+    """Only the first rank saves `best`, and both restore it."""
+    rank = dist.get_rank()
+    state = {"model": nn.ParameterList([torch.ones(1)]), "data": Holder({"epoch": 3, "place": 10 + rank})}
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        (warning,) = ckpt.save(1, state | ({} if rank else {"best": torch.ones(1)})).wait(PATIENCE).warnings
+        assert "its own back only within an object" in warning
+        ckpt.restore(state | {"data": (data := Holder(None)), "best": torch.zeros(1)})
+    assert data.state == {"epoch": 3, "place": 10 + rank}
+
+
+def test_another_world_size_gets_one_rank_s_value_only_if_it_asks_for_that_or_only_reads(healthy, caplog):
+    def restore(**options):
+        with Checkpointer(healthy.store, run, host=healthy.host("host-0"), timeout=PATIENCE, **options) as ckpt:
+            ckpt.restore({"data": (data := Holder(None)), "best": best})
+        return data.state
+
+    on_ranks(healthy, 2, save_places, run := secrets.token_hex(8))
+    best = torch.zeros(1)
+    with pytest.raises(InvalidInputError, match=r"may_differ=\['data\.place'\]"):
+        restore()
+    assert not best.item()
+    assert restore(may_differ=["data.place"]) == {"epoch": 3, "place": 10}
+    assert "different values" not in caplog.text
+    assert restore(read_only=True) == {"epoch": 3, "place": 10}
+    assert "'data.place' was saved with different values" in caplog.text
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing names the parameters, so they go by position.")

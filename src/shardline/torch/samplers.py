@@ -1,0 +1,73 @@
+"""Carries the place of one of torchdata's loaders over to another number of data-parallel ranks.
+
+A `DistributedSampler` deals one order of the rows out to its ranks in turn, and the place counts one rank's rows. So
+the job has read the first rows of that order, as many as the place times the number of ranks.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+from torch.utils.data import DataLoader, DistributedSampler
+
+from shardline import Pinned
+from shardline.adapter import Note
+from shardline.torch.differing import Reader
+
+WORKERS_SEED = "._main_snapshot._base_seed"
+"""Ends the name of a number that each rank's loader has drawn at random."""
+_COUNTS = "yielded", "samples_yielded"
+_STATES = "_snapshot", "_main_snapshot", "_index_sampler_state", "_sampler_iter_state", "sampler_state"
+
+
+def sampler_of(stateful: Any) -> DistributedSampler[Any] | None:
+    """Return None unless the libraries' own code deals out the rows and counts them."""
+    if not (isinstance(stateful, DataLoader | DistributedSampler) and _is_stock(stateful, "state_dict")):
+        return None
+    sampler: Any = stateful
+    if isinstance(stateful, DataLoader):
+        if (batches := stateful.batch_sampler) is not None and not _is_stock(batches, "__iter__"):
+            return None
+        sampler = getattr(batches, "sampler", stateful.sampler)
+    return sampler if isinstance(sampler, DistributedSampler) and _is_stock(sampler, "__iter__") else None
+
+
+def shares_of(stateful: Any) -> tuple[int, ...]:
+    """Return what the object's note has after its kind."""
+    return () if (sampler := sampler_of(stateful)) is None else (int(sampler.num_replicas),)
+
+
+def fit_place(name: str, sampler: Any, state: Any, note: Note, pinned: Pinned, reader: Reader) -> None:
+    """Change the restored `state` in place."""
+    before, now = note[1] if note[1:] else None, sampler.num_replicas
+    # A checkpoint with no such note shows only the world size, which says nothing of a sampler over part of the ranks.
+    if before == now or (before is None and not pinned.world_size != reader.world_size == now):
+        return
+    counts, length = list(_counts_in(state)), len(sampler.dataset)
+
+    def fitted(count: int) -> int | None:
+        if state.get("_iterator_finished") or not (count or state.get("_steps_since_snapshot")):
+            return count and len(sampler)
+        if before is None or state.get("_steps_since_snapshot"):
+            return None
+        if count >= (length // before if sampler.drop_last else length / before):
+            return len(sampler)
+        return None if count * before % now else count * before // now
+
+    places = [fitted(holder[key]) for holder, key in counts]
+    if None not in places and (counts or state.get("_iterator_finished")):
+        for (holder, key), place in zip(counts, places, strict=True):
+            holder[key] = place
+    elif not reader.takes_any_copy(name):
+        was = before or f"up to {pinned.world_size}"
+        reader.refuse(f"{name!r} was saved within a pass of {was} ranks, and {now} cannot go on at that row.", name)
+
+
+def _counts_in(state: Any) -> Iterator[tuple[dict[str, Any], str]]:
+    if isinstance(state, dict):
+        yield from ((state, key) for key in _COUNTS if key in state)
+        for key in _STATES:
+            yield from _counts_in(state.get(key))
+
+
+def _is_stock(value: object, method: str) -> bool:
+    return str(getattr(getattr(type(value), method, None), "__module__", "")).startswith(("torch.", "torchdata."))
