@@ -12,4 +12,4 @@ An independent tester found this.
 
 **Cost.** Nothing.
 
-**Still open.** Numbers do not say whose moments they are. If an optimizer has parameters of one shape in another order than the model, or only some of them, the first step may still raise. The same test shows that as an expected failure. Give the restore the optimizer itself.
+**A second fix.** That was not enough for an optimizer that has parameters of one shape in another order than the model, or only some of them. The restore now [finds the optimizer by its parameters' names](optimizer-without-its-model-gets-another-order.md), and each moment follows its own parameter. The same test shows it. Without such names, as in an earlier checkpoint, the order still decides.

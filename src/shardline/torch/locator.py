@@ -16,6 +16,7 @@ from torch.distributed.tensor import DTensor
 from shardline import State
 from shardline.adapter import Box, FlatState, LocatedState, Recorder, Scalars, Sources, pack_plain
 from shardline.torch import tensors
+from shardline.torch.orders import Orders
 from shardline.torch.protocols import MARKS
 from shardline.torch.tensors import InStorage, Sharder, require_dense
 from shardline.torch.tree import TensorColumns, TreeToSave
@@ -62,7 +63,7 @@ class Locator:
     """One Checkpointer's. It remembers only the last state that it was given."""
 
     def __init__(self, sharder: Sharder) -> None:
-        self._sharder, self._recorder = sharder, Recorder()
+        self._sharder, self._recorder, self._orders = sharder, Recorder(), Orders()
         self._known, self._scalars, self._other_boxes = _Known([], [], []), Scalars(), list[Box]()
 
     def walk(self, state: State) -> TreeToSave:
@@ -93,7 +94,7 @@ class Locator:
 
     def stored_tree(self, tree: TreeToSave, located: LocatedState, has_other_ranks: bool) -> dict[str, Any]:
         """Call this after `locate`. Return the entries that hold the state's tree."""
-        entries = tree.stored_tree(located.scalars, self._known.signatures, has_other_ranks)
+        entries = tree.stored_tree(located.scalars, self._known.signatures, has_other_ranks, self._orders)
         tree.recorder.release()
         self._recorder = tree.recorder
         return entries

@@ -46,6 +46,7 @@ from shardline.torch.optimizers import (
     parameters_of,
     refuse_reordered,
 )
+from shardline.torch.orders import note_name, optimizer_for, saved_numbers
 from shardline.torch.originals import Entry, Originals, memory_saved_by
 from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
 from shardline.torch.samplers import WORKERS_SEED, fit_place, sampler_of
@@ -379,7 +380,13 @@ class TorchTemplate(Template):
             if optimizer is not None:
                 self._by_name[id(optimizer)] = target
             return target.plan(mode, partial(self._expect_entries, optimizer))
-        parameters = dict(zip(numbers_of(state), parameters_of(optimizer), strict=False))
+        moved, order = dict[int, int](), self.saved.notes.get(note_name(name), ())[1:]
+        if order and optimizer is None:
+            optimizer = optimizer_for(name, state, order, lambda each: bool(self._name_of(each)))
+        elif order and (moved := saved_numbers(name, optimizer, state, order)):
+            state = _renumbered(state, moved)
+        numbers = (moved.get(number, number) for number in numbers_of(state))
+        parameters = dict(zip(numbers, parameters_of(optimizer), strict=False))
         if self.contents.names_under(f"{name}."):
             self.saved.assume_dict(f"{name}.state.", dict.fromkeys(numbers_of(state)) | state["state"])
         for number in numbers_of(state):
@@ -392,7 +399,7 @@ class TorchTemplate(Template):
 
         def finish() -> Any:
             refuse_reordered(name, _parameter_names(loaded := restored()), present)
-            return loaded
+            return _renumbered(loaded, {old: new for new, old in moved.items()}) if moved else loaded
 
         return finish
 
@@ -473,6 +480,10 @@ class TorchTemplate(Template):
 
 def _same(value: Any) -> Any:
     return value
+
+
+def _renumbered(state: Any, numbers: Mapping[int, int]) -> dict[str, Any]:
+    return {**state, "state": {numbers.get(key, key): each for key, each in state["state"].items()}}
 
 
 def _parameter_names(state: Any) -> list[str]:

@@ -37,7 +37,8 @@ from shardline.torch.by_name import Naming
 from shardline.torch.extra_state import has_engine, is_extra_state, require_restorable_extra_state
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.modules import state_of, unwrapped_state
-from shardline.torch.optimizers import is_optimizer_state, is_usual
+from shardline.torch.optimizers import is_numbered, is_optimizer_state, is_usual
+from shardline.torch.orders import Orders
 from shardline.torch.samplers import shares_of
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
 from shardline.torch.tensors import PLAIN_TYPES, data_of, parts_of
@@ -79,6 +80,8 @@ class TreeToSave:
         """Those whose `state_dict()` was taken."""
         self._numbered: dict[str, tuple[Any, Any]] = {}
         """Optimizers that number their parameters, with their state. They are visited last, when names are known."""
+        self._by_position: dict[str, Any] = {}
+        """The optimizers' states that are stored under their parameters' numbers."""
         self._is_whole = False
         """Whether the walk is within what a restore gives back just as this rank has it, such as an object's state."""
         self._has_wholes = False
@@ -97,12 +100,16 @@ class TreeToSave:
             extra = {name: tensor for name, tensor in self.tensors.items() if "_extra_state" in name}
             require_restorable_extra_state("", extra, self.objects)
 
-    def stored_tree(self, scalars: PackedScalars, signatures: list[Any], has_other_ranks: bool) -> dict[str, Any]:
+    def stored_tree(
+        self, scalars: PackedScalars, signatures: list[Any], has_other_ranks: bool, orders: Orders
+    ) -> dict[str, Any]:
         """Return the entries that hold the tree. Ordinary tensors with equal `signatures` are laid out alike."""
         others = {name: note_of(each) for name, each in self._mutable.items() if isinstance(each, torch.Tensor)}
         others |= notes_on((self._mutable | self.shards).items()) | {
             f"{name}.{ITSELF}": (OBJECT, *shares_of(each)) for name, each in self.objects.items()
         }
+        for name, state in self._by_position.items():
+            others |= orders.notes(name, self.objects[name] if name in self._numbered else None, state)
         tensors = self.ordinary.values()
         traits = signatures, list(map(attrgetter("requires_grad"), tensors)), list(map(type, tensors))
         evidence = others, list(self.ordinary), traits
@@ -127,6 +134,8 @@ class TreeToSave:
                 ordinary[name] = self.tensors[name] = value
             else:
                 later.append(name)
+        if later and prefix and is_numbered(branch):
+            self._by_position[prefix[:-1]] = branch
         for name in sorted(later):  # All ranks must call their objects' `state_dict` in the same order.
             self._visit(name, others[name])
 

@@ -159,6 +159,31 @@ def test_another_world_size_gets_one_rank_s_value_only_if_it_asks_for_that_or_on
     assert "'data.place' was saved with different values" in caplog.text
 
 
+def stepped(order):
+    model = nn.ModuleDict({name: nn.Linear(1, 1, bias=False) for name in order})
+    optimizer = torch.optim.SGD(model.parameters(), momentum=0.9)
+    for name, each in zip(order, model.parameters(), strict=True):
+        each.grad = torch.full((1, 1), float(ord(name)))
+    optimizer.step()
+    return model, optimizer
+
+
+@pytest.mark.parametrize("form", [lambda optimizer: optimizer, torch.optim.SGD.state_dict], ids=["itself", "dict"])
+def test_numbered_state_follows_the_names_that_a_module_outside_the_state_gives(healthy, form):
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        old, saved = stepped("abc")
+        ckpt.commit(1, {"optimizer": form(saved)})
+        for order, wanted in ("bca", b"bca"), ("abc", b"abc"), ("bcd", b"abc"):  # The last has only been renamed.
+            model, optimizer = stepped(order)
+            del optimizer.state[next(model.parameters())]
+            ckpt.restore({"optimizer": optimizer}, unexpected="raise")
+            assert [optimizer.state[each]["momentum_buffer"].item() for each in model.parameters()] == list(wanted)
+        ckpt.commit(2, {"model": old, "optimizer": saved.state_dict()})
+        model, optimizer = stepped("bca")
+        with pytest.raises(InvalidInputError, match="was parameter 1 of 'optimizer' and is now parameter 0"):
+            ckpt.restore({"model": model, "optimizer": optimizer.state_dict()})
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing names the parameters, so they go by position.")
 def test_reordered_parameters_of_an_optimizer_without_its_model_do_not_swap_their_state(healthy):
     first, second = nn.Parameter(torch.ones(2)), nn.Parameter(torch.zeros(2))

@@ -297,10 +297,7 @@ def restore_with_one_parallel_layer(store: str, run: str, direction: int) -> Non
             assert (made.device_mesh, made.placements) == (each.device_mesh, each.placements), key
 
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
-
-
-@pytest.mark.parametrize("direction", [1, pytest.param(-1, marks=OPEN)])
+@pytest.mark.parametrize("direction", [1, -1])
 def test_made_tensors_lie_as_their_parameters_do_if_those_now_differ(healthy: Cluster, direction: int) -> None:
     on_ranks(healthy, 2, restore_with_one_parallel_layer, secrets.token_hex(8), direction)
 
