@@ -104,6 +104,9 @@ class CheckpointManager(stock.CheckpointManager):
         make_position_exact(self.states[DATALOADER])
         keep_last = config.keep_latest_k or _KEEP_ALL
         options: dict[str, Any] = {"start_from": config.start_from, **config.options}
+        if not isinstance(patterns := options.get("may_differ", ()), str):  # The Checkpointer refuses that.
+            # The stages' pickles of one loader differ in a seed, and a restore converts one rank's count of tokens.
+            options["may_differ"] = [*patterns, f"{DATALOADER}.dp_rank_*[0-9]", f"{TRAIN_STATE}.ntokens_seen"]
         self._checkpointer = Checkpointer(store, config.run, read_only=config.load_only, keep_last=keep_last, **options)
         self._rotation = Rotation(self._checkpointer, config.keep_latest_k)  # Committed snapshots must oust no save.
         logger.info(
