@@ -16,8 +16,9 @@ import torch
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
+from shardline import Shard
 from shardline.adapter import outline_key
-from shardline.torch.tensors import identity_of
+from shardline.torch.tensors import Sharder, identity_of
 
 _DIGEST = f"{outline_key([])}-digest-in-its-DDP-group"
 """No restore misses an entry with the key of an outline."""
@@ -53,10 +54,11 @@ class BroadcastBuffers:
             if issubclass(type(each), DistributedDataParallel) and each.process_group is (group or dist.group.WORLD):
                 buffers -= _broadcast_by(each)
         return {
-            f"{name}.{_DIGEST}": _digest_of(tensors[name])
+            _name_of_digest(name, shard): _digest_of(shard.data)
             for name in sorted(self._names)
-            if name not in may_differ and "_extra_state" not in name and _is_ordinary(tensors[name])
-            if identity_of(tensors[name]) in buffers
+            if name not in may_differ and identity_of(tensors[name]) in buffers
+            for shard in Sharder().views(name, tensors[name])
+            if _is_dense(shard.data)
         }
 
 
@@ -68,10 +70,15 @@ def _leads_part_of(group: dist.ProcessGroup | None, wrapper: DistributedDataPara
     return own in ranks and group in ranks and not ranks[group].keys() <= ranks[own].keys()
 
 
-def _is_ordinary(tensor: torch.Tensor) -> bool:
-    return (
-        type(tensor) is torch.Tensor and tensor.layout == torch.strided and not (tensor.is_meta or tensor.is_quantized)
-    )
+def _name_of_digest(name: str, shard: Shard) -> str:
+    """Groups may hold different parts of a buffer. A digest must not pass for extra state, which could be a pickle."""
+    part = "" if shard.data.shape == shard.global_shape else f"-{[*shard.data.shape]}-at-{[*shard.offset]}"
+    return f"{name.replace('_extra_state', 'extra state')}.{_DIGEST}{part}"
+
+
+def _is_dense(tensor: torch.Tensor) -> bool:
+    """The save refuses any other."""
+    return tensor.layout == torch.strided and not (tensor.is_meta or tensor.is_quantized)
 
 
 def _digest_of(tensor: torch.Tensor) -> Any:

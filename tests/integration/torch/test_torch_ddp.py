@@ -11,6 +11,8 @@ import torch.distributed as dist
 from harness import PATIENCE, Cluster
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_model_state_dict
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.tensor import DTensor, Replicate, Shard
 from torch.nn.parallel import DistributedDataParallel
 from torch_ranks import on_ranks
 
@@ -130,6 +132,26 @@ def test_one_group_s_buffers_do_not_replace_another_s(healthy: Cluster) -> None:
     assert restored == (own[0], own[0], own[2], own[2]) and own[0] != own[1]
     with exporting(healthy.store, f"{run}-equal", 1, PATIENCE, lambda *_: None) as exporter:
         assert {each.name for each in exporter.tensors} == {f"model.{key}" for key in nn.BatchNorm1d(4).state_dict()}
+
+
+def save_odd_buffers_in_two_groups(store: str, run: str) -> list[str]:
+    rank, mesh = dist.get_rank(), init_device_mesh("cpu", (2,))
+    wrapper = DistributedDataParallel(nn.Linear(1, 1), process_group=[dist.new_group([0]), dist.new_group([1])][rank])
+    own = torch.full([2], rank)
+    buffers = {
+        "_extra_state": own,
+        "replicated": DTensor.from_local(own, mesh, [Replicate()]),
+        "split": DTensor.from_local(own, mesh, [Shard(0)]),
+    }
+    wrapper.module.register_buffer("odd", own)
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        states = ({"model": {key: each}} for key, each in buffers.items())
+        return [ckpt.save(step, state).wait(PATIENCE).status for step, state in enumerate(states)]
+
+
+def test_groups_must_also_agree_on_buffers_that_are_extra_state_or_dtensors(healthy: Cluster) -> None:
+    outcomes = on_ranks(healthy, 2, save_odd_buffers_in_two_groups, secrets.token_hex(8))
+    assert outcomes == [["failed", "failed", "committed"]] * 2
 
 
 def save_a_stranger_under_a_buffer_s_name(store: str, run: str) -> list[str]:
