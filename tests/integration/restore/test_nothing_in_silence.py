@@ -14,7 +14,7 @@ import torch
 from harness import PATIENCE, Cluster, Job, on_every_rank
 
 import shardline.torch
-from shardline import Checkpointer, InvalidInputError, Keyed, NotSavedError, PerRank, Shard
+from shardline import Checkpointer, InvalidInputError, Keyed, PerRank, Shard
 from shardline.format.values import pack_value, unpack_value
 
 
@@ -209,7 +209,6 @@ def test_padding_hides_no_difference_between_declared_replicas(pair: Job, count:
         arrays[1]["score"][row] = 1
 
 
-@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Such large copies are compared with their padding.")
 def test_copies_of_over_64_mib_that_differ_only_in_their_padding_are_saved(pair: Job) -> None:
     pair.each(lambda ckpt: ckpt.commit(1, {"table": padded(ckpt.rank, 850_000)}))
 

@@ -18,7 +18,7 @@ from shardline.plan.fingerprints import hashed_by_agent
 from shardline.worker.state import Array, Box
 
 _BYTES_MAX = 64 * MIB
-"""Training waits for this, and a larger array is seldom a copy."""
+"""Training waits for this, and a larger part of a tensor is seldom a copy unless it says so."""
 _EXTENDED_MANTISSA_BITS, _EXTENDED_BYTES = 63, 10
 """Those of x86's long double, which takes up 16 bytes."""
 
@@ -31,14 +31,16 @@ def padded_dtypes(boxes: list[Box], arrays: list[Any], first: int) -> dict[int, 
         position: array.dtype
         for position, (box, array) in enumerate(zip(boxes, arrays, strict=True), first)
         if box.dtype in names and isinstance(array, np.ndarray)
-        if 0 < array.nbytes <= _BYTES_MAX and not _is_view_of_some_fields(array)
+        if array.nbytes <= _BYTES_MAX or box.replicas > 1 or box.shape == box.global_shape
+        if array.nbytes and not _is_view_of_some_fields(array)
     }
 
 
 def fingerprint(address: int, size: int, dtype: np.dtype[Any], step: int) -> np.uint64:
     """Hash these staged bytes. Return 0 if their padding is all zero, which leaves them to the agent."""
     staged = np.ctypeslib.as_array((ctypes.c_uint8 * size).from_address(address)).reshape(-1, dtype.itemsize)
-    if not staged[:, ~(used := _used_bytes(dtype))].any():
+    edges = np.flatnonzero(np.diff(used := _used_bytes(dtype), prepend=True, append=True)).reshape(-1, 2)
+    if not any(staged[:, start:stop].any() for start, stop in edges):
         return np.uint64(0)
     return _hash(staged * used, hashed_by_agent(np.array([size]))[0], step)
 
