@@ -13,3 +13,5 @@ The first form asked instead that the tensor's own list or dict have the shapes 
 **Test.** `test_a_plain_tensor_is_sharded_only_if_it_belongs_to_a_parameter` in `tests/integration/torch/test_new_splits.py`. Its case `bias` is expected to fail.
 
 **Cost.** There is none.
+
+**Why the last case stays.** One program keeps a running statistic under the key `bias`, and another keeps an average of just its model's `bias` there. Under DDP both save the same names, shapes and placements, and both fresh objects have `None`. The first needs a plain tensor and the second a sharded one. So either choice makes one of them raise at its next step, and a refusal would stop both.

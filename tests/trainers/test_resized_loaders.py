@@ -10,7 +10,7 @@ from torch_ranks import on_ranks
 from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
-from shardline import InvalidInputError
+from shardline import InvalidInputError, Keyed
 from shardline.torch import Checkpointer
 
 ROWS, GLOBAL_BATCH = range(48), 4
@@ -45,3 +45,17 @@ def test_rows_that_the_ranks_cannot_share_are_refused_only_within_a_pass(healthy
         on_ranks(healthy, 3, read, run, None, kind)
     on_ranks(healthy, 2, read, run, None, kind)
     assert sorted(row for share in on_ranks(healthy, 3, read, run, None, kind) for row in share) == list(ROWS)
+
+
+def save_one_share_on_two_ranks(store, run):
+    torch.manual_seed(dist.get_rank())
+    batches = iter(loader := StatefulDataLoader(ROWS, num_workers=1, multiprocessing_context="fork"))
+    with Checkpointer(store, run) as ckpt:
+        next(batches)
+        ckpt.commit(1, state := {"loader": Keyed(0, loader)})
+        list(islice(batches, dist.get_rank()))
+        return ckpt.save(2, state).wait().status
+
+
+def test_loaders_under_one_key_may_differ_in_their_seeds_but_not_in_their_places(healthy):
+    assert on_ranks(healthy, 2, save_one_share_on_two_ranks, secrets.token_hex(8)) == ["failed"] * 2

@@ -39,7 +39,7 @@ from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.modules import state_of, unwrapped_state
 from shardline.torch.optimizers import is_numbered, is_optimizer_state, is_usual
 from shardline.torch.orders import Orders
-from shardline.torch.samplers import shares_of
+from shardline.torch.samplers import shares_of, without_workers_seeds
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
 from shardline.torch.tensors import PLAIN_TYPES, data_of, parts_of
 from shardline.torch.values import from_plain, to_plain
@@ -161,7 +161,8 @@ class TreeToSave:
         elif entries := by_full_name(name, value):
             self._mutable[name] = value
             for full_name, keyed in entries:
-                self._add(full_name, AnyCopy(self._plain_in(full_name, keyed), name))
+                plain = self._plain_in(full_name, keyed)
+                self._add(full_name, AnyCopy(plain, name, without_workers_seeds(plain)))
         elif is_stateful(value):
             self._visit_object(name, value)
         elif _is_branch(name, value):

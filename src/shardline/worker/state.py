@@ -96,7 +96,7 @@ class Keyed:
     """A plain value that differs by something other than the rank, such as a data-parallel index.
 
     It is stored under the name `<name>.<key>`, and `restore` sets `value` after fetching that alone. Ranks with the
-    same key may hold copies that differ, and one of those is saved. A rank with several keys gives a list of Keyed.
+    same key must hold equal values, unless `may_differ` names it. A rank with several keys gives a list of Keyed.
     """
 
     key: str | int
@@ -110,6 +110,8 @@ class AnyCopy:
     value: Any
     keyed: str | None = None
     """The name without the key."""
+    compared: Any = None
+    """The part of the value on which its holders must agree, if that is not all of it."""
 
 
 @dataclass
@@ -137,6 +139,7 @@ class ValueRef(NamedTuple):
     parent: Any
     key: Any
     may_differ: bool = False
+    is_keyed: bool = False
 
     @property
     def value(self) -> Any:
@@ -208,13 +211,15 @@ class FlatState:
             elif isinstance(value, Whole):
                 self.slots.append(ValueRef(name, vars(value), "value"))
             elif isinstance(value, AnyCopy):
-                self.slots.append(ValueRef(name, vars(value), "value", may_differ=True))
+                self.slots.append(
+                    ValueRef(name, vars(value), "value", may_differ=True, is_keyed=value.keyed is not None)
+                )
                 if value.keyed is not None:
                     self.keyed.add(value.keyed)
             elif isinstance(value, Keyed | list | tuple) and (entries := by_full_name(name, value)):
                 self.keyed.add(name)
                 for full_name, keyed in entries:
-                    self.slots.append(ValueRef(full_name, vars(keyed), "value", may_differ=True))
+                    self.slots.append(ValueRef(full_name, vars(keyed), "value", may_differ=True, is_keyed=True))
                     self._claim(full_name)
                 continue
             elif isinstance(value, Mapping) or (isinstance(value, list | tuple) and holds_leaves(value)):

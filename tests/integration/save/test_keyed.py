@@ -21,7 +21,7 @@ def test_copies_of_a_key_may_differ_in_content_and_size(healthy: Cluster, caplog
     def copy_on(rank: int, step: int) -> bytes:
         return bytes([rank]) * int(10 ** ((rank + step) % 6))
 
-    with healthy.launch(run := secrets.token_hex(8), 6) as job:
+    with healthy.launch(run := secrets.token_hex(8), 6, may_differ=["loader"]) as job:
         for step in 1, 2:
             outcome = job.save(step, lambda rank: {"loader": Keyed(rank % 2, copy_on(rank, step))})  # noqa: B023
             assert outcome == Outcome("committed")
@@ -88,7 +88,11 @@ def test_objects_and_tensors_under_keys(healthy: Cluster, caplog: pytest.LogCapt
     assert not [each for each in caplog.records if each.levelno >= logging.WARNING]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The values under one key are not compared.")
 def test_different_values_under_one_key_are_not_dropped_in_silence(healthy: Cluster) -> None:
     with healthy.launch(secrets.token_hex(8), 2) as job:
         assert job.save(1, lambda rank: {"loader": Keyed(0, {"position": rank})}).status == "failed"
+        assert "loader.0" in job.save(2, lambda rank: {"loader": Keyed(0, bytes(9999 * rank))}).reason
+        # One rank's box still has room for its longer value.
+        assert job.save(3, lambda _: {"loader": Keyed(0, 7)}) == Outcome("committed")
+        job.each(lambda ckpt: ckpt.restore({"loader": Keyed(0)}, unexpected="raise"))
+        assert (described := job.ranks[0].describe()) and not described.tensors

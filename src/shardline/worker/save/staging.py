@@ -4,6 +4,7 @@ import contextlib
 import math
 import operator
 import time
+import zlib
 from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
@@ -21,6 +22,7 @@ from shardline.plan.boxes import PER_RANK, Ints, Mask, c_strides, dot, padded
 from shardline.plan.fingerprints import CheckedParts, hashed_by_worker
 from shardline.plan.layout import Holdings, Layout, arena_offsets, owned_parts, sizes_of
 from shardline.rpc.host_channel import Arena
+from shardline.state.names import beginnings, outline_key
 from shardline.state.recording import Recorder
 from shardline.worker.collecting import without_collections
 from shardline.worker.copy_thread import CopyThread
@@ -32,7 +34,7 @@ from shardline.worker.save.padding import PaddedReplica, fingerprint
 from shardline.worker.save.scalars import FlatToSave, PackedScalars, Scalars
 from shardline.worker.save.sources import LocatedState, Sources
 from shardline.worker.save.written import PageWatch, watchable_bytes
-from shardline.worker.state import Box, FlatState, State, layout_of
+from shardline.worker.state import Box, FlatState, State, ValueRef, layout_of
 
 _CONVERT = "Convert it to a built-in type and back after the restore, or give its class to `shardline.register_type`."
 
@@ -331,6 +333,8 @@ class Stager:
         for slot in flat.slots:
             is_per_rank = slot.kind == PER_RANK
             data = pack_plain(slot.name, slot.value.value if is_per_rank else slot.value)
+            if slot.is_keyed:
+                self._add_digest(sources, slot, data)
             if is_per_rank or slot.may_differ:
                 box_sizes[slot.name] = _box_size(len(data), last_sizes.get(slot.name, 0))
                 data = data.ljust(box_sizes[slot.name], b"\0")
@@ -339,6 +343,15 @@ class Stager:
             sources.add([box], [np.frombuffer(data, f"V{len(data)}").reshape(shape)])
         self._box_sizes = box_sizes
         return sources, packed
+
+    def _add_digest(self, sources: Sources, slot: ValueRef, data: bytes) -> None:
+        """The boxes of one key have room of different sizes, so a small array is compared in their place."""
+        if self._world_size == 1 or any(each in self._may_differ for each in beginnings(slot.name)):
+            return
+        if (compared := slot.parent.get("compared")) is not None:
+            data = pack_plain(slot.name, compared)
+        box = Box(f"Keyed {slot.name}.{outline_key([])}-digest", "uint32", (1,), (0,), (1,), 4)
+        sources.add([box], [np.array([zlib.crc32(data)], np.uint32)])
 
 
 def _box_size(size: int, last: int) -> int:
