@@ -1,8 +1,8 @@
 """Who hashes how much of each box, so that the coordinator can tell whether copies differ.
 
 A box that declares no replicas is staged whole, so the agent hashes all of it, and the trainer does not wait for that.
-A declared replica is staged only in part. Only its worker sees the rest, during the stall, and cannot afford to read
-it all. journal/comparing-copies.md has the costs.
+A declared replica is staged only in part. Only its worker sees the rest, so that hashes all of it during the
+stall. journal/comparing-copies.md has the costs.
 
 So that a box which several replicas write is never a blend of their copies, each part is hashed twice: as it is staged,
 by its writer's agent, and by one other holder. The writer of the first part checks all the others, and the writer of
@@ -15,15 +15,13 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.limits import KIB, MIB
+from shardline.limits import KIB
 from shardline.native.copy import HASH_SAMPLE, HASH_WHOLE
 from shardline.plan.boxes import Ints, Mask, expand
 from shardline.plan.layout import Holdings, Layout, cut_rows, cuts, part_numbers, parts_of, sizes_of
 
 SMALL_BYTES = 64 * KIB
-"""Reading this much costs about what a sample does, so boxes up to this size are always hashed whole."""
-BUDGET_BYTES = 16 * MIB
-"""A worker hashes its declared replicas whole, smallest first, until it has read this much in one save."""
+"""A larger box has a second hash, of a sample of its items."""
 
 
 class CheckedParts:
@@ -62,10 +60,7 @@ def weighted(fingerprints: NDArray[np.uint64], numbers: Ints) -> NDArray[np.uint
 def hashed_by_worker(boxes: Holdings) -> Ints:
     """Return the mode of each box for `Copies.fingerprints`, which is 0 for those that the worker leaves alone."""
     sizes = sizes_of(boxes) * ((boxes.replicas > 1) & (boxes.may_differ == 0))
-    order = np.argsort(sizes, kind="stable")
-    is_whole = sizes <= SMALL_BYTES
-    is_whole[order] |= np.cumsum(sizes[order]) <= BUDGET_BYTES
-    return _modes(sizes, is_whole & (sizes > 0))
+    return _modes(sizes, sizes > 0)
 
 
 def hashed_by_agent(sizes: Ints) -> Ints:
@@ -81,6 +76,5 @@ def differ(fingerprints: NDArray[np.uint64], others: NDArray[np.uint64]) -> Mask
 
 
 def _modes(sizes: Ints, is_whole: Mask) -> Ints:
-    # A large box is sampled even if it is hashed whole, since another holder's budget may not reach to it.
     modes: Ints = HASH_WHOLE * is_whole + HASH_SAMPLE * (sizes > SMALL_BYTES)
     return modes

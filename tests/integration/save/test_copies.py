@@ -17,13 +17,14 @@ from torch_ranks import Remote, on_ranks
 import shardline.torch
 from shardline import Checkpointer, InvalidInputError, Outcome, Shard
 from shardline.limits import MIB
-from shardline.plan.fingerprints import BUDGET_BYTES, SMALL_BYTES, differ
+from shardline.plan.fingerprints import SMALL_BYTES, differ
 from shardline.torch.tensors import OnDevice
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.save.staging import Stager
 
-LARGE = (BUDGET_BYTES // 4096 + 1024, 1024)
-"""Of int32. No worker hashes this whole."""
+MANY_BYTES = 16 * MIB
+LARGE = (MANY_BYTES // 4096 + 1024, 1024)
+"""Of int32. Each replica writes a part of it."""
 COPY_THREAD = CopyThread()
 
 
@@ -91,7 +92,7 @@ def test_a_few_percent_of_a_large_replica_fail_the_save(healthy: Cluster, replic
 
 def test_small_replicas_are_compared_in_full_however_many_there_are() -> None:
     same = tensor_of(1, (SMALL_BYTES // 4,))
-    names = [f"w{number:04}" for number in range(2 * BUDGET_BYTES // SMALL_BYTES)]
+    names = [f"w{number:04}" for number in range(2 * MANY_BYTES // SMALL_BYTES)]
     first, second = ({name: replica(same, rank) for name in names} for rank in range(2))
     assert not workers_see_a_difference(first, second)(1)
     assert workers_see_a_difference(first, second | {names[-1]: replica(changed(same, 777), 1)})(1)
@@ -109,14 +110,14 @@ def test_every_byte_of_a_small_replica_counts() -> None:
 def test_a_difference_that_no_sample_finds_fails_the_save(healthy: Cluster, where: Any, home: Any) -> None:
     same = tensor_of(1, LARGE)
     states: list[State] = [{"w": replica(home(same), 0)}, {"w": replica(home(changed(same, where)), 1)}]
-    sees = workers_see_a_difference(*states)
+    assert all(map(workers_see_a_difference(*states), range(3)))
     with healthy.launch(secrets.token_hex(8), 2) as job:
-        assert_fails_for(job.save(next(step for step in range(1000) if not sees(step)), states.__getitem__), "w")
+        assert_fails_for(job.save(1, states.__getitem__), "w")
 
 
-def test_equal_copies_pass_whatever_their_strides_and_their_holders_budgets(healthy: Cluster) -> None:
+def test_equal_copies_pass_whatever_their_strides_and_their_holders_other_boxes(healthy: Cluster) -> None:
     same, filler = tensor_of(1, (1024, 1024)), np.zeros(MIB, np.uint8)
-    fillers = {f"f{number}": [replica(filler, 0), replica(filler, 1)] for number in range(BUDGET_BYTES // MIB)}
+    fillers = {f"f{number}": [replica(filler, 0), replica(filler, 1)] for number in range(MANY_BYTES // MIB)}
     states: list[State] = [
         {"w": replica(same, 0, 3), "bare": same},
         {"w": replica(np.asfortranarray(same), 1, 3), "bare": same[::-1].copy()[::-1]} | fillers,

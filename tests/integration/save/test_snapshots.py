@@ -15,7 +15,6 @@ from harness import PATIENCE, Cluster, Job, eventually, in_background, outcome_o
 
 from integration.save.test_service_agent import has_exited
 from shardline import Checkpointer, InvalidInputError, NotFoundError, NotSavedError, Outcome, Save, Shard
-from shardline.plan.fingerprints import BUDGET_BYTES
 from shardline.rpc.host_channel import stop_agent
 
 
@@ -190,8 +189,8 @@ def test_when_snapshots_need_every_arena_a_save_is_skipped_and_commit_waits(clus
 
 
 def beyond_a_sample(rank: int) -> Any:
-    """Copies that are too large for a worker to hash whole, and that differ in one item."""
-    (array := np.zeros(BUDGET_BYTES + 8, np.int8))[12345] = rank
+    """Large copies that differ in one item."""
+    (array := np.zeros((16 << 20) + 8, np.int8))[12345] = rank
     return array
 
 

@@ -61,7 +61,6 @@ def test_saves_use_one_stream_and_only_their_own_device(cuda: Cuda, opened: Open
 
 
 def test_planning_the_copy_of_replicas_does_not_wait_for_kernels(cuda: Cuda) -> None:
-    """There are more bytes than a worker hashes whole, so the last tensors are sampled with a gather."""
     whole, copy_thread = OnGpu(torch.randn(1 << 20)), CopyThread()
     state = {f"w{n}": Shard(OnDevice(whole), whole.shape, (0,), 0, 2) for n in range(12)}
     with cuda.trainer_stream.running_kernels():
@@ -169,7 +168,7 @@ def test_a_refused_lock_only_warns(cuda: Cuda, opened: Open, caplog: pytest.LogC
 
 
 def test_replicas_are_checked_in_page_locked_memory_that_is_used_again(cuda, monkeypatch):
-    """Rank 0 stages a part of each tensor. It checks the other part, and hashes or samples the whole."""
+    """Rank 0 stages a part of each tensor. It checks the other part, and hashes the whole."""
     monkeypatch.setattr("shardline.worker.save.fetching._SCRATCH_BYTES", 5 << 20)
     monkeypatch.setattr("shardline.plan.layout.PIECE_BYTES_MIN", 1000)
     wholes, copy_thread = [torch.randn(1 << 20) for _ in range(6)], CopyThread()

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.limits import MIB
-from shardline.native.copy import HASH_GATHERED_SAMPLE, HASH_SAMPLE, HASH_WHOLE, Copies, sampled_positions
+from shardline.native.copy import HASH_WHOLE, Copies
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Ints, padded
 from shardline.plan.fingerprints import CheckedParts
@@ -21,7 +21,7 @@ from shardline.worker.save.arenas import lock_pages_once
 from shardline.worker.state import Array, locate
 
 _SCRATCH_BYTES = 64 * MIB
-"""What is hashed but not staged comes through page-locked memory of this size, or of that of the largest part."""
+"""What is hashed but not staged comes through page-locked memory of this size, or of that of the largest box."""
 _ALIGNMENT = 64
 
 Hashed = dict[int, tuple[NDArray[np.uint8], int]]
@@ -68,7 +68,7 @@ class Fetcher:
             fingerprints[list(hashed)] = found
             return True
 
-        if not fetch_and_hash(self._transfers(arrays, arena, step, staged, checks), staged):
+        if not fetch_and_hash(self._transfers(arrays, arena, staged, checks), staged):
             return None
         if batches := list(batched_by_size(checks, _Check.room, _SCRATCH_BYTES)):
             scratch = self._take_scratch(max(sum(map(_Check.room, batch)) for batch in batches))
@@ -92,7 +92,7 @@ class Fetcher:
         return whole.fingerprints(np.array([mode for _, mode in hashed.values()]), step, deadline)
 
     def _transfers(
-        self, arrays: Mapping[int, DeviceArray], arena: Arena, step: int, staged: Hashed, checks: list[_Check]
+        self, arrays: Mapping[int, DeviceArray], arena: Arena, staged: Hashed, checks: list[_Check]
     ) -> Iterator[Transfer]:
         """Yield what is to be staged. Note what must be hashed in the arena, and what must be fetched besides."""
         views = self._views.setdefault(arena, {})
@@ -108,12 +108,8 @@ class Fetcher:
                 yield Transfer(array, part, target, host.size)
             if mode and is_staged_whole:
                 staged[row] = host, mode
-            elif mode & HASH_WHOLE:
+            elif mode:
                 checks.append(_Check(row, array, (), (*array.shape, array.itemsize), mode))
-            elif mode & HASH_SAMPLE:
-                positions = sampled_positions(math.prod(array.shape), array.itemsize, step)
-                part, shape = np.unravel_index(positions, array.shape), (len(positions), array.itemsize)
-                checks.append(_Check(row, array, part, shape, HASH_GATHERED_SAMPLE))
         for number, row in enumerate(self._checked.rows.tolist()):
             if (array := arrays.get(int(self._box_of_row[row]))) is not None:
                 part, sides = self._slices(row, self._checked.boxes, number, array)
