@@ -9,13 +9,13 @@ A reader of the documents found this, and an independent tester showed it for sc
 **Fix.** A rank that has another role or world size reads all ranks' entries (`state/roles.py`). It takes the value of the ranks that saved its arrays. If those disagree, the restore is refused before it fills anything (`torch/differing.py`).
 
 - A loader's values do not follow the layers. They stay with the rank's number, and on another world size all ranks must agree.
-- On the same world size, an object of an unknown class could belong to the number or to the layers, so those two must agree.
+- On the same world size, an object of an unknown class could belong to the number or to the layers, so those two must agree. On another size it follows the layers only if several ranks had those, since each rank may have had experts and data of its own.
 - A scheduler's first rates follow the groups, and the seed that torchdata draws for its workers may be any rank's.
 - `may_differ` accepts one rank's value. A `read_only` Checkpointer only warns, since an evaluator seldom has the job's size.
 
 Matching only the ranks that saved all of the reader's arrays failed: one array that only rank 0 had saved made its values pass for everybody's.
 
-**Still open.** `dcp.load` gives one rank's values on another world size, as DCP does. Where ranks hold experts under different names, a resized rank gets the values of the ranks that had its experts, even in an object that wraps a loader.
+`dcp.load` gives one rank's values on another world size, as DCP does.
 
 **Test.** `test_a_stage_that_has_moved_to_another_rank_keeps_its_schedule` and the two tests after it, in `tests/integration/torch/test_new_splits.py`.
 

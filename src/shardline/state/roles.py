@@ -36,6 +36,8 @@ class ValuesOfRanks:
         joined = cache(Role().union)
         roles = [joined(*map(in_parts.__getitem__, entry.trees)) for entry in entries]
         self._akin = _akin(frozenset(arrays.intersection(held_names)), set(roles))
+        self.is_shared = sum(map(self._akin.__contains__, roles)) > len(self._akin)
+        """Whether several ranks had one of those roles, so that a value on which they agree is not just one rank's."""
         own_role = joined(*map(in_parts.__getitem__, own.trees)) if own else None
         self.has_own_role = own_role in self._akin and all(_are_alike(*pair) for pair in combinations(self._akin, 2))
         """Whether the rank only has more or less than it saved, and nothing of another stage."""

@@ -52,7 +52,7 @@ class DifferingValues:
         is_loader = isinstance(owner, Iterable) and not follows_layers  # A rank's layers do not say what data it reads.
         if (is_loader and name in own) or not (ranks := self._ranks) or (ranks.has_own_role and name in own):
             return
-        versions = ranks.versions(name, of_any_role=is_loader)
+        versions = ranks.versions(name, of_any_role=is_loader or not (follows_layers or ranks.is_shared or name in own))
         if name in own and not follows_layers:  # It could belong to the rank's number as well as to its layers.
             versions = list({pack_value(each): each for each in (own[name], *versions)}.values())
         if versions:

@@ -159,6 +159,22 @@ def test_another_world_size_gets_one_rank_s_value_only_if_it_asks_for_that_or_on
     assert "'data.place' was saved with different values" in caplog.text
 
 
+def hold_a_layer(store, run, layers):
+    layer = layers[dist.get_rank()]
+    state = {f"layer {layer}": torch.ones(1), "own": (own := Holder({"value": None}))}
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        if ckpt.restore(state) is None:
+            ckpt.commit(1, state | {"own": Holder({"value": layer})})
+    return own.state["value"]
+
+
+def test_any_object_follows_the_layers_only_if_several_ranks_with_those_agreed(healthy):
+    on_ranks(healthy, 3, hold_a_layer, run := secrets.token_hex(8), "abb")
+    assert on_ranks(healthy, 1, hold_a_layer, run, "b") == ["b"]
+    with pytest.raises(InvalidInputError, match="saved with different values"):
+        on_ranks(healthy, 1, hold_a_layer, run, "a")
+
+
 def stepped(order):
     model = nn.ModuleDict({name: nn.Linear(1, 1, bias=False) for name in order})
     optimizer = torch.optim.SGD(model.parameters(), momentum=0.9)
