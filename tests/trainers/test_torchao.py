@@ -1,5 +1,6 @@
 """The state of torchao's low-bit optimizers, alone and under FSDP2 on another world size."""
 
+import importlib
 import secrets
 import socket
 from typing import Any
@@ -70,6 +71,26 @@ def test_training_resumes_with_equal_bits_on_other_world_sizes(healthy: Cluster)
     assert resume(healthy.store, run) == expected
     with pytest.raises(InvalidInputError, match="whole number of blocks"):
         on_ranks(healthy, 5, resume, run)
+
+
+def resume_under_accelerate(store: str, run: str) -> None:
+    def prepared() -> dict[str, Any]:
+        state = build(KINDS[0])
+        return state | {
+            "optimizer": importlib.import_module("accelerate").Accelerator(cpu=True).prepare(state["optimizer"])
+        }
+
+    train(saved := prepared(), 1)
+    with Checkpointer(store, run) as ckpt:
+        ckpt.commit(1, saved)
+        ckpt.restore(fresh := prepared())
+    for state in saved, fresh:
+        train(state, 2)
+    assert weights(fresh) == weights(saved)
+
+
+def test_an_optimizer_that_accelerate_has_wrapped_resumes(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, resume_under_accelerate, secrets.token_hex(8))
 
 
 def test_a_wrapper_gets_copies_of_low_bit_moments(healthy: Cluster) -> None:

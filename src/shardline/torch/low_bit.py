@@ -44,7 +44,8 @@ def blank_low_bit(name: str, optimizer: Any, parameter: torch.Tensor, key: str) 
     small because the job has grown.
     """
     if not hasattr(optimizer, "_subclass_zeros"):
-        return None
+        inner = getattr(optimizer, "optimizer", None)  # Accelerate wraps every optimizer.
+        return blank_low_bit(name, inner, parameter, key) if isinstance(inner, torch.optim.Optimizer) else None
     local = _local(parameter)
     if not local.numel() or local.numel() % optimizer.block_size:
         raise _blocks_are_cut(name)

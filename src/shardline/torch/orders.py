@@ -13,7 +13,7 @@ from torch.nn import Module
 from torch.optim import Optimizer
 
 from shardline.adapter import ITSELF, Note
-from shardline.torch.optimizers import numbers_of, refuse_reordered
+from shardline.torch.optimizers import numbers_of, parameters_of, refuse_reordered
 from shardline.torch.searching import find_all
 
 ORDER = "order"
@@ -38,7 +38,7 @@ class Orders:
             return {}
         if optimizer is None and (optimizer := self._optimizer_of(name, state)) is None:
             return {}
-        ids, (last_ids, model) = list(map(id, _parameters(optimizer))), self._models.get(name, ([], None))
+        ids, (last_ids, model) = list(map(id, parameters_of(optimizer))), self._models.get(name, ([], None))
         if ids != last_ids or (model and model() is None):
             found = _smallest_with(ids, find_all(Module))
             self._models[name] = ids, (model := None if found is None else ref(found))
@@ -54,7 +54,7 @@ class Orders:
 
 def saved_numbers(name: str, optimizer: Optimizer, state: Any, saved: Sequence[str]) -> dict[int, int]:
     """Return the number that each parameter had, by the one that it has. With other names, position decides."""
-    ids = list(map(id, _parameters(optimizer)))
+    ids = list(map(id, parameters_of(optimizer)))
     if sorted(names := _names(ids, _smallest_with(ids, find_all(Module)))) != sorted(saved):
         return {}
     before = dict(zip(saved, numbers := numbers_of(state), strict=True))
