@@ -26,4 +26,6 @@ A running leader remembers what each node has held. It leaves a node that comes 
 
 In each of the three cases a sound history leaves the same records, so the store cannot know from them that a backup was put back, and must serve. That does not show that it must delete. In the first two, it could spare a retired step's fragments while the run's newer steps cannot be read. Nobody has tried that, and it would not help after an `rm`. So I count these as open, and not as impossible to fix.
 
+[A later fix](a-backup-beside-one-current-disk.md) does that for the first case.
+
 That `recover --force` loses a commit which only absent voters knew needs no more argument, since nothing that answers has a record of it.

@@ -194,7 +194,10 @@ class Leader:
     async def _until_refused(self, opening: Opening) -> None:
         """Return when nodes refuse this term. The next one outbids theirs, or finds that the catalog is behind."""
         while not (opening.is_confirmed and (self._voters.is_outbid() or self._voters.is_superseded())):
-            if majority.has_recovery_quorum(self._voters.names, self._voters.replicas.put_back):
+            voters, replicas = self._voters.names, self._voters.replicas
+            if majority.has_recovery_quorum(voters, replicas.put_back) or majority.has_majority(
+                voters, replicas.in_doubt
+            ):
                 log.warning("The voters' disks have been put back to an older state")
                 return
             self._leadership.has_no_successor = self._is_serving and self._voters.has_majority()

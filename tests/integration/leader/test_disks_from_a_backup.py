@@ -8,7 +8,7 @@ from harness import PATIENCE, Cluster, eventually
 from hosted import Hosted
 
 from shardline import Admin
-from shardline.errors import CatalogLostError
+from shardline.errors import CatalogLostError, UnavailableError
 from shardline.protocol.operator_api import Deletion
 
 
@@ -63,6 +63,30 @@ def test_a_leader_that_runs_on_deletes_nothing_either(tmp_path):
         cluster.restart("coordinator-0", emptied=True)
         shardline(cluster, "recover", "--timeout", PATIENCE)
         cluster.assert_restores("run", 1)
+
+
+def test_a_backup_s_steps_stay_beside_one_current_disk(tmp_path):
+    with Cluster(tmp_path / "store") as cluster:
+        with cluster.launch("run", 1, keep_last=1) as job:
+            job.commit(1)
+            *nodes, current = back_up(cluster, tmp_path)
+            job.commit(2)
+        cluster.local.kill(current)
+        put_back(cluster, tmp_path, nodes)
+        eventually(lambda: f"{', '.join(nodes)} knows the last leader" in why_it_waits(cluster))
+        cluster.local.start(current)
+        eventually(lambda: "may come from a backup" in why_it_waits(cluster))
+        cluster.local.kill(current)
+        cluster.restart("coordinator-0", emptied=True)
+        cluster.restart(current, emptied=True)
+        shardline(cluster, "recover", "--force", "--timeout", PATIENCE)
+        cluster.assert_restores("run", 1)
+
+
+def why_it_waits(cluster):
+    with pytest.raises(UnavailableError) as caught:
+        Admin(cluster.store, cluster.token, 1).checkpoints("run")
+    return str(caught.value)
 
 
 def test_recover_asks_before_it_deletes_the_backup_of_a_removed_run(tmp_path):

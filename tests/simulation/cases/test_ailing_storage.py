@@ -5,6 +5,7 @@ import re
 from base64 import b64decode
 
 import pytest
+from open_bugs import demand, open_bug
 
 from shardline.catalog.gateway import encode
 from simulation import etcd
@@ -101,6 +102,33 @@ def test_a_backup_under_running_nodes_is_deleted_only_beside_a_current_disk(coun
             assert await story.restore() == 2
 
     tell(script, Shape(domains=3), is_audited=False)
+
+
+@pytest.mark.parametrize("domains", [3, 4])
+@pytest.mark.parametrize(
+    "case",
+    [
+        "the leader runs on",
+        "a new leader",
+        pytest.param("a late disk", marks=open_bug("A voter that is down may only lag.")),
+    ],
+)
+def test_one_current_disk_does_not_cost_a_backup_the_only_step_that_can_be_read(domains, case):
+    async def script(story):
+        *old, _ = images = await back_up_step_1_and_retire_it(story)
+        if case != "the leader runs on":
+            story.kill("coordinator0")
+        for name in old:
+            story.replace_disk(name, images[name])
+        if case == "a late disk":
+            story.start("coordinator0", *old[1:])
+            await asyncio.sleep(30)
+        story.start(*story.servers)
+        await asyncio.sleep(120)
+        demand(all(1 in story.serials_on(name) for name in old), "the backup's step has been deleted")
+        assert "may come from a backup" in (await story.problems())["waiting_for_nodes"]
+
+    tell(script, Shape(domains), is_audited=False)
 
 
 async def back_up_step_1_and_retire_it(story):

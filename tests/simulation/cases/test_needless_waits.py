@@ -60,7 +60,7 @@ def test_three_voters_serve_again_after_one_gets_an_old_disk_and_another_an_empt
     stories.tell(script, Shape(domains=3), is_audited=False)
 
 
-@beside_a_control("old_disks", 1, 2, reason="Three of four voters lack a change, as if their disks were a backup.")
+@pytest.mark.parametrize("old_disks", [1, 2])
 def test_four_voters_serve_again_after_some_get_old_disks_and_another_has_missed_a_commit(old_disks):
     async def script(story):
         await story.begin()
@@ -72,10 +72,7 @@ def test_four_voters_serve_again_after_some_get_old_disks_and_another_has_missed
             story.replace_disk(name, disk)
         story.start("coordinator0", "node3", *old)
         await asyncio.sleep(30)
-        steps = await story.steps()
-        if steps is None:
-            assert (await story.recover()).is_done and await story.steps() == [1, 2]
-        demand(steps == [1, 2], "the leader has taken an intact catalog for lost")
+        assert await story.steps() == [1, 2]
 
     stories.tell(script, Shape(domains=4), is_audited=False)
 

@@ -27,6 +27,7 @@ class NodeContext(LeaderContext):
         records = Records(leadership, self.voters)
         keeper = NodeKeeper(client, records, self.registry, self.voters.replicas, nodes_planned)
         records.delete_dead = keeper.delete_dead
+        self.voters.replicas.is_readable = keeper.manifests.is_readable
         self.tolerances = keeper.tolerances
         self.maintenance = MaintenanceTimer(records, self.registry, keeper.manifests)
         super().__init__(records, keeper, keeper.manifests, client, background)

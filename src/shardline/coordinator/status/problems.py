@@ -110,6 +110,17 @@ def outdated_voters(names: Sequence[str], lacking: Sequence[NodeState], refused:
     return Problem("waiting_for_nodes", f"{cause}{_list_lacking(lacking)}{_list_refused(refused)}", _MEND_THE_VOTERS)
 
 
+def disks_from_a_backup(run: str) -> Problem:
+    return Problem(
+        "waiting_for_nodes",
+        f"Most voters lack a change of run {run!r}, and its latest step cannot be read, so their disks may come from a "
+        "backup. Nothing is served or deleted meanwhile.",
+        "Start any node that is down. To go back to the backup, stop the store, replace the newer disks with empty "
+        "ones, start it on an empty catalog, and run `shardline recover --force`. To give the backup up, run "
+        "`shardline recover` now.",
+    )
+
+
 def no_majority(voters: int, lacking: Sequence[NodeState]) -> Problem:
     cause = f"Commits and restores wait for {_majority(voters)}.{_list_lacking(lacking)}"
     return Problem("too_few_witnesses", cause, _MEND_THE_VOTERS)

@@ -12,6 +12,7 @@ from shardline.coordinator.status import problems
 from shardline.coordinator.voters import majority
 from shardline.coordinator.voters.replicas import Replica
 from shardline.coordinator.voters.verdict import Verdict, store_of
+from shardline.errors import ShardlineError
 from shardline.format.records import STORE_KEY
 from shardline.format.store import Store, Term
 from shardline.protocol.operator_api import Problem
@@ -39,6 +40,8 @@ class Opening:
         is_blank = STORE_KEY not in records.copies
         self._verdict = None if is_blank else Verdict(records.copies, records.store, records.stored.has_receipt)
         self._first_store: Store | None = None
+        self._unreadable: str | None = None
+        """A run that most voters know only as it was earlier, and whose latest step the last try could not read."""
         store_id = records.copies[STORE_KEY].store_id if self._verdict else None
         self._voters.inherit(records.copies, records.store, store_id)
 
@@ -85,7 +88,7 @@ class Opening:
             return problems.waiting_for_voters(len(registry.up()), unable, refused) if unable else None
         able = [each for each in self._verdict.agreeing(self._voters.replicas.all()) if each.node.can_store_records]
         if self._suffice(able):
-            return None
+            return problems.disks_from_a_backup(self._unreadable) if self._unreadable else None
         lacking = set(self._voters.names) - {each.node.name for each in able if each.origin.caught_up_in}
         nodes = filter(None, map(registry.nodes.get, sorted({*lacking, *self._verdict.awaited(able)})))
         others = sorted(set(self._voters.names) - lacking)
@@ -126,6 +129,8 @@ class Opening:
             registry.note_nodes_in(store)
             store.voters = majority.first_voters(store, [node.name for node in registry.up() if node.can_store_records])
             voters.inherit({}, store, None)
+        elif not await self._may_catch_up(self._verdict.forgotten(self._candidates())):
+            return False
         await self.bid(self._candidates())
         if not await registry.changed.until(lambda: self._suffice(fenced()), _FIRST_POLLS_SECONDS):
             return False
@@ -137,6 +142,19 @@ class Opening:
         if not (await voters.call_roll(counted, suffice) and self._candidates()):
             return False
         self.conclude(registry.admission.store_id or lineage.new_store_id(), store, seen)
+        return True
+
+    async def _may_catch_up(self, forgotten: Collection[str]) -> bool:
+        """Most disks may come from a backup. Its steps must not be deleted in favour of one that nobody has."""
+        try:
+            for replica in self._candidates() if forgotten else ():
+                if run := await self._voters.replicas.run_at_stake(replica.node, forgotten):
+                    self._unreadable = run
+                    await asyncio.sleep(_FIRST_POLLS_SECONDS)
+                    return False
+        except ShardlineError:  # the next try asks again
+            return False
+        self._unreadable = None
         return True
 
     def _candidates(self) -> list[Replica]:

@@ -7,17 +7,19 @@ One task for each node does whatever the leader is ready for, in this order:
     once it is confirmed    set unknown copies aside, say which saves are dead, and send the copies that it lacks
 """
 
+import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.records import lineage
+from shardline.coordinator.voters import majority
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.format import migration
-from shardline.format.records import STORE_KEY
+from shardline.format.records import STORE_KEY, Checkpoint, SaveId
 from shardline.format.store import RecordCopy, Stamp, Term
 from shardline.limits import TRANSFER_SECONDS
 from shardline.protocol import node_api as api
@@ -71,6 +73,9 @@ class Replicas:
         self.is_sending = False
         self.put_back: dict[str, float] = {}
         """The nodes whose disks have gone back in this term and are left alone, and since when."""
+        self.in_doubt: set[str] = set()
+        """Those of them that have a witness, but whose own steps may be all that can still be read."""
+        self.is_readable: Callable[[SaveId, Checkpoint], Awaitable[bool]] = lambda *_: asyncio.sleep(0, False)
         self._client = client
         self._registry, self._admission = registry, registry.admission
         self._confirm = confirm
@@ -129,6 +134,17 @@ class Replicas:
             first.record_copies += reply.record_copies
         return first.record_copies
 
+    async def run_at_stake(self, node: NodeState, keys: Collection[str]) -> str | None:
+        """Name one of these runs of which the node, by catching up, would give a step for one that cannot be read."""
+        for old in await self.fetch(node) if keys else ():
+            if old.key not in keys or set(old.committed_serials) <= set(self.copies[old.key].live_serials):
+                continue
+            for latest in migration.run_in(self.copies[old.key]).checkpoints[-1:]:
+                save = SaveId(old.run, latest.serial)
+                if not (save.serial in old.committed_serials or await self.is_readable(save, latest)):
+                    return old.run
+        return None
+
     async def _keep_informed(self, node: NodeState) -> None:
         while True:
             await wait_for_event(node.has_news, None)
@@ -154,7 +170,7 @@ class Replicas:
                 return
             last_life = self._last_lives.get(node.name)
             has_gone_back = self.is_sending and last_life and last_life.is_ahead_of(listing)
-            if has_gone_back and not self._has_witness(listing, self.put_back.setdefault(node.name, clock.now())):
+            if has_gone_back and not await self._is_only_old(node, listing):
                 return
             self.put_back.pop(node.name, None)
             self._last_lives.pop(node.name, None)
@@ -174,11 +190,21 @@ class Replicas:
             await self._tell_dead(replica, term)  # first, since that may make the room for a copy
             await self._put(replica, lead)
 
-    def _has_witness(self, listing: api.RecordList, since: float) -> bool:
-        """Whether a voter has since shown a newer disk. If all come from a backup, its steps may be the only ones."""
-        voters = self.of(migration.store_in(self.copies[STORE_KEY]).voters)
-        heard = (each for each in voters if each.node.asked_at > since and each.origin.life == each.node.origin.life)
-        return any(each.is_ahead_of(listing) for each in heard)
+    async def _is_only_old(self, node: NodeState, listing: api.RecordList) -> bool:
+        """Whether a disk that has gone back may catch up. If most come from a backup, its steps may be the only ones.
+
+        So most voters must since have shown a newer disk, or one must have, and the newer steps must be readable.
+        """
+        since = self.put_back.setdefault(node.name, clock.now())
+        voters = migration.store_in(self.copies[STORE_KEY]).voters
+        heard = (each for each in self.of(voters) if each.origin.life == each.node.origin.life)
+        witnesses = {each.node.name for each in heard if each.node.asked_at > since and each.is_ahead_of(listing)}
+        runs = (listing.stamps.keys() & self.copies.keys()) - {STORE_KEY}
+        if witnesses and not majority.has_majority(voters, witnesses) and await self.run_at_stake(node, runs):
+            self.in_doubt.add(node.name)
+            return False
+        self.in_doubt.discard(node.name)
+        return bool(witnesses)
 
     def _take_listing(self, replica: Replica, listing: api.RecordList) -> None:
         if listing.stamps != replica.stamps:

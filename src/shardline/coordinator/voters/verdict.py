@@ -1,7 +1,7 @@
 """Judges a new leader's catalog by the records that the nodes have listed. Pure."""
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from shardline.coordinator.records import lineage
 from shardline.coordinator.voters import majority
@@ -25,6 +25,7 @@ class Verdict:
         """Whether the nodes know more than the catalog, or it is a clone's, or their disks come from a backup.
 
         An unknown copy from before the catalog's last term was never durable, since that term began without it.
+        A change of a run is lost only if every voter lacks it, since one that is silent may have it.
         """
         replicas = [each for each in replicas if each.origin.store_id not in self._store.former_ids]
         voters, last, heard = self._store.voters, self._store_copy.term.number, self._caught_up(replicas)
@@ -32,8 +33,14 @@ class Verdict:
             any(each.origin.store_id not in (None, self._store_copy.store_id) for each in replicas)
             or any(stamp.term.number >= last for each in replicas for stamp in each.unknown.values())
             or not majority.has_majority(voters, set(voters) - {each.node.name for each in replicas if each.unknown})
-            or any(majority.has_recovery_quorum(voters, heard - each) for each in self._holders(replicas))
+            or majority.has_recovery_quorum(voters, heard - self._caught_up(replicas, self._served))
+            or (bool(voters) and heard.issuperset(voters) and not all(self._holders(replicas).values()))
         )
+
+    def forgotten(self, replicas: Sequence[Replica]) -> list[str]:
+        """The keys of the runs of which most voters lack a change that a majority has held."""
+        voters, heard = self._store.voters, self._caught_up(replicas)
+        return [key for key, each in self._holders(replicas).items() if majority.has_majority(voters, heard - each)]
 
     def agreeing(self, replicas: Sequence[Replica]) -> list[Replica]:
         return [each for each in replicas if not each.unknown and each.origin.store_id not in self._store.former_ids]
@@ -49,18 +56,18 @@ class Verdict:
         return migration.awaited_witnesses(self._store_copy, heard)
 
     def lack_the_last_term(self, replicas: Sequence[Replica]) -> bool:
-        return bool(self._served) and any(each.isdisjoint(self._store.voters) for each in self._holders(replicas))
+        """A backup may be of that very term, so the runs' records count too."""
+        holders = self._caught_up(replicas, self._served), *self._holders(replicas).values()
+        return bool(self._served) and any(each.isdisjoint(self._store.voters) for each in holders)
 
-    def _holders(self, replicas: Sequence[Replica]) -> Iterator[set[str]]:
-        """For each thing that a majority has held, name those that hold it now.
-
-        The first is the last term that served. A backup may be of that very term, so the runs' records count too.
-        """
-        yield self._caught_up(replicas, self._served)
+    def _holders(self, replicas: Sequence[Replica]) -> dict[str, set[str]]:
+        """By a run's key, name the voters that have the last change which a majority is known to have held."""
         voters = [each for each in replicas if each.origin.caught_up_in and each.node.name in self._store.voters]
-        for key, version in self._durable.items():
-            if version:
-                yield {each.node.name for each in voters if key in each.stamps and each.stamps[key].version >= version}
+        return {
+            key: {each.node.name for each in voters if key in each.stamps and each.stamps[key].version >= version}
+            for key, version in self._durable.items()
+            if version
+        }
 
     def _caught_up(self, replicas: Sequence[Replica], since: int = 0) -> set[str]:
         terms = ((each.node.name, each.origin.caught_up_in) for each in replicas)
