@@ -33,4 +33,4 @@ Two cases would still have lost a best step.
 - The trainer may release it between the pin of the step that names it and the reading of the list. So the archivist also reads the list before it pins.
 - A store that was lost is begun again from a copy of the archive's latest, and lacks the best step. `Run.inherited` has the lines that came with a `copy`, and the archive releases none of their steps. So each copy back may leave as many steps as were spared at that time.
 
-An archive still takes only the latest commit, so it never gets a best step that falls between two copies. And it cannot tell a release from `rm`, with or without `--lost`.
+An archive [also gets a best step that falls between two copies](bugs/an-archive-lacks-the-best-step.md). It cannot tell a release from `rm`, with or without `--lost`.

@@ -29,7 +29,8 @@ def job(run, *steps, archive=None):
 
 def send(source, target, purpose="archive", step=None):
     original = rules.require_step(source, step)
-    offer = Offer(original, History.of(source).up_to(original), purpose)
+    history = History.of(source)
+    offer = Offer(original, history if purpose == "earlier" else history.up_to(original), purpose)
     serial = arrivals.open_copy(target, offer, ())
     copied = msgspec.structs.replace(original, serial=serial, epoch=0, original=original.identity)
     arrivals.commit(target, offer, copied, ())
@@ -124,6 +125,43 @@ def test_an_archive_spares_a_kept_step_for_as_long_as_its_store_keeps_it(store, 
     rules.set_kept(store, 10, False)
     job(store, 20, archive=archive)
     assert steps_of(archive) == steps_of(store) and 10 not in steps_of(archive)
+
+
+def test_a_kept_step_that_comes_late_stays_until_its_store_releases_it(store, archive):
+    rules.set_kept(job(store, 11), 11, True)
+    assert not History.of(store).lacking_in(History.of(archive))
+    job(store, 12, archive=archive)
+    assert list(History.of(store).lacking_in(History.of(archive)).values()) == [11]
+    assert steps_of(send(store, archive, "earlier", 11)) == [10, 11, 12]
+    assert not History.of(store).lacking_in(History.of(archive))
+    job(store, 13, 14, 15, archive=archive)
+    assert steps_of(archive) == [11, 13, 14, 15]
+    rules.set_kept(store, 11, False)
+    job(store, 16, archive=archive)
+    assert steps_of(archive) == [14, 15, 16]
+
+
+@pytest.mark.parametrize("is_kept_there", [False, True])
+def test_such_a_step_replaces_its_earlier_try_unless_the_archive_s_operator_keeps_that(store, archive, is_kept_there):
+    job(store, 11, archive=archive)
+    rules.set_kept(archive, 11, is_kept_there)
+    rules.rewind(store, 10, overwrite=False)
+    rules.set_kept(job(store, 11), 11, True)
+    job(store, 12, archive=archive)
+    if is_kept_there:
+        with pytest.raises(RefusedError, match="keep --undo"):
+            send(store, archive, "earlier", 11)
+    else:
+        assert steps_of(send(store, archive, "earlier", 11)) == [10, 11, 12]
+        assert rules.require_step(archive, 11).identity == rules.require_step(store, 11).identity
+
+
+def test_a_store_that_has_missed_the_archive_s_work_adds_no_earlier_step(store, archive):
+    backup = copy_of(store)
+    job(store, 20, archive=archive)
+    rules.set_kept(job(backup, 11, 30), 11, True)
+    with pytest.raises(RefusedError, match="no place"):
+        send(backup, archive, "earlier", 11)
 
 
 def with_step_10_kept(store, archive, launches=1):

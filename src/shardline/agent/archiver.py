@@ -2,13 +2,16 @@
 
 The agent that the leader names as the archivist decides when to copy, pins the checkpoint, and speaks to the archive's
 catalog. Every agent takes pieces from the leader, and copies them itself.
+
+After a copy of the latest commit come the earlier steps that the store keeps or spares and the archive lacks. They go
+one at a time, so that the next latest waits for only one of them.
 """
 
 import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from functools import partial
 from typing import Any
 
@@ -16,7 +19,14 @@ from shardline.agent.context import AgentContext
 from shardline.copying.archive import Archive, Insisting
 from shardline.copying.checkpoint import CheckpointCopy, End
 from shardline.copying.segments import SegmentCopier
-from shardline.errors import InvalidInputError, RefusedError, ShardlineError, UnavailableError
+from shardline.errors import (
+    InvalidInputError,
+    NotFoundError,
+    RefusedError,
+    ShardlineError,
+    StorageError,
+    UnavailableError,
+)
 from shardline.format.records import Checkpoint
 from shardline.limits import VANISHED_SECONDS
 from shardline.objects.address import is_folder
@@ -56,6 +66,10 @@ class Archiver:
         self._is_fenced = self._is_prepared = self._has_overwritten = False
         self._archived = self._settled = self._helped_round = 0
         self._due_at = self._busy_at = self._failed_at = -math.inf
+        self._wish = 0
+        self._tried_earlier: set[int] = set()
+        """The identities of the steps that have had their try for that `ArchiveView.earlier`."""
+        self._earlier_news = ""
         self._job: CheckpointCopy | None = None
         self._trying: asyncio.Task[int] | None = None
         self._helping: asyncio.Task[Any] | None = None
@@ -71,6 +85,19 @@ class Archiver:
         return self._view.latest == self._archived if self._view.latest else not self.is_awaited
 
     @property
+    def lacks_earlier(self) -> bool:
+        """The latest commit goes first, so the other steps wait while that fails."""
+        return bool(self._archived and not self._is_fenced and self._view and self._view.earlier and not self.trouble)
+
+    @property
+    def earlier_trouble(self) -> str:
+        return self._view.earlier_trouble if self._view and not self._is_fenced else ""
+
+    @property
+    def is_known_to_be_awaited(self) -> bool:
+        return self._is_fenced or (self._view is not None and self._view.is_awaited)
+
+    @property
     def is_settled(self) -> bool:
         return self.has_latest or (self._view is not None and self._view.latest == self._settled != 0)
 
@@ -83,7 +110,8 @@ class Archiver:
         return self._view.trouble if self._view else ""
 
     def keeps_the_launch(self, workers_left_at: float) -> bool:
-        return not self.is_settled and clock.now() - max(workers_left_at, self._busy_at) < _STAY_SECONDS
+        has_work = self.lacks_earlier or not self.is_settled
+        return has_work and clock.now() - max(workers_left_at, self._busy_at) < _STAY_SECONDS
 
     async def check(self) -> bool:
         """Raise unless the archive can be used, and return whether it is behind. A host's workers share one check."""
@@ -151,27 +179,50 @@ class Archiver:
 
     async def _lead(self) -> None:
         while True:
-            if await self._changed.until(self._is_due, _LOOK_SECONDS):
+            await self._changed.until(lambda: self._is_due() or self._owes_earlier(), _LOOK_SECONDS)
+            if self._is_due():
                 assert self._view
-                serial, cause = await self._try(self._view.latest)
+                serial, cause = await self._try(self._copy_latest, self._view.latest)
                 if cause:
                     self._failed_at, self._due_at = clock.now(), clock.now() + _PAUSE_SECONDS
                 if self._is_archivist():
                     before, news = self._view, f"fails, and is tried again. {cause}" if cause else ""
                     await self._report(serial, news, isinstance(cause, RefusedError))
                     await self._changed.until(partial(self._has_moved_on, before), _LOOK_SECONDS)
+            elif self._owes_earlier():
+                assert self._view
+                await self._try_earlier(self._view.earlier)
+
+    def _owes_earlier(self) -> bool:
+        return self.lacks_earlier and self._view is not None and self._view.archivist == self._agent
+
+    async def _try_earlier(self, wish: int) -> None:
+        if wish != self._wish:
+            self._wish, self._tried_earlier, self._earlier_news = wish, set(), ""
+        tried = len(self._tried_earlier)
+        _, cause = await self._try(self._copy_earlier, 0)
+        if cause:
+            self._earlier_news = f"The archive at {self.settings.store} has not taken a kept or spared step. {cause}"
+            log.warning("Run %r: %s", self._launch.run, self._earlier_news)
+        # One step that is refused or damaged must not bar the others. In an outage, they would all fail.
+        is_finished = len(self._tried_earlier) == tried or isinstance(cause, UnavailableError | StorageError)
+        report = api.ReportEarlier(self._launch, self._agent, wish if is_finished else 0, self._earlier_news)
+        with contextlib.suppress(ShardlineError):  # the wish then stays
+            await self._leader.call(report, Done)
+        if is_finished:
+            await self._changed.until(lambda: not self._view or self._view.earlier != wish, _LOOK_SECONDS)
 
     def _has_moved_on(self, before: ArchiveView | None) -> bool:
         return self._view != before and not (self._view and self._view.round)
 
-    async def _try(self, latest: int) -> tuple[int, Exception | None]:
+    async def _try(self, copy: Callable[[], Coroutine[Any, Any, int]], latest: int) -> tuple[int, Exception | None]:
         """Return the serial that was tried, and the cause if that has failed."""
         silent = UnavailableError(f"It has not answered for {_SILENCE_SECONDS:g} s.")
         began, is_slow = clock.now(), False
         if self._trying and not (await asyncio.wait([self._trying], timeout=_LOOK_SECONDS))[0]:
             return latest, silent
         self._job = None
-        self._trying = trying = asyncio.create_task(self._copy_latest())
+        self._trying = trying = asyncio.create_task(copy())
         while not (await asyncio.wait([trying], timeout=_LOOK_SECONDS))[0]:
             self._busy_at, job = clock.now(), self._job
             # An archive opens a copy only once it has waited for any job that was killed in it.
@@ -179,7 +230,11 @@ class Archiver:
             if not self._is_archivist() or clock.now() - (job.answered_at if job else began) > patience:
                 trying.cancel()
                 return latest, silent
-            if not is_slow and clock.now() - began > (seconds := max(self.settings.every, _SLOW_SECONDS_MIN)):
+            if (
+                latest
+                and not is_slow
+                and clock.now() - began > (seconds := max(self.settings.every, _SLOW_SECONDS_MIN))
+            ):
                 is_slow = True
                 await self._report(0, f"is too slow. One checkpoint has been taking over {seconds:g} s.")
         try:
@@ -197,19 +252,43 @@ class Archiver:
 
     async def _copy_latest(self) -> int:
         """The trainer's next commit may release the step that the pinned one names as its best, so this asks first."""
-        before = await self._leader.call(GetHistory(self._launch.run), History)
-        return await while_pinned(self._leader, self._launch.run, None, partial(self._copy, before))
 
-    async def _copy(self, before: History, checkpoint: Checkpoint) -> int:
+        async def copy(checkpoint: Checkpoint) -> int:
+            async with self._target() as target:
+                await self._copy(target, self._purpose(), before, checkpoint)
+                self._has_overwritten = self.settings.overwrite
+            return checkpoint.serial
+
+        before = await self._leader.call(GetHistory(self._launch.run), History)
+        return await while_pinned(self._leader, self._launch.run, None, copy)
+
+    async def _copy_earlier(self) -> int:
+        async with self._target() as target:
+            if lacking := await self._untried_earlier(target):
+                identity, step = lacking.popitem()
+                self._tried_earlier.add(identity)
+                with contextlib.suppress(NotFoundError):  # it has been released meanwhile
+                    await while_pinned(
+                        self._leader, self._launch.run, step, partial(self._copy, target, "earlier", None)
+                    )
+        return 0
+
+    async def _untried_earlier(self, target: End) -> dict[int, int]:
+        ours = await self._leader.call(request := GetHistory(self._launch.run), History)
+        lacking = ours.lacking_in(await target.leader.call(request, History))
+        return {identity: step for identity, step in lacking.items() if identity not in self._tried_earlier}
+
+    @contextlib.asynccontextmanager
+    async def _target(self) -> AsyncIterator[End]:
         with contextlib.closing(self._open()) as archive:
             await self._prepare(archive)
-            async with archive.connect() as target:
-                ends = End(self._leader, self._tier), End(target, archive.tier)
-                self._job = job = CheckpointCopy(*ends, self._launch.run, checkpoint)
-                await job.run(self._purpose(), partial(self._share_out, job), _NOTE_SECONDS, before)
-                self._has_overwritten = self.settings.overwrite
+            async with archive.connect() as leader:
+                yield End(leader, archive.tier)
+
+    async def _copy(self, target: End, purpose: Purpose, before: History | None, checkpoint: Checkpoint) -> None:
+        self._job = job = CheckpointCopy(End(self._leader, self._tier), target, self._launch.run, checkpoint)
+        await job.run(purpose, partial(self._share_out, job), _NOTE_SECONDS, before)
         log.info("Run %r has step %d in its archive", self._launch.run, checkpoint.step)
-        return checkpoint.serial
 
     def _purpose(self) -> Purpose:
         if not self.settings.overwrite:

@@ -218,6 +218,18 @@ async def await_archive(launch: HostLaunch, call: Call) -> None:
     call.answer(Done())
 
 
+async def await_earlier_steps(launch: HostLaunch, call: Call) -> None:
+    archiver = launch.archiver
+    assert archiver
+    await launch.changed.until(lambda: archiver.is_known_to_be_awaited, _ARCHIVE_NEWS_SECONDS)
+    while archiver.lacks_earlier:
+        call.still_waiting(UnavailableError("The hosts go on copying them for as long as their agents live."))
+        await launch.changed.until(lambda: not archiver.lacks_earlier, _ARCHIVE_NEWS_SECONDS)
+    if archiver.earlier_trouble:
+        raise UnavailableError(archiver.earlier_trouble)
+    call.answer(Done())
+
+
 async def leave(context: AgentContext, launch: HostLaunch, worker: Worker, call: Call) -> None:
     worker.member.has_closed = True
     launch.remove(worker)

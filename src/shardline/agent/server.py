@@ -466,6 +466,8 @@ class Conversation:
                     await calls.check_archive(launch, call)
                 case api.AwaitArchive():
                     await calls.await_archive(launch, call)
+                case api.AwaitEarlierSteps():
+                    await calls.await_earlier_steps(launch, call)
                 case api.MakeRoom():
                     call.still_waiting(StagingError(self._context.room.describe_spilling()))
                     obstacle = await self._context.room.make()

@@ -77,7 +77,9 @@ class CheckpointCopy:
         step in the archive after most restarts, and one host would then have to read it all.
         """
         run = self.source_save.run
-        history = (await self._source.leader.call(GetHistory(run), History)).up_to(self._checkpoint)
+        history = await self._source.leader.call(GetHistory(run), History)
+        if purpose != "earlier":
+            history = history.up_to(self._checkpoint)
         offer = Offer(self._checkpoint, history.with_earlier(before) if before else history, purpose)
         await self._ask(OpenCopy(run, offer))
         self.target_save, self.was_there = SaveId(run, self.state.serial), self.state.is_committed

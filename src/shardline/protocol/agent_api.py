@@ -206,6 +206,10 @@ class AwaitArchive(Ask):
     """Answered by `Done` once the archive has the latest commit."""
 
 
+class AwaitEarlierSteps(Ask):
+    """Answered by `Done` once the archive has the kept and spared steps from before its latest."""
+
+
 class MakeRoom(Ask):
     """The worker is short of memory, so the agent should free that of dead jobs. A `Failure` says what is left."""
 
@@ -397,6 +401,7 @@ Question = (
     | MakeRoom
     | CheckArchive
     | AwaitArchive
+    | AwaitEarlierSteps
 )
 FromWorker = (
     GetTraffic

@@ -74,4 +74,14 @@ class ReportArchive(Message):
     has_overwritten: bool = False
 
 
-Request = BeginRound | FollowRound | TakeShare | ReportArchive
+class ReportEarlier(Message):
+    """From the archivist, after each try at a kept or spared step. Answered by `Done`."""
+
+    launch: LaunchId
+    agent: int
+    finished: int
+    """The `ArchiveView.earlier` for which no step is left to try, or 0."""
+    trouble: str
+
+
+Request = BeginRound | FollowRound | TakeShare | ReportArchive | ReportEarlier

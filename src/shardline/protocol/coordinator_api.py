@@ -368,6 +368,9 @@ class ArchiveView(msgspec.Struct, frozen=True):
     is_refused: bool
     """Whether the archive's rules have refused the last try, so that waiting does not help."""
     has_overwritten: bool = False
+    earlier: int = 0
+    """The id of the leader's wish that the archive get the kept and spared steps which it lacks, or 0."""
+    earlier_trouble: str = ""
 
 
 class LaunchView(msgspec.Struct):

@@ -14,8 +14,11 @@ Copied = dict[Natural, tuple[Segment, ...]]
 """By the number of a piece, the target's segments that hold its bytes."""
 Piece = tuple[Natural, Natural]
 """The unit of a copy: these sections of the save, from the first to before the second. They lie in one segment."""
-Purpose = Literal["copy", "archive", "overwrite", "overwrite_steps"]
-"""The last two are for the archive of a job that was started with `overwrite`: its first copy, and its later ones."""
+Purpose = Literal["copy", "archive", "earlier", "overwrite", "overwrite_steps"]
+"""With "earlier", an archive takes a kept or spared step from before its latest.
+
+The last two are for the archive of a job that was started with `overwrite`: its first copy, and its later ones.
+"""
 
 
 class LocateManifest(Message):
@@ -45,6 +48,8 @@ class History(Message):
     """The identities of the checkpoints that a trainer spares, that somebody has kept, and that `keep_every` has."""
     inherited: ancestry.Lines
     highest_step: int | None
+    marked_steps: dict[int, int]
+    """By identity, the steps of `spared` and `kept`."""
 
     @classmethod
     def of(cls, run: Run) -> Self:
@@ -54,7 +59,20 @@ class History(Message):
             for steps in ({*run.spared_steps}, {*run.kept_steps} - {*run.periodic_steps}, {*run.periodic_steps})
         )
         descent = latest, ancestry.lines_of(run), run.retention, run.history, run.is_archive
-        return cls(*descent, spared, kept, periodic, run.inherited, run.highest_step)
+        marked = {*spared, *kept}
+        steps = {each.identity: each.step for each in run.checkpoints if each.identity in marked}
+        return cls(*descent, spared, kept, periodic, run.inherited, run.highest_step, steps)
+
+    def lacking_in(self, archive: Self) -> dict[int, int]:
+        """Those of `marked_steps` that the archive has reached or gone past, and does not keep or spare."""
+        if not (archive.latest and self.continues(archive)):
+            return {}
+        unmarked = ({*self.spared} - {*archive.spared}) | ({*self.kept} - {*archive.kept})
+        return {
+            identity: step
+            for identity, step in self.marked_steps.items()
+            if identity in unmarked and (step < archive.latest.step or identity == archive.latest.identity)
+        }
 
     def up_to(self, checkpoint: Checkpoint) -> Self:
         """The latest also stands for the steps that a rewind to it went past."""
@@ -100,7 +118,7 @@ class Offer(msgspec.Struct, frozen=True):
     checkpoint: Checkpoint
     """As its source has it."""
     history: History
-    """The source's, up to that checkpoint."""
+    """The source's, up to that checkpoint. For an "earlier" one it is whole."""
     purpose: Purpose
 
 

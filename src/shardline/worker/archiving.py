@@ -3,12 +3,14 @@
 import os
 
 from shardline.errors import InvalidInputError, NotSavedError, ShardlineError, UnavailableError
+from shardline.limits import CONTROL_SECONDS
 from shardline.objects.address import has_servers
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import TARGET_TOKEN_VARIABLE, StoreAddress, check_store, token_from_environment
 from shardline.rpc.host_token import access_variables
+from shardline.runtime import clock
 from shardline.worker.link.agent_client import AgentClient
 from shardline.worker.logs import log
 
@@ -36,6 +38,7 @@ def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: flo
 
 def await_archive(link: AgentClient, settings: api.ArchiveSettings, seconds: float) -> NotSavedError | None:
     """Return the error for `close`. The first store may be scratch space, which goes once the job has succeeded."""
+    deadline = clock.now() + seconds
     try:
         link.ask_for(api.AwaitArchive, Done, seconds)
     except ShardlineError as error:
@@ -43,4 +46,9 @@ def await_archive(link: AgentClient, settings: api.ArchiveSettings, seconds: flo
             f"The job ends before its last commit is in the archive, so only its store has that. {error} "
             f"`shardline copy {link.run} --to {settings.store}` finishes the copy."
         )
+    try:
+        link.ask_for(api.AwaitEarlierSteps, Done, max(deadline - clock.now(), CONTROL_SECONDS))
+    except ShardlineError as error:
+        advice = f"`shardline copy {link.run} --step STEP --to {settings.store}` copies one."
+        log.warning("The archive has the last commit, but not yet all kept and spared steps. %s %s", error, advice)
     return None

@@ -5,6 +5,7 @@ import subprocess
 import threading
 from pathlib import Path
 
+import numpy as np
 import pytest
 from harness import eventually, tensor_of
 from hosted import Hosted
@@ -168,6 +169,34 @@ def test_an_archive_spares_what_the_trainer_spares_until_that_is_released(folder
         job.restore_tensor(tensor_of(0))
         job.save_tensor(5)
         assert commit(6, 7) == [3, 4, 7]  # The new store never had step 3, so nobody has released it.
+
+
+@pytest.mark.parametrize("mark", ["spared", "kept", "kept after the last copy"])
+def test_an_archive_gets_a_best_step_that_fell_between_two_copies(folder, tmp_path, mark):
+    with Hosted(tmp_path / "archive", tmp_path / "archive-logs") as archive:
+        with folder.launch("run", 1, hosts=1, archive=archive.store, keep_last=3) as job:
+            job.commit(1)
+        with folder.launch("run", 1, hosts=1) as job:
+            if mark == "spared":
+                job.ranks[0].spare_saves()
+            job.commit(2)
+            job.commit(3)
+            job.ranks[0].release(3)
+            if mark == "kept":
+                job.ranks[0].keep(2)
+        with folder.launch("run", 2, archive=archive.store) as job:
+            job.commit(4)
+            if mark == "kept after the last copy":
+                eventually(lambda: steps_in(archive.store) == [1, 4])
+                job.ranks[0].keep(2)
+        assert steps_in(archive.store) == [1, 2, 4]
+        for step in 5, 6:
+            with folder.launch("run", 1, hosts=1, archive=archive.store) as job:
+                job.commit(step)
+        assert steps_in(archive.store) == [2, 4, 5, 6]
+        with archive.launch("run", 1, hosts=1, read_only=True) as reader:
+            assert reader.ranks[0].restore({"w": (restored := np.zeros_like(tensor_of(2)))}, 2) == 2
+        assert np.array_equal(restored, tensor_of(2))
 
 
 @pytest.mark.parametrize("name", ["AWS_ENDPOINT_URL_S3", "AWS_SESSION_TOKEN"])

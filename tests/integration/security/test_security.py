@@ -50,7 +50,7 @@ FOR_JOBS = {
         "Heartbeat", "Relay", "Progress", "AwaitRescue", "ListHeld", "KeepStep", "StartFrom", "Batch", "FindCombiner",
         # A job with an archive copies its own checkpoints.
         "GetHistory", "LocateManifest", "OpenCopy", "CommitCopy", "NoteCopy",
-        "BeginRound", "FollowRound", "ReportArchive", "TakeShare",
+        "BeginRound", "FollowRound", "ReportArchive", "ReportEarlier", "TakeShare",
     },
     "node": {"PutFragment", "GetRecords", "Inspect", "Ping"},
     "agent": {"GetBlocks", "IsWarm", "BeginMirror", "PutMirror", "HasWork", "PassOn", "WhoCombines"},

@@ -68,6 +68,8 @@ class Archiving:
         """Those that have an archive, in the order in which they called."""
         self._archivist = self._archived = self._settled = 0
         self._is_closing = self._is_refused = False
+        self._earlier, self._earlier_trouble = 0, ""
+        self._occasion: object = None
         self._dealing: _Dealing | None = None
         self._changed = Notifier()
 
@@ -82,6 +84,7 @@ class Archiving:
         if self._is_lost(self._archivist, now):
             heard = (each for each in self._agents if self._membership.silence(each, now) < CONTROL_SECONDS)
             self._archivist, self._dealing = next(heard, 0), None
+        self._wish_for_earlier()
         return ArchiveView(
             self._archivist,
             self._latest,
@@ -92,6 +95,8 @@ class Archiving:
             trouble=self._ledger.record.archive_trouble,
             is_refused=self._is_refused,
             has_overwritten=self._ledger.record.has_overwritten_archive,
+            earlier=self._earlier,
+            earlier_trouble=self._earlier_trouble,
         )
 
     async def serve(self, request: api.Request) -> Message:
@@ -118,8 +123,20 @@ class Archiving:
                 return share
             case api.ReportArchive():
                 await self._take_report(request)
+            case api.ReportEarlier():
+                self._require_archivist(request.agent)
+                self._dealing, self._earlier_trouble = None, request.trouble
+                if request.finished == self._earlier:
+                    self._earlier = 0
         self._wake()
         return Done()
+
+    def _wish_for_earlier(self) -> None:
+        """The occasions are a copy of the latest, a `keep` and the job's end. A trainer spares most steps briefly."""
+        run = self._ledger.run
+        kept = set(run.kept_steps).difference(run.periodic_steps)
+        if self._latest and (occasion := (self._archived, kept, self._is_awaited)) != self._occasion:
+            self._occasion, self._earlier = occasion, clock.new_id() | 1 if kept or run.spared_steps else 0
 
     @property
     def _latest(self) -> int:

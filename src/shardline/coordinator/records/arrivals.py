@@ -24,12 +24,15 @@ def open_copy(run: Run, offer: Offer, vanished: Collection[str]) -> int:
     """Return the serial to store it under, or the one that it has been committed under."""
     wanted, is_archive = offer.checkpoint, offer.purpose != "copy"
     found = rules.find_step(run, wanted.step)
-    is_there = found and found.identity == wanted.identity and not (is_archive and found is not run.checkpoints[-1])
+    must_move = found and becomes_latest(run, offer) and found is not run.checkpoints[-1]
+    is_there = found and found.identity == wanted.identity and not must_move
     if not is_there:
         _require_welcome(run, offer, vanished)
     if is_archive:  # so a job that has been replaced cannot commit after its successor
         run.arrivals = [each for each in run.arrivals if not each.is_archive or each.identity == wanted.identity]
     if found and is_there:
+        if offer.purpose == "earlier":
+            marks.follow_for_one(run, offer)
         return found.serial
     if not (arrival := next((each for each in run.arrivals if each.identity == wanted.identity), None)):
         arrival = Arrival(run.next_serial, wanted.step, wanted.identity, is_archive)
@@ -55,11 +58,14 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
     if offer.purpose == "copy":
         ancestry.note_copy(run, offer.history.lines)
         marks.bring(run, offer)
+    if offer.purpose == "earlier":
+        run.checkpoints = [each for each in run.checkpoints if each.step != checkpoint.step]
+        marks.follow_for_one(run, offer)
     if not becomes_latest(run, offer):
         place = sum(each.step < checkpoint.step for each in run.checkpoints[:-1])
         run.checkpoints.insert(place, msgspec.structs.replace(checkpoint, is_redone=True, number=0))
         run.abandoned.append(checkpoint.serial)  # or retention would take it for the newest, by its serial
-        ancestry.set_aside(run, checkpoint, offer.history.lines)
+        ancestry.set_aside(run, checkpoint, offer.history.up_to(offer.checkpoint).lines)
         return
     if offer.purpose == "archive" and not offer.history.continues(History.of(run)):
         # Its record is too old to tell, and its steps may be the only copies. So their retention never lets them go.
@@ -91,6 +97,8 @@ def require_open(run: Run, serial: int) -> Arrival | None:
 
 
 def becomes_latest(run: Run, offer: Offer) -> bool:
+    if offer.purpose == "earlier":
+        return False
     return offer.purpose != "copy" or not run.checkpoints or offer.checkpoint.step > run.checkpoints[-1].step
 
 
@@ -120,7 +128,10 @@ def require_not_ended_by(run: Run, token: str, left: Unsaved, step: int) -> None
 
 def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
     step, theirs, ours = offer.checkpoint.step, offer.history, History.of(run)
-    if offer.purpose == "copy" and rules.find_step(run, step):
+    old = rules.find_step(run, step)
+    if offer.purpose == "earlier" and not (ours.latest and step < ours.latest.step and theirs.continues(ours)):
+        raise RefusedError(f"Run {run.name!r} has changed in the archive, which has no place for step {step} now.")
+    if old and (offer.purpose == "copy" or (offer.purpose == "earlier" and not marks.is_superseded(run, offer, old))):
         raise RefusedError(
             f"The target has a different checkpoint as step {step} of run {run.name!r}. Nothing was changed. "
             "Remove that one with `shardline rm`, or choose another store."
@@ -135,7 +146,6 @@ def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
             f"The archive has the only copy of an earlier step {step} of run {run.name!r}, which this store removed or "
             "lost before its upgrade. It takes any other step. To replace that one, pass `overwrite=True`."
         )
-    old = rules.find_step(run, step)
     if old and old.identity != offer.checkpoint.identity and not marks.is_released(run, offer, old):
         rules.require_replaceable(run, step, rules.Intent(overwrite=offer.purpose in ("overwrite", "overwrite_steps")))
     if becomes_latest(run, offer) and (writers := rules.writers(run, vanished)):

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 
+from shardline.coordinator.records.rules.keeping import is_protected
 from shardline.format import ancestry
 from shardline.format.records import Checkpoint, Run
 from shardline.protocol.copy_api import History, Offer
@@ -23,6 +24,22 @@ def follow(run: Run, offer: Offer) -> None:
     own = set(run.kept_steps).difference(run.kept_for_source, kept.intersection(run.periodic_steps))
     run.periodic_steps = [step for step in run.periodic_steps if step in own]
     run.kept_steps, run.kept_for_source = sorted(own | kept), sorted(kept - own)
+
+
+def follow_for_one(run: Run, offer: Offer) -> None:
+    """Like `follow`, but it releases nothing, since the archive's latest may name a step that has been released."""
+    step, identity = offer.checkpoint.step, offer.checkpoint.identity
+    if identity in offer.history.spared and step not in run.spared_steps:
+        run.spared_steps.append(step)
+    if identity in offer.history.kept and not is_protected(run, step):
+        run.periodic_steps = [each for each in run.periodic_steps if each != step]
+        run.kept_steps, run.kept_for_source = sorted({*run.kept_steps, step}), sorted({*run.kept_for_source, step})
+
+
+def is_superseded(run: Run, offer: Offer, checkpoint: Checkpoint) -> bool:
+    """Whether the source has had this checkpoint, and has saved its step again."""
+    source = offer.history
+    return ancestry.includes(source.lines, checkpoint) and not _never_had(source, History.of(run), checkpoint)
 
 
 def is_released(run: Run, offer: Offer, checkpoint: Checkpoint) -> bool:
