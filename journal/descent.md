@@ -20,7 +20,7 @@ A store that is put back or copied goes on with a new launch, and so with a new 
 
 An older checkpoint is a line of its own, which a run has had if it lists it. That covers an archive whose job closed or was rescued.
 If the job was killed, the store may have retired the archive's latest, and nothing stored can prove descent. A refusal would stop a sound job at its first start after the upgrade, and the old rule could delete the only copies.
-So the archive takes the step if both runs began alike, its own last commit came from an archiving job, and the run has at some time got further than its latest. The steps that it had then get an earlier retention that never lets them go. [Keeping them as an operator does](bugs/the-upgrade-keeps-steps-that-bar-the-job.md) failed. This happens at most once.
+So the archive takes the step if both runs began alike, its own last commit came from another store, and the run has at some time got further than its latest. The steps that it had then get an earlier retention that never lets them go. [Keeping them as an operator does](bugs/the-upgrade-keeps-steps-that-bar-the-job.md) failed. This happens at most once.
 It also takes a run that [got exactly as far and turned back](bugs/the-upgrade-refuses-a-tidied-run.md).
 
 ## What it does not see

@@ -178,6 +178,47 @@ def test_a_kept_step_of_any_age_outlives_the_first_store(store, archive, launche
     assert steps_of(archive) == [10, 902, 903, 904]
 
 
+def test_a_kept_step_outlives_a_return_from_the_archive_through_its_own_archive(store, archive):
+    with_step_10_kept(store, archive)
+    job(archive, 40, 50, archive=(new := Run("run")))
+    job(new, 60, 70, 80, archive=archive)
+    assert steps_of(archive) == [10, 60, 70, 80]
+
+
+@pytest.mark.parametrize("way_in", ["rewind", "copy"])
+def test_a_backup_does_not_release_a_step_that_was_kept_after_it(store, archive, way_in):
+    backup = copy_of(store)
+    rules.set_kept(job(store, 20, archive=archive), 20, True)
+    job(store, 30, archive=archive)
+    if way_in == "rewind":
+        rules.rewind(archive, 10, overwrite=False)
+    else:
+        send(job(backup, 40), archive, "copy")
+    job(backup, 50, 60, 70, archive=archive)
+    assert steps_of(archive) == [20, 50, 60, 70]
+
+
+def test_a_kept_step_that_the_store_has_lost_stays_in_the_archive(store, archive):
+    with_step_10_kept(store, archive)
+    rules.remove_checkpoints(store, [1], gives_up=True)
+    job(store, 30, 40, 50, archive=archive)
+    assert steps_of(archive) == [10, 30, 40, 50]
+
+
+def test_a_store_still_releases_its_steps_once_it_has_fetched_one_back(store, archive):
+    with_step_10_kept(store, archive, launches=2)
+    rules.remove_checkpoints(store, [rules.require_step(store, 20).serial])
+    rules.set_kept(send(archive, store, "copy", 20), 10, False)
+    job(store, 30, 40, 50, archive=archive)
+    assert steps_of(archive) == [30, 40, 50]
+
+
+def test_a_second_copy_of_a_step_brings_its_keep(store):
+    moved = send(store, Run("run"), "copy")
+    rules.set_kept(store, 10, True)
+    assert steps_of(job(send(store, moved, "copy"), 20, 30, 40)) == [10, 20, 30, 40]
+
+
 def test_a_trainer_in_the_archive_cannot_release_what_an_operator_has_kept(store, archive):
     with_step_10_kept(store, archive)
     assert rules.spared_steps(archive) == [] and 10 in steps_of(job(archive, *range(30, 35)))
@@ -253,6 +294,12 @@ def test_an_older_archive_takes_a_run_that_has_been_rewound_and_retires_nothing_
     rules.rewind(upgraded, 10, overwrite=False)
     job(upgraded, *range(11, 17), archive=archive)
     assert steps_of(archive) == [10, 20, 14, 15, 16]
+
+
+def test_an_older_archive_whose_latest_came_by_the_verb_takes_the_run(upgraded, archive):
+    archive.is_archive = False
+    job(upgraded, *range(60, 65), archive=archive)
+    assert steps_of(archive) == [10, 20, 62, 63, 64]
 
 
 def test_an_older_archive_s_steps_do_not_bar_a_job_after_a_later_rewind(upgraded, archive):

@@ -151,7 +151,8 @@ class Archiver:
             raise InvalidInputError(
                 f"It has run {run!r} at step {step}, which this store's run does not continue. {ours.advice(step)}"
             )
-        return ours.latest is not None and ours.latest.identity != theirs.latest.identity
+        is_behind = ours.latest is not None and ours.latest.identity != theirs.latest.identity
+        return is_behind or bool(ours.lacking_in(theirs))
 
     async def _prepare(self, archive: Archive) -> None:
         """Only once, since a folder that goes missing later is more likely unmounted than meant to be made anew.

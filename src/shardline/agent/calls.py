@@ -212,7 +212,7 @@ async def await_archive(launch: HostLaunch, call: Call) -> None:
     while not archiver.has_latest:
         error = UnavailableError(archiver.trouble or "The hosts go on copying it for as long as their agents live.")
         if archiver.is_refused:
-            raise error
+            raise RefusedError(archiver.trouble)
         call.still_waiting(error)
         await launch.changed.until(lambda: archiver.has_latest or archiver.is_refused, _ARCHIVE_NEWS_SECONDS)
     call.answer(Done())

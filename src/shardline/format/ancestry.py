@@ -74,7 +74,10 @@ def inherit(run: Run, lines: Lines) -> None:
 
 
 def note_copy(run: Run, lines: Lines) -> None:
-    run.inherited = _newest(_joined(run.inherited, lines))
+    """Call this before the copy is added. One that is fetched back brings only lines that the run has had."""
+    known = lines_of(run)
+    news = {line: place for line, place in lines.items() if place > known.get(line, -1)}
+    run.inherited = _newest(_joined(run.inherited, news))
 
 
 def _stride(run: Run, checkpoint: Checkpoint) -> int:

@@ -199,7 +199,7 @@ class CheckArchive(Ask):
 
 class ArchiveChecked(Message):
     is_behind: bool
-    """Whether it lacks the store's latest commit."""
+    """Whether it lacks the store's latest commit, or a kept or spared step."""
 
 
 class AwaitArchive(Ask):

@@ -40,13 +40,15 @@ class History(Message):
     lines: ancestry.Lines
     retention: Retention
     id: Natural
+    """As `Run.history`."""
     is_archive: bool
-    """These two are `Run.history` and `Run.is_archive`."""
+    """Whether its latest came from another store before record format 7, through a job or the verb `copy`."""
     spared: tuple[int, ...]
     kept: tuple[int, ...]
     periodic: tuple[int, ...]
     """The identities of the checkpoints that a trainer spares, that somebody has kept, and that `keep_every` has."""
     inherited: ancestry.Lines
+    lost: list[int]
     highest_step: int | None
     marked_steps: dict[int, int]
     """By identity, the steps of `spared` and `kept`."""
@@ -58,10 +60,11 @@ class History(Message):
             tuple(each.identity for each in run.checkpoints if each.step in steps)
             for steps in ({*run.spared_steps}, {*run.kept_steps} - {*run.periodic_steps}, {*run.periodic_steps})
         )
-        descent = latest, ancestry.lines_of(run), run.retention, run.history, run.is_archive
+        is_archive = run.is_archive or bool(latest and latest.original and not run.lines)
+        descent = latest, ancestry.lines_of(run), run.retention, run.history, is_archive
         marked = {*spared, *kept}
         steps = {each.identity: each.step for each in run.checkpoints if each.identity in marked}
-        return cls(*descent, spared, kept, periodic, run.inherited, run.highest_step, steps)
+        return cls(*descent, spared, kept, periodic, run.inherited, run.lost, run.highest_step, steps)
 
     def lacking_in(self, archive: Self) -> dict[int, int]:
         """Those of `marked_steps` that the archive has reached or gone past, and does not keep or spare."""

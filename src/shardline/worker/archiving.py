@@ -2,7 +2,7 @@
 
 import os
 
-from shardline.errors import InvalidInputError, NotSavedError, ShardlineError, UnavailableError
+from shardline.errors import InvalidInputError, NotSavedError, RefusedError, ShardlineError, UnavailableError
 from shardline.limits import CONTROL_SECONDS
 from shardline.objects.address import has_servers
 from shardline.protocol import agent_api as api
@@ -42,10 +42,10 @@ def await_archive(link: AgentClient, settings: api.ArchiveSettings, seconds: flo
     try:
         link.ask_for(api.AwaitArchive, Done, seconds)
     except ShardlineError as error:
-        return NotSavedError(
-            f"The job ends before its last commit is in the archive, so only its store has that. {error} "
-            f"`shardline copy {link.run} --to {settings.store}` finishes the copy."
-        )
+        text = f"The job ends before its last commit is in the archive, so only its store has that. {error}"
+        if isinstance(error, RefusedError):  # the verb would get round the very rule that guards the archive's steps
+            return NotSavedError(text)
+        return NotSavedError(f"{text} `shardline copy {link.run} --to {settings.store}` finishes the copy.")
     try:
         link.ask_for(api.AwaitEarlierSteps, Done, max(deadline - clock.now(), CONTROL_SECONDS))
     except ShardlineError as error:

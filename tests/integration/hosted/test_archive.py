@@ -237,8 +237,9 @@ def test_close_does_not_wait_for_an_archive_that_refuses_the_step(folder, tmp_pa
         with Hosted(tmp_path / "archive", tmp_path / "logs") as archive, archive.launch("run", 1, hosts=1) as rival:
             rival.commit(5)
         job.commit(1)
-        with pytest.raises(NotSavedError, match="does not descend"):
+        with pytest.raises(NotSavedError, match="does not descend") as raised:
             job.ranks[0].close()
+        assert "finishes the copy" not in str(raised.value)
 
 
 def test_a_job_whose_store_is_put_back_under_it_goes_on_archiving(folder, tmp_path):

@@ -31,7 +31,9 @@ def open_copy(run: Run, offer: Offer, vanished: Collection[str]) -> int:
     if is_archive:  # so a job that has been replaced cannot commit after its successor
         run.arrivals = [each for each in run.arrivals if not each.is_archive or each.identity == wanted.identity]
     if found and is_there:
-        if offer.purpose == "earlier":
+        if offer.purpose == "copy":
+            marks.bring(run, offer)
+        elif offer.purpose == "earlier":
             marks.follow_for_one(run, offer)
         return found.serial
     if not (arrival := next((each for each in run.arrivals if each.identity == wanted.identity), None)):
@@ -55,8 +57,8 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
         return
     _require_welcome(run, offer, vanished)
     run.arrivals = [each for each in run.arrivals if each.step != checkpoint.step]
+    ancestry.note_copy(run, offer.history.lines)
     if offer.purpose == "copy":
-        ancestry.note_copy(run, offer.history.lines)
         marks.bring(run, offer)
     if offer.purpose == "earlier":
         run.checkpoints = [each for each in run.checkpoints if each.step != checkpoint.step]

@@ -11,7 +11,8 @@ from shardline.protocol.copy_api import History, Offer
 def bring(run: Run, offer: Offer) -> None:
     """A plain copy is kept or spared here as it was in its source, until somebody releases it here."""
     step, identity, theirs = offer.checkpoint.step, offer.checkpoint.identity, offer.history
-    marked = (*theirs.kept, *theirs.periodic), theirs.periodic, theirs.spared
+    periodic = () if step in run.kept_steps else theirs.periodic  # that mark would weaken an operator's
+    marked = (*theirs.kept, *periodic), periodic, theirs.spared
     for steps, identities in zip((run.kept_steps, run.periodic_steps, run.spared_steps), marked, strict=True):
         if identity in identities and step not in steps:
             steps.append(step)
@@ -39,27 +40,27 @@ def follow_for_one(run: Run, offer: Offer) -> None:
 def is_superseded(run: Run, offer: Offer, checkpoint: Checkpoint) -> bool:
     """Whether the source has had this checkpoint, and has saved its step again."""
     source = offer.history
-    return ancestry.includes(source.lines, checkpoint) and not _never_had(source, History.of(run), checkpoint)
+    return ancestry.includes(source.lines, checkpoint) and not _cannot_release(source, History.of(run), checkpoint)
 
 
 def is_released(run: Run, offer: Offer, checkpoint: Checkpoint) -> bool:
     """Whether the archive keeps it only for its source, which has let it go since."""
-    is_kept = checkpoint.identity in offer.history.kept or _never_had(offer.history, History.of(run), checkpoint)
+    is_kept = checkpoint.identity in offer.history.kept or _cannot_release(offer.history, History.of(run), checkpoint)
     return checkpoint.step in run.kept_for_source and not is_kept
 
 
 def _marked_after(run: Run, offer: Offer, so_far: Collection[int], identities: Collection[int]) -> list[int]:
     others, ours = [each for each in run.checkpoints if each.step != offer.checkpoint.step], History.of(run)
     steps, marked = set(so_far), set(identities)
-    marked.update(each.identity for each in others if each.step in steps and _never_had(offer.history, ours, each))
+    marked.update(each.identity for each in others if each.step in steps and _cannot_release(offer.history, ours, each))
     return [each.step for each in (*others, offer.checkpoint) if each.identity in marked]
 
 
-def _never_had(source: History, archive: History, checkpoint: Checkpoint) -> bool:
-    """A source that has gone on from a copy lacks the steps before that, though nobody has released them.
+def _cannot_release(source: History, archive: History, checkpoint: Checkpoint) -> bool:
+    """A source releases a step by no longer listing it. That counts only if it has had the step, and has not lost it.
 
-    Those may be older than it remembers. Only one that overwrites the archive's run ends what it does not know.
+    Only one that overwrites the archive's run ends what it does not know.
     """
-    if ancestry.includes(source.inherited, checkpoint):
+    if checkpoint.identity in source.lost or ancestry.includes(source.inherited, checkpoint):
         return True
-    return bool(source.inherited) and source.continues(archive) and not ancestry.includes(source.lines, checkpoint)
+    return source.continues(archive) and not ancestry.includes(source.lines, checkpoint)

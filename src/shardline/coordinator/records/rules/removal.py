@@ -16,6 +16,8 @@ from shardline.format.records import (
     Run,
 )
 
+_LOST_MAX = 1000
+
 
 def remove_checkpoints(
     run: Run, serials: Collection[int], gives_up: bool = False, vanished: Collection[str] = ()
@@ -42,6 +44,9 @@ def remove_checkpoints(
     if doomed and doomed[-1] is run.checkpoints[-1]:
         _give_up_latest(run, [each for each in run.checkpoints if each.serial not in serials], vanished)
     run.branches = [each for each in run.branches if each.checkpoint not in doomed]
+    if gives_up:
+        marked = (each for each in doomed if each.manifest and each.step in (*run.kept_steps, *run.spared_steps))
+        run.lost = [*run.lost, *(each.identity for each in marked)][-_LOST_MAX:]
     rest = _without(run, serials)
     run.checkpoints, run.kept_steps, run.periodic_steps = rest.checkpoints, rest.kept_steps, rest.periodic_steps
     run.kept_for_source = [step for step in run.kept_for_source if step in run.kept_steps]
@@ -62,7 +67,7 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
         run.retention, run.earlier_retentions, run.rewinds = Retention(), [], {}
         run.arrivals, run.branch_id, run.parent = [], 0, None
-        run.abandoned = []
+        run.abandoned, run.lost = [], []
     elif not serials and may_have_left_work(run, vanished):
         _give_up_latest(run, [], vanished)
         run.retention, run.arrivals, run.branch_id = Retention(), [], 0
