@@ -43,15 +43,17 @@ def host_token(store: str) -> str:
     return job_token(hmac.digest(_users_key(), repr(access).encode(), "sha256").hex())
 
 
-def refusal_to_write(store: str, run: str) -> ShardlineError | None:
+def refusal_to_write(store: str, run: str, is_archive: bool = False) -> ShardlineError | None:
     """What the storage would say to this process's own proof of write access, or None if it has nothing against it.
 
     One agent serves all runs of a folder, so the derived token says nothing of the right to one of them. A process that
-    is given the agent's token is given its rights too, and need not even see the folder.
+    is given the agent's token is given its rights too, and need not even see the folder. No token says
+    anything of an archive, so there the folder in which the run would be made counts too.
     """
     if not is_folder(store) or os.environ.get(AGENT_TOKEN_VARIABLE):
         return None
-    folder = next(filter(os.path.isdir, (Path(store, layout.proofs(run)), Path(store, run))), None)
+    above = Path(store, run).parents if is_archive else ()
+    folder = next(filter(os.path.isdir, (Path(store, layout.proofs(run)), Path(store, run), *above)), None)
     if folder and not os.access(folder, os.W_OK | os.X_OK, effective_ids=True):
         text = f"Cannot write to the folder {Path(store, run)}"
         with contextlib.suppress(OSError):  # the folder has gone meanwhile, or its mount fails
