@@ -42,6 +42,8 @@ A look and a request are two steps. Neither a folder nor a bucket can make one n
 - A commit's record follows a backup that was made during its upload. The run then lists a step that lacks bytes, and retires an older one for it. Here the window is up to 30 s of an outage, for which a creation is repeated, or the whole outage for a leader.
 - A writer dies before it takes back its record. The run raises until somebody deletes that file.
 
+No order of requests closes the first. The last request that destroys a dead save's bytes depends only on that object, and on what the agent has read before. Pause the agent just before it, and put back a backup that needs the object. The agent and the object are as they would be without the backup, so the request succeeds in both cases, or in neither and no space is ever freed. Renaming first does not help, since the backup then lacks the file under its name, and the agent may die before it can undo that.
+
 `tests/simulation/cases/test_backups.py` has the first two as expected failures. The manual says to stop a run's agents first.
 
 | Option | Why not |

@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 from leading import TERM, keep, lead
 from msgspec.structs import replace
-from open_bugs import beside_a_control, demand
 from simulation.disk import Drive, Mount
 
 from shardline.errors import DiskError, RefusedError
@@ -108,7 +107,7 @@ def test_a_node_deletes_nothing_of_a_backup_that_is_copied_in_while_it_runs(tmp_
     assert path.exists()
 
 
-@beside_a_control("sets_times", True, False, reason="Only a change of the folder makes a node read its copies again.")
+@pytest.mark.parametrize("sets_times", [True, False])
 def test_a_running_node_notices_a_record_that_is_overwritten_in_place(tmp_path, sets_times):
     disk, taken = caught_up(tmp_path)
     backup = (tmp_path / "notes/run.run").read_bytes()
@@ -116,7 +115,7 @@ def test_a_running_node_notices_a_record_that_is_overwritten_in_place(tmp_path, 
     (tmp_path / "notes/run.run").write_bytes(backup)
     if sets_times:
         os.utime(tmp_path / "notes", (1, 1))
-    demand(disk.records.has_gone_back(), "the node goes by the record in its memory")
+    assert disk.records.has_gone_back("run")
 
 
 def test_a_record_deletes_nothing_until_a_majority_has_it(tmp_path):

@@ -109,8 +109,9 @@ class RecordFolder:
             if not self._files.exists(self._aside / name):  # an operator has let its checkpoints go
                 self._set_aside.pop(name, None)
 
-    def has_gone_back(self) -> bool:
-        """Check whether files have been lost or put back, and no leader has sent a record since."""
+    def has_gone_back(self, run: str) -> bool:
+        """Check whether files have been lost or put back, and no leader has sent a record since. Hold the `lock`."""
+        self._follow_files_back(RUN_KEY_PREFIX + run)
         self.check_files()
         return self._has_gone_back
 
@@ -144,7 +145,7 @@ class RecordFolder:
             if held and held.version >= record_copy.version and not self._must_yield(held, lead):
                 record_copy = held  # the request is late or repeated, and the file may have gone since
             else:
-                self._follow_files_back()
+                self._follow_files_back(key)
                 self._require_life(lead)
             self._notes_seen_at = None
             try:
@@ -194,10 +195,14 @@ class RecordFolder:
         with self.lock:
             self._reserve.refill(max((len(each.body) for each in list(self.copies.values())), default=0))
 
-    def _follow_files_back(self) -> None:
-        """If somebody has put older copies in the folder, begin a new life with those, as a restart would."""
+    def _follow_files_back(self, needed: str = "") -> None:
+        """If somebody has put older copies in the folder, begin a new life with those, as a restart would.
+
+        The folder's time does not show a file that is overwritten in place, so the one that is `needed` is read.
+        """
         held, changed_at = self.copies.copy(), self._notes_changed_at()
-        if self._notes_seen_at in (None, changed_at):
+        stored = read_checked(self._files, self._notes / needed, RecordCopy) if needed in held else None
+        if self._notes_seen_at in (None, changed_at) and not (stored and stored.version < held[needed].version):
             return
         found = {key: each for key, each in read_copies(self._files, self._notes).items() if each and key in held}
         if older := {key: each for key, each in found.items() if each.version < held[key].version}:
