@@ -13,3 +13,14 @@ Found by an independent tester.
 **Cost.** A reader of a store that does not exist waits for its `timeout` and raises, where it got `None`. A job whose whole store is deleted waits as in an outage.
 
 **Open.** A new job that may write still makes a store in a lost mount, since it cannot tell that from a first use. A reader's worker still makes the empty folder, whose inode names its agent.
+
+## Why a job cannot tell
+
+Take a restart whose folder is mistyped or not mounted, on hosts that have never run the job, as after a requeue. Take also a first launch on the same hosts, whose user means that very path. The arguments, the environment, the hosts' memory and every file that they can reach are equal, since all that the earlier job wrote is in a place that nothing names. So both get the same answer. The second must get `None`, as the first example of the README does. Only the user knows the difference, and can say so: a named `step` raises `NotFoundError`, and with `archive=` the constructor raises if the archive has the run.
+
+| Sign | Why it decides nothing |
+|---|---|
+| The folder's parent is missing | First launches make such parents, and a mistyped last name has one. |
+| The scheduler counts a restart | The first try may have died before its constructor. |
+| This host has seen a store at that path | Deleting a store and beginning again is ordinary, and a requeued job has other hosts. |
+| `/etc/fstab` lists a mount that is absent | Automounters and containers list none, and an optional disk that is absent would bar a launch that works today. |

@@ -13,6 +13,6 @@ It needed the same uid, host and `/dev/shm`.
 
 **What is left.**
 - Like the check of the store's top, this one is the worker's own. A program of the same user that reads the key in `/dev/shm` and speaks to the agent itself still has the agent's rights. So has one with `SHARDLINE_AGENT_TOKEN`, by design.
-- An archive's folder has the same bug, which is open. The same check there would let an archive whose mount hangs keep a job from restarting.
+- An archive's folder had the same bug. There a thread asks, and a mount that hangs for 15 s counts as an archive that is down, since that must not keep a job from restarting. The job then goes on unchecked.
 
-**Tests.** `tests/integration/hosted/test_unequal_rights.py` has the worker and the reader, and the archive as an expected failure.
+**Tests.** `tests/integration/hosted/test_unequal_rights.py` has the worker, the reader and the archive.

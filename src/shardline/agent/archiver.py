@@ -115,7 +115,8 @@ class Archiver:
 
     async def check(self) -> bool:
         """Raise unless the archive can be used, and return whether it is behind. A host's workers share one check."""
-        self._checking = self._checking or asyncio.create_task(self._check())
+        if not self._checking or (self._checking.done() and self._checking.exception()):
+            self._checking = asyncio.create_task(self._check())
         return await asyncio.shield(self._checking)
 
     def follow(self, view: ArchiveView | None, is_fenced: bool) -> None:
@@ -141,9 +142,9 @@ class Archiver:
             await self._prepare(archive)
             async with archive.connect() as leader:
                 theirs = await leader.call(GetHistory(run, will_write=True), History)
-        if self.settings.overwrite:
-            return False
         ours = await self._leader.call(GetHistory(run), History)
+        if self.settings.overwrite and not ours.continues(theirs):  # only a job that saves replaces the archive's run
+            return False
         if not theirs.latest:
             return ours.latest is not None
         if not (ours.continues(theirs) or ours.is_ahead_of_older(theirs)):

@@ -1,7 +1,5 @@
 """What a verb needs of a run whose job may be running."""
 
-import contextlib
-
 from shardline.catalog.run_log import RunLog
 from shardline.errors import AuthenticationError, StorageError, UnavailableError
 from shardline.hosting import door
@@ -15,14 +13,22 @@ from shardline.rpc.config import format_store
 _HAIL_SECONDS = 1.5
 
 
-async def reach_leader(objects: Objects, run: str) -> LeaderClient | None:
-    """Return None if no leader answers, or if this process may not write the run. Close the result's `client`."""
+async def reach_leader(objects: Objects, run: str, is_needed: bool) -> LeaderClient | None:
+    """Return None if no leader answers. Close the result's `client`.
+
+    A leader admits only a process that may write the run. Any other gets None, or the refusal if one `is_needed`.
+    """
+    is_alive = False
     if seat := unpack_seat((await RunLog(objects, run).newest()).seat):
-        with contextlib.suppress(UnavailableError, AuthenticationError, StorageError):
+        try:
             if (await door.hail(seat, _HAIL_SECONDS)).is_stuck:
                 return None
+            is_alive = True
             token = await door.knock(objects, run, seat, CONTROL_SECONDS)
             return LeaderClient(Client(token), format_store([seat.address]))
+        except (UnavailableError, AuthenticationError, StorageError) as error:
+            if is_needed and is_alive and isinstance(error, AuthenticationError):
+                raise
     return None
 
 

@@ -1,6 +1,7 @@
 """A worker's part in its archive: it tells the agent where that is, and waits for it as it starts and as it closes."""
 
 import os
+import queue
 
 from shardline.errors import InvalidInputError, NotSavedError, RefusedError, ShardlineError, UnavailableError
 from shardline.limits import CONTROL_SECONDS
@@ -9,8 +10,9 @@ from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import TARGET_TOKEN_VARIABLE, StoreAddress, check_store, token_from_environment
-from shardline.rpc.host_token import access_variables
+from shardline.rpc.host_token import access_variables, refusal_to_write
 from shardline.runtime import clock
+from shardline.runtime.threads import start_daemon
 from shardline.worker.link.agent_client import AgentClient
 from shardline.worker.logs import log
 
@@ -25,15 +27,37 @@ def settings_of(archive: StoreAddress, store: str, every: float, overwrite: bool
     return api.ArchiveSettings(address, every, overwrite, token, access_variables(address))
 
 
-def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> bool:
-    """Return whether it is known to be behind. An archive that is down must not keep a job from restarting."""
+def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> bool | None:
+    """Return whether it is behind, or None if it is down. That must not keep a job from restarting."""
     try:
+        _require_own_right(settings.store, link.run, min(timeout, _CHECK_SECONDS))
         return link.ask_for(api.CheckArchive, api.ArchiveChecked, min(timeout, _CHECK_SECONDS)).is_behind
     except UnavailableError as error:
         log.warning("The archive at %s does not answer. Check its address. The job goes on. %s", settings.store, error)
-        return False
+        return None
     except ShardlineError as error:
         raise type(error)(f"The archive at {settings.store} cannot be used. {error}") from None
+
+
+def is_found_behind_after_all(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> bool:
+    """For a job that has saved nothing, and whose archive was down as it started. Such a job does not fail for that."""
+    try:
+        return bool(check_archive(link, settings, timeout))
+    except ShardlineError as error:
+        log.warning("%s", error)
+        return False
+
+
+def _require_own_right(archive: str, run: str, seconds: float) -> None:
+    """The agent may have rights that this process lacks. A thread asks, since the archive's mount may hang."""
+    answers = queue.SimpleQueue[ShardlineError | None]()
+    start_daemon(lambda: answers.put(refusal_to_write(archive, run, is_archive=True)), "shardline-archive")
+    try:
+        refusal = answers.get(timeout=seconds)
+    except queue.Empty:
+        raise UnavailableError(f"Its folder has not answered for {seconds:g} s.") from None
+    if refusal:
+        raise refusal
 
 
 def await_archive(link: AgentClient, settings: api.ArchiveSettings, seconds: float) -> NotSavedError | None:

@@ -343,7 +343,8 @@ class Checkpointer:
         if self._refusal_to_write:
             raise AuthenticationError(f"Step {step} is not kept. {self._refusal_to_write}")
         self._saver.wait_within_deadline(snapshots=False)
-        self._link.ask_for(partial(ask, seen=self._protocol.continuity.seen.get(int(step))), Done, self._timeout)
+        with self._link_that_may_write() as link:
+            link.ask_for(partial(ask, seen=self._protocol.continuity.seen.get(int(step))), Done, self._timeout)
 
     def wait(self, timeout: float | None = None) -> Outcome | None:
         """Return when no save is in flight, with the outcome of the last one that was not skipped.
@@ -525,6 +526,15 @@ class Checkpointer:
         if self._protocol.member.read_only and self.world_size > 1:
             settle_other_saves(self._link, timeout)  # No other rank can then restore first, since all must join.
         self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
+
+    @contextlib.contextmanager
+    def _link_that_may_write(self) -> Iterator[AgentClient]:
+        """Ranks that read apart never write, but the storage may let a new launch of one rank do so by now."""
+        if not isinstance(self._link, LoneClient):
+            yield self._link
+            return
+        with contextlib.closing(self._open_reader(self.run, launch=secrets.token_hex(8), rank=0, world_size=1)) as one:
+            yield one._link
 
     def _before_choosing(self, step: Asked, rewind: bool) -> None:
         if rewind:

@@ -57,7 +57,7 @@ def test_a_restart_with_nothing_left_to_train_brings_the_archive_up_to_date(fold
     assert steps_in(archive) == [1, 2]
 
 
-@beside_a_control("trouble", "none", "no answer", "overwrite", reason="Only the constructor finds an archive behind.")
+@pytest.mark.parametrize("trouble", ["none", "no answer", "overwrite"])
 def test_such_a_restart_does_so_whatever_its_constructor_has_found(folder, tmp_path, monkeypatch, trouble):
     def ask_in_vain(link, question, *arguments):
         if question is CheckArchive:
@@ -72,8 +72,9 @@ def test_such_a_restart_does_so_whatever_its_constructor_has_found(folder, tmp_p
     if trouble == "no answer":
         monkeypatch.setattr(AgentClient, "ask_for", ask_in_vain)
     with folder.launch("run", 1, hosts=1, archive=archive, overwrite=trouble == "overwrite") as job:
+        monkeypatch.setattr(AgentClient, "ask_for", ask_for)
         assert job.restore_tensor(tensor_of(2))[0] == 2
-    demand(steps_in(archive)[-1] == 2, "the job has closed cleanly, and the archive lacks its last step")
+    assert steps_in(archive)[-1] == 2
 
 
 @beside_a_control("read_only", True, False, reason="A launch that saves nothing is taken for a finished restart.")

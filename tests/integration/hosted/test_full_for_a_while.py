@@ -9,6 +9,7 @@ import pytest
 from harness import tensor_of
 from open_bugs import beside_a_control, demand
 
+from integration.save.test_snapshots import snapshot
 from shardline import Checkpointer
 from shardline.errors import AuthenticationError
 from shardline.objects import layout
@@ -25,15 +26,29 @@ def taking_no_proof(folder):
         subprocess.run(["umount", "--lazy", proofs], check=True)
 
 
-@beside_a_control("ranks", 1, 2, reason="Ranks that have joined as a launch each never join anew.")
+@pytest.mark.parametrize("ranks", [1, 2])
 def test_they_can_keep_a_step(folder, ranks):
     with folder.launch("run", 1) as job:
         job.commit(1)
         with taking_no_proof(folder):
             readers = folder.launch("run", ranks, site="reader", read_only=True)
-        with readers, contextlib.suppress(AuthenticationError):
-            readers.ranks[0].keep(1)
-        demand(folder.entry("run").run.kept_steps == [1], "the reader still takes the folder for read-only")
+            with pytest.raises(AuthenticationError, match="read-only"):
+                readers.ranks[0].keep(1)
+        with readers:
+            readers.each(lambda ckpt: (ckpt.restore({}, 1), ckpt.keep(1)))
+        assert folder.entry("run").run.kept_steps == [1]
+
+
+@beside_a_control("ranks", 1, 2, reason="Ranks that have joined as a launch each never join anew.")
+def test_they_see_a_held_snapshot(folder, monkeypatch, ranks):
+    monkeypatch.setattr(Checkpointer, "choice_of_rank_0", lambda _, own: own)
+    with folder.launch("run", 1) as job:
+        job.commit(1)
+        assert snapshot(job, 2) == {"held"}
+        with taking_no_proof(folder):
+            rank = folder.join("run", 0, ranks, "readers", "reader-0", read_only=True)
+        with rank:
+            demand(rank.restore({"w": np.zeros_like(tensor_of(1))}, "held") == 2, "the reader gets only the commit")
 
 
 def test_a_rank_that_asks_for_held_gets_the_commit_that_rank_0_has_chosen(folder, monkeypatch):

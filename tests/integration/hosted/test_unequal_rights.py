@@ -60,7 +60,7 @@ def test_a_reader_beside_a_job_restores_but_keeps_a_step_only_if_it_may_write_th
         assert folder.steps("run") == ([1, 2] if may_write else [2])
 
 
-@pytest.mark.parametrize("host", ["other", open_bug("host-0", AssertionError, "Only the agent's right is checked.")])
+@pytest.mark.parametrize("host", ["other", "host-0"])
 def test_a_worker_that_cannot_write_an_archive_does_not_get_a_running_agent_s_rights(folder, tmp_path, host):
     (archive := tmp_path / "archive").mkdir(0o755)
     os.chown(archive, 4001, 4001)

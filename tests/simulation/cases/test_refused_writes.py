@@ -63,7 +63,7 @@ def keep(router, run):
     return router.call(Keep(run, 1, True), Done)
 
 
-@pytest.mark.parametrize("verb", [keep, open_bug(until_committed, "The refused proof passes for a silent leader.")])
+@pytest.mark.parametrize("verb", [keep, until_committed])
 def test_a_verb_that_may_not_write_beside_a_live_job_says_so(verb):
     async def script(story):
         job = story.job(Action("restore"), Action("save"), Action("snapshot"), Action("save", 9999))
