@@ -8,6 +8,8 @@
 
 **Fix.** Opening such a copy brings them too.
 
-**Test.** `test_a_second_copy_of_a_step_brings_its_keep` in `tests/unit/test_ancestry.py`.
+The tester also showed an archive that retired a step of `keep_every`, since the run had just been moved and had no such retention yet. That mark now comes with the step too.
+
+**Tests.** `test_an_archive_keeps_a_periodic_step_of_a_run_that_has_just_been_moved` and `test_a_second_copy_of_a_step_brings_its_keep` in `tests/unit/test_ancestry.py`.
 
 **Cost.** None.

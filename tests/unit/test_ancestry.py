@@ -213,6 +213,21 @@ def test_a_store_still_releases_its_steps_once_it_has_fetched_one_back(store, ar
     assert steps_of(archive) == [30, 40, 50]
 
 
+def test_a_step_that_is_fetched_back_after_a_rewind_does_not_shut_the_archive(store, archive):
+    job(with_step_10_kept(store, archive), 30, archive=archive)
+    rules.rewind(store, 10, overwrite=False)
+    rules.remove_checkpoints(store, [2, 3])
+    job(send(archive, store, "copy", 20), 21, archive=archive)
+    assert steps_of(archive)[-1] == 21
+
+
+def test_an_archive_keeps_a_periodic_step_of_a_run_that_has_just_been_moved(store):
+    store.retention = Retention(keep_every=20)
+    moved = send(job(store, 20), Run("run"), "copy")
+    job(moved, 21, 22, 23, archive=(archive := send(moved, Run("run"))))
+    assert steps_of(archive) == steps_of(moved) == [20, 21, 22, 23]
+
+
 def test_a_second_copy_of_a_step_brings_its_keep(store):
     moved = send(store, Run("run"), "copy")
     rules.set_kept(store, 10, True)

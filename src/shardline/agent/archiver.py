@@ -114,8 +114,8 @@ class Archiver:
         return has_work and clock.now() - max(workers_left_at, self._busy_at) < _STAY_SECONDS
 
     async def check(self) -> bool:
-        """Raise unless the archive can be used, and return whether it is behind. A host's workers share one check."""
-        if not self._checking or (self._checking.done() and self._checking.exception()):
+        """Raise unless the archive can be used, and return whether it is behind. Calls that overlap share a check."""
+        if not self._checking or self._checking.done():
             self._checking = asyncio.create_task(self._check())
         return await asyncio.shield(self._checking)
 

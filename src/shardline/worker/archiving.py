@@ -27,22 +27,22 @@ def settings_of(archive: StoreAddress, store: str, every: float, overwrite: bool
     return api.ArchiveSettings(address, every, overwrite, token, access_variables(address))
 
 
-def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> bool | None:
-    """Return whether it is behind, or None if it is down. That must not keep a job from restarting."""
+def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> bool:
+    """Return whether it is known to be behind. An archive that is down must not keep a job from restarting."""
     try:
         _require_own_right(settings.store, link.run, min(timeout, _CHECK_SECONDS))
         return link.ask_for(api.CheckArchive, api.ArchiveChecked, min(timeout, _CHECK_SECONDS)).is_behind
     except UnavailableError as error:
         log.warning("The archive at %s does not answer. Check its address. The job goes on. %s", settings.store, error)
-        return None
+        return False
     except ShardlineError as error:
         raise type(error)(f"The archive at {settings.store} cannot be used. {error}") from None
 
 
 def is_found_behind_after_all(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> bool:
-    """For a job that has saved nothing, and whose archive was down as it started. Such a job does not fail for that."""
+    """For a job that has only resumed. As it started, the archive may have been down, or a rescue unfinished."""
     try:
-        return bool(check_archive(link, settings, timeout))
+        return check_archive(link, settings, timeout)
     except ShardlineError as error:
         log.warning("%s", error)
         return False

@@ -77,6 +77,17 @@ def test_such_a_restart_does_so_whatever_its_constructor_has_found(folder, tmp_p
     assert steps_in(archive)[-1] == 2
 
 
+def test_such_a_restart_also_brings_a_step_that_was_committed_after_its_constructor(folder, tmp_path):
+    with folder.launch("run", 1, hosts=1, archive=(archive := tmp_path / "archive")) as job:
+        job.commit(1)
+    with folder.launch("run", 1, hosts=1) as job:
+        assert snapshot(job, 2) == {"held"}
+        restart = folder.launch("run", 1, hosts=1, archive=archive)
+    with restart:
+        assert restart.restore_tensor(tensor_of(2))[0] == 2
+    assert steps_in(archive) == [1, 2]
+
+
 @beside_a_control("read_only", True, False, reason="A launch that saves nothing is taken for a finished restart.")
 def test_an_evaluator_leaves_the_archive_to_the_live_job(folder, tmp_path, read_only):
     with folder.launch("run", 1, hosts=1, archive=(archive := tmp_path / "archive"), archive_every=3600) as job:

@@ -81,8 +81,11 @@ def commit(run: Run, offer: Offer, checkpoint: Checkpoint, vanished: Collection[
         run.abandoned += [each.serial for each in run.checkpoints if each.step > checkpoint.step]
         marks.follow(run, offer)
         intent = rules.Intent(retention=RetentionChange(**msgspec.structs.asdict(offer.history.retention)))
+    ours = History.of(run)
+    # A step that is fetched back only undoes part of a rewind. The steps beyond it are still ones that a user has left.
+    is_back = offer.purpose == "copy" and ancestry.includes(ours.lines, checkpoint) and offer.history.continues(ours)
     rules.add_checkpoint(run, checkpoint, intent)
-    ancestry.inherit(run, offer.history.lines)
+    ancestry.inherit(run, ours.lines if is_back else offer.history.lines)
     run.history = offer.history.id
 
 

@@ -25,6 +25,8 @@ def follow(run: Run, offer: Offer) -> None:
     own = set(run.kept_steps).difference(run.kept_for_source, kept.intersection(run.periodic_steps))
     run.periodic_steps = [step for step in run.periodic_steps if step in own]
     run.kept_steps, run.kept_for_source = sorted(own | kept), sorted(kept - own)
+    if offer.checkpoint.identity in offer.history.periodic:  # a run that has been moved may have no `keep_every` yet
+        bring(run, offer)
 
 
 def follow_for_one(run: Run, offer: Offer) -> None:
