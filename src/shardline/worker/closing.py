@@ -48,7 +48,7 @@ class Closer:
         self._save_deadline, self._hosts_its_store = save_deadline, hosts_its_store
         self._ending: _Ending | None = None
         """Set once `close` has stopped waiting. Until then a signal handler may still save."""
-        self.found_archive_behind: bool | None = False
+        self.found_archive_behind = False
         """A job that has resumed then owes it a copy, even with nothing left to train."""
         self._unarchived: NotSavedError | None = None
         self._has_closed = False
@@ -101,7 +101,7 @@ class Closer:
         if closing := self._link.locked(lambda: None if self._ending else self._protocol.begin_closing()):
             closing._until_over(self._save_deadline + OUTCOME_SECONDS)
         has_only_resumed = self._protocol.member.restores_done and not self._protocol.last_commit
-        if self._archive and has_only_resumed and self.found_archive_behind is None and not self._ending:
+        if self._archive and has_only_resumed and not (self.found_archive_behind or self._ending):
             self.found_archive_behind = is_found_behind_after_all(self._link, self._archive, self._save_deadline)
         is_owed = self._protocol.last_commit or (self.found_archive_behind and self._protocol.member.restores_done)
         if self._archive and is_owed and not self._ending:
