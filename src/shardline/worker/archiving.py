@@ -39,13 +39,14 @@ def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: flo
         raise type(error)(f"The archive at {settings.store} cannot be used. {error}") from None
 
 
-def is_found_behind_after_all(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> bool:
+def await_archive_if_behind(link: AgentClient, settings: api.ArchiveSettings, seconds: float) -> NotSavedError | None:
     """For a job that has only resumed. As it started, the archive may have been down, or a rescue unfinished."""
     try:
-        return check_archive(link, settings, timeout)
+        is_behind = check_archive(link, settings, seconds)
     except ShardlineError as error:
         log.warning("%s", error)
-        return False
+        return None
+    return await_archive(link, settings, seconds) if is_behind else None
 
 
 def _require_own_right(archive: str, run: str, seconds: float) -> None:

@@ -11,7 +11,7 @@ from shardline.errors import InvalidInputError, NotSavedError, ShardlineError
 from shardline.limits import LEAVING_SECONDS
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
-from shardline.worker.archiving import await_archive, is_found_behind_after_all
+from shardline.worker.archiving import await_archive, await_archive_if_behind
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.exits import is_crash, note_failed_close
 from shardline.worker.link.agent_client import AgentClient
@@ -100,12 +100,11 @@ class Closer:
         self._saver.wait_within_deadline(snapshots=True)
         if closing := self._link.locked(lambda: None if self._ending else self._protocol.begin_closing()):
             closing._until_over(self._save_deadline + OUTCOME_SECONDS)
-        has_only_resumed = self._protocol.member.restores_done and not self._protocol.last_commit
-        if self._archive and has_only_resumed and not (self.found_archive_behind or self._ending):
-            self.found_archive_behind = is_found_behind_after_all(self._link, self._archive, self._save_deadline)
         is_owed = self._protocol.last_commit or (self.found_archive_behind and self._protocol.member.restores_done)
         if self._archive and is_owed and not self._ending:
             self._unarchived = await_archive(self._link, self._archive, self._save_deadline)
+        elif self._archive and self._protocol.member.restores_done and not self._ending:
+            self._unarchived = await_archive_if_behind(self._link, self._archive, self._save_deadline)
 
     def _end_unless_saved_since(self, called_at: float) -> None:
         """A save that a signal handler has made while `close` waited must be waited for too."""
