@@ -5,8 +5,12 @@ import asyncio
 import pytest
 
 from shardline.catalog.run_log import RunLog
+from shardline.coordinator.branches import without_ended
+from shardline.coordinator.run.records import LogRecords
+from shardline.format.records import Branch, Checkpoint, Run
 from shardline.limits import SNAPSHOT_KEPT_SECONDS
 from shardline.objects import layout
+from shardline.runtime.tasks import TaskScope
 from simulation.cases.test_numbered_records import grow, on_a_bucket
 from simulation.programs import Action
 from simulation.serverless.backups import require_whole
@@ -98,3 +102,18 @@ def test_a_save_waits_for_a_run_that_is_being_put_back():
         assert await story.finish(job, 90) == ["committed"] * 2
 
     tell(script)
+
+
+@pytest.mark.parametrize("objects", [{}, ANOTHER_STORE], ids=["empty", "another store"])
+def test_a_branch_that_a_stand_in_lacks_keeps_its_step(objects):
+    async def script(bucket):
+        await grow(RunLog(bucket.client(), "branch"), 2)
+        entry = await grow(log := RunLog(bucket.client(), RUN), 2)
+        records = LogRecords(log, entry, 1, TaskScope())
+        parent = Run(RUN, branches=[Branch("branch", 7, Checkpoint(1, 1, 1, 1, 1, ()))])
+        hidden, bucket.objects = bucket.objects, dict(objects)
+        assert (await without_ended(records, parent)).branches
+        bucket.objects = hidden  # The real record has another id, so that branch has ended.
+        assert not (await without_ended(records, parent)).branches
+
+    on_a_bucket(script)

@@ -84,8 +84,16 @@ class LogRecords:
         return self.entry.run
 
     async def of(self, name: str) -> "LogRecords":
-        run_log = RunLog(self._log.objects, name)
-        return _Visitor(run_log, await run_log.newest(), self.id, self._background)
+        """This run must be in sight before and after, or a lost mount would make the other one look deleted."""
+
+        async def require_in_sight() -> None:
+            if self.entry.origin:
+                await self._log.require_in_sight()
+
+        await require_in_sight()
+        newest = await (run_log := RunLog(self._log.objects, name)).newest()
+        await require_in_sight()
+        return _Visitor(run_log, newest, self.id, self._background)
 
     def serves(self, token: str) -> bool:
         return self.entry.coordinator_of(token) == self.id
