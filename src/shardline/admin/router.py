@@ -103,15 +103,15 @@ class _Route:
         self._own: RunCoordinator | None = None
         self._running = contextlib.AsyncExitStack()
         self._starting = asyncio.Lock()
+        self._needs_leader = False
         self._may_write, self._looks_for_leader, self._has_a_launch = True, True, False
 
     async def call(self, request: Message, reply_type: type[R], held_seconds: float) -> R:
+        self._needs_leader |= isinstance(request, operator_api.Flush)
         # The verb's own launch must outlive any job. And to find a step lost, one may have to read all of it.
         self._has_a_launch |= isinstance(request, api.HostStatus)
         is_long = isinstance(request, operator_api.Remove) and request.gives_up == "lost"
-        if not (self._has_a_launch or is_long or isinstance(request, _IN_THE_RECORDS)) and await self._find_leader(
-            request
-        ):
+        if not (self._has_a_launch or is_long or isinstance(request, _IN_THE_RECORDS)) and await self._find_leader():
             assert self._leader
             with contextlib.suppress(UnavailableError):
                 return await self._leader.call(request, reply_type, held_seconds)
@@ -147,10 +147,10 @@ class _Route:
                 if is_patient:
                     await self._own.until(self._own.is_tidy)
 
-    async def _find_leader(self, request: Message) -> bool:
+    async def _find_leader(self) -> bool:
         if self._looks_for_leader and not self._leader:
             self._looks_for_leader = False
-            self._leader = await reach_leader(self._objects, self._run, isinstance(request, operator_api.Flush))
+            self._leader = await reach_leader(self._objects, self._run, self._needs_leader)
         return self._leader is not None
 
     def _hang_up(self) -> None:

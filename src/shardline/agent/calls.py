@@ -199,6 +199,18 @@ def _answer_with(launch: HostLaunch, call: Call, pin: Pin) -> None:
     call.answer(Resolved(pin))
 
 
+async def await_earlier_steps(launch: HostLaunch, call: Call) -> None:
+    archiver = launch.archiver
+    assert archiver
+    await launch.changed.until(lambda: archiver.is_known_to_be_awaited, _ARCHIVE_NEWS_SECONDS)
+    while archiver.lacks_earlier:
+        call.still_waiting(UnavailableError("The hosts go on copying them for as long as their agents live."))
+        await launch.changed.until(lambda: not archiver.lacks_earlier, _ARCHIVE_NEWS_SECONDS)
+    if archiver.earlier_trouble:
+        raise UnavailableError(archiver.earlier_trouble)
+    call.answer(Done())
+
+
 async def check_archive(launch: HostLaunch, call: Call) -> None:
     assert launch.archiver
     call.answer(ArchiveChecked(await launch.archiver.check()))
@@ -215,18 +227,6 @@ async def await_archive(launch: HostLaunch, call: Call) -> None:
             raise RefusedError(archiver.trouble)
         call.still_waiting(error)
         await launch.changed.until(lambda: archiver.has_latest or archiver.is_refused, _ARCHIVE_NEWS_SECONDS)
-    call.answer(Done())
-
-
-async def await_earlier_steps(launch: HostLaunch, call: Call) -> None:
-    archiver = launch.archiver
-    assert archiver
-    await launch.changed.until(lambda: archiver.is_known_to_be_awaited, _ARCHIVE_NEWS_SECONDS)
-    while archiver.lacks_earlier:
-        call.still_waiting(UnavailableError("The hosts go on copying them for as long as their agents live."))
-        await launch.changed.until(lambda: not archiver.lacks_earlier, _ARCHIVE_NEWS_SECONDS)
-    if archiver.earlier_trouble:
-        raise UnavailableError(archiver.earlier_trouble)
     call.answer(Done())
 
 

@@ -462,12 +462,12 @@ class Conversation:
                     await calls.unless_pinned_anew(launch, self._worker, call, ask, reading)
                 case api.Leave():
                     await calls.leave(self._context, launch, self._worker, call)
+                case api.AwaitEarlierSteps():
+                    await calls.await_earlier_steps(launch, call)
                 case api.CheckArchive():
                     await calls.check_archive(launch, call)
                 case api.AwaitArchive():
                     await calls.await_archive(launch, call)
-                case api.AwaitEarlierSteps():
-                    await calls.await_earlier_steps(launch, call)
                 case api.MakeRoom():
                     call.still_waiting(StagingError(self._context.room.describe_spilling()))
                     obstacle = await self._context.room.make()

@@ -193,6 +193,10 @@ class Leave(Ask):
     """After `Closed`, for a folder or a bucket. Answered by `Done` once the storage knows all that it will of that."""
 
 
+class AwaitEarlierSteps(Ask):
+    """Answered by `Done` once the archive has the kept and spared steps from before its latest."""
+
+
 class CheckArchive(Ask):
     """Answered by `ArchiveChecked`."""
 
@@ -204,10 +208,6 @@ class ArchiveChecked(Message):
 
 class AwaitArchive(Ask):
     """Answered by `Done` once the archive has the latest commit."""
-
-
-class AwaitEarlierSteps(Ask):
-    """Answered by `Done` once the archive has the kept and spared steps from before its latest."""
 
 
 class MakeRoom(Ask):
@@ -399,9 +399,9 @@ Question = (
     | AskContents
     | Leave
     | MakeRoom
+    | AwaitEarlierSteps
     | CheckArchive
     | AwaitArchive
-    | AwaitEarlierSteps
 )
 FromWorker = (
     GetTraffic
