@@ -12,4 +12,4 @@ The wait itself stays. A node that only heard of the drain in memory would forge
 
 **Cost.** Such a drain needs the operator, where on 9c4015d it ended by itself.
 That is still open, and its expected failure is `test_a_drain_ends_by_itself_beside_a_read_only_node_that_shares_its_fragments` in the same file.
-Not counting the read-only node's copies would only help where the domain has a third node. Any other fix must keep the leaving node from vouching for a duplicate, also after a restart, and was not tried.
+Not counting the read-only node's copies would only help where the domain has a third node. Any other fix must keep the leaving node from vouching for a duplicate, also after a restart, and was not tried. One way is to let the node hear of the drain in memory, bind each `DropDuplicates` to the node's life, and have a leader confirm its term after it has learnt that life. That changes a path which deletes fragments, for a wait that loses nothing and names its remedy.

@@ -8,4 +8,6 @@ This is open. Under a full quota, the `save` or `restore` of a job that takes sn
 
 **Cause.** Such a job waits out full storage as it does an outage. Failing sooner would also fail the calls of a job whose quota is raised in time, and a shorter `save_deadline` or `timeout` already does that.
 
+**Why no earlier failure is right.** Until the quota is raised, a job whose quota is raised a second before its deadline sees just what one sees whose quota never is. The first is promised its commit, since full storage is an outage. So the second cannot be failed any sooner.
+
 **Test.** `test_a_call_under_a_full_quota_soon_fails` in `tests/simulation/cases/test_needless_waits.py`, as a strict expected failure.

@@ -124,7 +124,7 @@ class Archiver:
             self._busy_at = clock.now()
         self._view, self._is_fenced = view, is_fenced
         if view:
-            self._take_outcome(view.archived, view.settled)
+            self._take_outcome(view)
             self._has_overwritten |= view.has_overwritten
             is_free = not self._helping or self._helping.done()
             if view.round not in (0, self._helped_round) and view.archivist != self._agent and is_free:
@@ -164,10 +164,11 @@ class Archiver:
             await archive.prepare(self._launch.run)
             self._is_prepared = True
 
-    def _take_outcome(self, archived: int, settled: int) -> None:
-        if archived not in (0, self._archived):
-            self._archived, self._due_at = archived, clock.now() + self.settings.every
-        self._settled = settled or self._settled
+    def _take_outcome(self, view: ArchiveView) -> None:
+        if view.archived not in (0, self._archived):
+            self._archived = view.archived
+            self._due_at = clock.now() + (0 if view.is_inherited else self.settings.every)
+        self._settled = view.settled or self._settled
 
     def _is_archivist(self) -> bool:
         """A new leader names nobody until the hosts have called."""

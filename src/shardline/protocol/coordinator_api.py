@@ -371,6 +371,8 @@ class ArchiveView(msgspec.Struct, frozen=True):
     earlier: int = 0
     """The id of the leader's wish that the archive get the kept and spared steps which it lacks, or 0."""
     earlier_trouble: str = ""
+    is_inherited: bool = False
+    """Whether `archived` is of an earlier launch. This one's first commit is then still copied at once."""
 
 
 class LaunchView(msgspec.Struct):

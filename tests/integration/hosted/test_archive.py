@@ -88,6 +88,17 @@ def test_such_a_restart_also_brings_a_step_that_was_committed_after_its_construc
     assert steps_in(archive) == [1, 2]
 
 
+def test_a_restart_s_first_commit_is_archived_at_once_also_after_a_snapshot(folder, tmp_path):
+    with folder.launch("run", 1, hosts=1) as job:
+        job.commit(1)
+    with folder.launch("run", 1, hosts=1, archive=(archive := tmp_path / "archive")) as job:
+        assert job.restore_tensor(tensor_of(1))[0] == 1
+        assert snapshot(job, 2) == {"held"}
+        eventually(lambda: steps_in(archive) == [1])
+        job.commit(3)
+        eventually(lambda: steps_in(archive) == [1, 3])
+
+
 @beside_a_control("read_only", True, False, reason="A launch that saves nothing is taken for a finished restart.")
 def test_an_evaluator_leaves_the_archive_to_the_live_job(folder, tmp_path, read_only):
     with folder.launch("run", 1, hosts=1, archive=(archive := tmp_path / "archive"), archive_every=3600) as job:
@@ -186,21 +197,18 @@ def test_an_archive_spares_what_the_trainer_spares_until_that_is_released(folder
 @pytest.mark.parametrize("mark", ["spared", "kept", "kept after the last copy"])
 def test_an_archive_gets_a_best_step_that_fell_between_two_copies(folder, tmp_path, mark):
     with Hosted(tmp_path / "archive", tmp_path / "archive-logs") as archive:
-        with folder.launch("run", 1, hosts=1, archive=archive.store, keep_last=3) as job:
+        with folder.launch("run", 2, archive=archive.store, keep_last=3) as job:
             job.commit(1)
-        with folder.launch("run", 1, hosts=1) as job:
-            if mark == "spared":
-                job.ranks[0].spare_saves()
-            job.commit(2)
-            job.commit(3)
-            job.ranks[0].release(3)
+            eventually(lambda: steps_in(archive.store) == [1])
+            for step in 2, 3, 4:
+                job.each(lambda ckpt, step=step: ckpt.spare_saves(mark == "spared" and step == 2))
+                job.commit(step)
             if mark == "kept":
                 job.ranks[0].keep(2)
-        with folder.launch("run", 2, archive=archive.store) as job:
-            job.commit(4)
-            if mark == "kept after the last copy":
-                eventually(lambda: steps_in(archive.store) == [1, 4])
-                job.ranks[0].keep(2)
+        if mark == "kept after the last copy":
+            Admin(folder.store).keep("run", 2)
+            with folder.launch("run", 2, archive=archive.store) as job:
+                assert job.restore_tensor(tensor_of(4))[0] == 4
         assert steps_in(archive.store) == [1, 2, 4]
         for step in 5, 6:
             with folder.launch("run", 1, hosts=1, archive=archive.store) as job:

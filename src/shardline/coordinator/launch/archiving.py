@@ -67,7 +67,7 @@ class Archiving:
         self._agents: dict[int, None] = {}
         """Those that have an archive, in the order in which they called."""
         self._archivist = self._archived = self._settled = 0
-        self._is_closing = self._is_refused = False
+        self._is_closing = self._is_refused = self._is_inherited = False
         self._earlier, self._earlier_trouble = 0, ""
         self._occasion: object = None
         self._dealing: _Dealing | None = None
@@ -97,6 +97,7 @@ class Archiving:
             has_overwritten=self._ledger.record.has_overwritten_archive,
             earlier=self._earlier,
             earlier_trouble=self._earlier_trouble,
+            is_inherited=self._is_inherited,
         )
 
     async def serve(self, request: api.Request) -> Message:
@@ -164,6 +165,8 @@ class Archiving:
             self._dealing, self._is_refused = None, report.is_refusal
             if not report.trouble:
                 self._archived = self._settled = report.serial
+                inherited = (each for each in self._ledger.run.checkpoints if each.epoch != self._ledger.record.epoch)
+                self._is_inherited = any(each.serial == report.serial for each in inherited)
             elif self._is_awaited:
                 # An outage settles a newer step too, or the launch would stay for two failures. A refusal is of one.
                 self._settled = report.serial if report.is_refusal else self._latest
