@@ -1,9 +1,11 @@
 """Which steps an archive takes, by the records' rules alone."""
 
+import contextlib
 from itertools import count
 
 import msgspec
 import pytest
+from open_bugs import beside_a_control, demand
 
 from shardline.coordinator.records import arrivals, rules
 from shardline.coordinator.records.interface import copy_of
@@ -372,3 +374,14 @@ def test_an_older_archive_refuses_a_fork_that_has_only_caught_up(store, archive)
     fork = job(copy_of(store), 20)
     job(store, 20, archive=archive)
     assert_is_refused(as_format_6(fork, archive), archive)
+
+
+@beside_a_control("is_copied", False, True, reason="A copy that becomes the latest replaces the archive's lines.")
+def test_a_copy_from_a_backup_does_not_cost_the_archive_the_work_that_this_has_missed(store, archive, is_copied):
+    backup = job(copy_of(store), 30)
+    job(store, 20, archive=archive)
+    if is_copied:
+        send(backup, archive, "copy")
+    with contextlib.suppress(RefusedError):
+        job(backup, 40, 50, 60, archive=archive)
+    demand(20 in steps_of(archive), "the only copy of step 20 is gone")
