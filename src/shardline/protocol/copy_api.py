@@ -62,8 +62,8 @@ class History(Message):
         )
         is_archive = run.is_archive or bool(latest and latest.original and not run.lines)
         descent = latest, ancestry.lines_of(run), run.retention, run.history, is_archive
-        marked = {*spared, *kept}
-        steps = {each.identity: each.step for each in run.checkpoints if each.identity in marked}
+        marked = {*run.spared_steps} | ({*run.kept_steps} - {*run.periodic_steps})
+        steps = {each.identity: each.step for each in run.checkpoints if each.step in marked}
         return cls(*descent, spared, kept, periodic, run.inherited, run.lost, run.highest_step, steps)
 
     def lacking_in(self, archive: Self) -> dict[int, int]:
