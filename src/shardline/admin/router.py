@@ -14,9 +14,10 @@ import msgspec
 from shardline.admin.diagnosis import NO_STATUS
 from shardline.coordinator.run.coordinator import RunCoordinator
 from shardline.coordinator.run.handlers import Request
-from shardline.errors import AuthenticationError, InvalidInputError, StorageError, UnavailableError
+from shardline.errors import AuthenticationError, InvalidInputError, StorageError, UnavailableError, VersionError
+from shardline.format import RECORD_FORMAT
 from shardline.format.records import check_run_name
-from shardline.hosting.visiting import reach_leader
+from shardline.hosting.visiting import reach_leader, refusal_by_older_job
 from shardline.limits import RETRY_SECONDS
 from shardline.objects.interface import Objects
 from shardline.protocol import coordinator_api as api
@@ -103,7 +104,8 @@ class _Route:
         self._own: RunCoordinator | None = None
         self._running = contextlib.AsyncExitStack()
         self._starting = asyncio.Lock()
-        self._needs_leader = False
+        self._needs_leader = self._is_of_older_format = False
+        self._refusal: VersionError | None = None
         self._may_write, self._looks_for_leader, self._has_a_launch = True, True, False
 
     async def call(self, request: Message, reply_type: type[R], held_seconds: float) -> R:
@@ -116,24 +118,32 @@ class _Route:
             with contextlib.suppress(UnavailableError):
                 return await self._leader.call(request, reply_type, held_seconds)
             self._hang_up()
+        is_reader = isinstance(request, api.HostStatus) and all(each.read_only for each in request.members)
         own = await self.own()
+        if self._refusal and isinstance(request, api.HostStatus | operator_api.Flush) and not is_reader:
+            raise self._refusal
+        if is_reader and self._may_write and self._is_of_older_format:  # its pin would shut that release's jobs out
+            self._may_write, self._own = False, None
+            own = await self.own()
         try:
             return cast(R, await own.handle(cast(Request, request)))
         except UnavailableError:
             self._looks_for_leader = True
-            is_reader = isinstance(request, api.HostStatus) and all(each.read_only for each in request.members)
             if is_reader and self._may_write and isinstance(own.failure, AuthenticationError | StorageError):
                 self._may_write = False
                 return await self.call(request, reply_type, held_seconds)
             if own.failure:
-                raise own.failure from None
+                raise self._refusal or own.failure from None
             raise
 
     async def own(self) -> RunCoordinator:
         async with self._starting:
             if self._own is None or self._own.failure:
                 await self._running.aclose()
-                self._own = await RunCoordinator.beside(self._objects, self._run, self._may_write)
+                own = await RunCoordinator.beside(self._objects, self._run, self._may_write)
+                self._is_of_older_format = own.entry.format < RECORD_FORMAT
+                self._refusal = await refusal_by_older_job(own.entry)
+                self._own = await RunCoordinator.beside(self._objects, self._run, False) if self._refusal else own
                 await self._running.enter_async_context(self._own.running(self._client))
             return self._own
 

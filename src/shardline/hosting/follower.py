@@ -31,6 +31,7 @@ from shardline.hosting.cards import Card
 from shardline.hosting.network import ADDRESS_VARIABLE
 from shardline.hosting.offices import Offices
 from shardline.hosting.seats import Post, ReadersPost, Seat, unpack_seat
+from shardline.hosting.visiting import refusal_by_older_job
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.objects.opening import find_store, is_vacant, make_store, require_store
 from shardline.objects.patient import PATIENCE_SECONDS
@@ -350,6 +351,8 @@ class Follower(LeaderClient):
             known = unpack_seat(entry.seat) if entry else post.seat
             if known and await self._reach(known):
                 return known
+            if entry and (refusal := await refusal_by_older_job(entry)):
+                raise refusal
             if entry and self._party().read_only and _may_need_a_rescue(entry.run) and clock.now() < give_up:
                 await door.require_write_access(self._objects, self._launch.run)  # or no leader would let it in
                 await asyncio.sleep(_LOOK_SECONDS / 2 + self._spread())

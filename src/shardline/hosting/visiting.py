@@ -1,7 +1,9 @@
 """What a verb needs of a run whose job may be running."""
 
 from shardline.catalog.run_log import RunLog
-from shardline.errors import AuthenticationError, StorageError, UnavailableError
+from shardline.errors import AuthenticationError, StorageError, UnavailableError, VersionError
+from shardline.format import RECORD_FORMAT
+from shardline.format.run_log import Entry
 from shardline.hosting import door
 from shardline.hosting.seats import unpack_seat
 from shardline.limits import CONTROL_SECONDS
@@ -29,6 +31,21 @@ async def reach_leader(objects: Objects, run: str, is_needed: bool) -> LeaderCli
         except (UnavailableError, AuthenticationError, StorageError) as error:
             if is_needed and is_alive and isinstance(error, AuthenticationError):
                 raise
+    return None
+
+
+async def refusal_by_older_job(entry: Entry) -> VersionError | None:
+    """Return one if a leader of an earlier release serves a launch. It could not read a record that we write."""
+    seat, is_in_use = unpack_seat(entry.seat), any(not each.has_ended for each in entry.run.launches)
+    if entry.format < RECORD_FORMAT and is_in_use and seat:
+        try:
+            await door.hail(seat, _HAIL_SECONDS)
+        except UnavailableError as error:
+            if isinstance(error.__cause__, VersionError):
+                return VersionError(
+                    f"A job of an earlier release has run {entry.run.name!r} open: {error} Use that release, or stop "
+                    "the job, flush the run with that release, and stop its agents."
+                )
     return None
 
 

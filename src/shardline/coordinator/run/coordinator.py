@@ -190,6 +190,10 @@ class RunCoordinator:
     is_void = staticmethod(rules.is_void)
 
     @property
+    def entry(self) -> Entry:
+        return self._records.entry
+
+    @property
     def failure(self) -> ShardlineError | None:
         """Why it has stopped, if it has."""
         return self._records.failure if self._records.ended.is_set() else None
