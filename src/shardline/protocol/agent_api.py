@@ -193,13 +193,17 @@ class Leave(Ask):
     """After `Closed`, for a folder or a bucket. Answered by `Done` once the storage knows all that it will of that."""
 
 
+class AwaitEarlierSteps(Ask):
+    """Answered by `Done` once the archive has the kept and spared steps from before its latest."""
+
+
 class CheckArchive(Ask):
     """Answered by `ArchiveChecked`."""
 
 
 class ArchiveChecked(Message):
     is_behind: bool
-    """Whether it lacks the store's latest commit."""
+    """Whether it lacks the store's latest commit, or a kept or spared step."""
 
 
 class AwaitArchive(Ask):
@@ -395,6 +399,7 @@ Question = (
     | AskContents
     | Leave
     | MakeRoom
+    | AwaitEarlierSteps
     | CheckArchive
     | AwaitArchive
 )
