@@ -1,9 +1,11 @@
 """Which steps an archive takes, by the records' rules alone."""
 
+import contextlib
 from itertools import count
 
 import msgspec
 import pytest
+from open_bugs import beside_a_control, demand
 
 from shardline.coordinator.records import arrivals, rules
 from shardline.coordinator.records.interface import copy_of
@@ -29,7 +31,8 @@ def job(run, *steps, archive=None):
 
 def send(source, target, purpose="archive", step=None):
     original = rules.require_step(source, step)
-    offer = Offer(original, History.of(source).up_to(original), purpose)
+    history = History.of(source)
+    offer = Offer(original, history if purpose == "earlier" else history.up_to(original), purpose)
     serial = arrivals.open_copy(target, offer, ())
     copied = msgspec.structs.replace(original, serial=serial, epoch=0, original=original.identity)
     arrivals.commit(target, offer, copied, ())
@@ -126,6 +129,43 @@ def test_an_archive_spares_a_kept_step_for_as_long_as_its_store_keeps_it(store, 
     assert steps_of(archive) == steps_of(store) and 10 not in steps_of(archive)
 
 
+def test_a_kept_step_that_comes_late_stays_until_its_store_releases_it(store, archive):
+    rules.set_kept(job(store, 11), 11, True)
+    assert not History.of(store).lacking_in(History.of(archive))
+    job(store, 12, archive=archive)
+    assert list(History.of(store).lacking_in(History.of(archive)).values()) == [11]
+    assert steps_of(send(store, archive, "earlier", 11)) == [10, 11, 12]
+    assert not History.of(store).lacking_in(History.of(archive))
+    job(store, 13, 14, 15, archive=archive)
+    assert steps_of(archive) == [11, 13, 14, 15]
+    rules.set_kept(store, 11, False)
+    job(store, 16, archive=archive)
+    assert steps_of(archive) == [14, 15, 16]
+
+
+@pytest.mark.parametrize("is_kept_there", [False, True])
+def test_such_a_step_replaces_its_earlier_try_unless_the_archive_s_operator_keeps_that(store, archive, is_kept_there):
+    job(store, 11, archive=archive)
+    rules.set_kept(archive, 11, is_kept_there)
+    rules.rewind(store, 10, overwrite=False)
+    rules.set_kept(job(store, 11), 11, True)
+    job(store, 12, archive=archive)
+    if is_kept_there:
+        with pytest.raises(RefusedError, match="keep --undo"):
+            send(store, archive, "earlier", 11)
+    else:
+        assert steps_of(send(store, archive, "earlier", 11)) == [10, 11, 12]
+        assert rules.require_step(archive, 11).identity == rules.require_step(store, 11).identity
+
+
+def test_a_store_that_has_missed_the_archive_s_work_adds_no_earlier_step(store, archive):
+    backup = copy_of(store)
+    job(store, 20, archive=archive)
+    rules.set_kept(job(backup, 11, 30), 11, True)
+    with pytest.raises(RefusedError, match="no place"):
+        send(backup, archive, "earlier", 11)
+
+
 def with_step_10_kept(store, archive, launches=1):
     rules.set_kept(store, 10, True)
     for step in range(20, 20 + launches):
@@ -138,6 +178,62 @@ def test_a_kept_step_of_any_age_outlives_the_first_store(store, archive, launche
     with_step_10_kept(store, archive, launches)
     job(send(archive, Run("run"), "copy"), *range(900, 905), archive=archive)
     assert steps_of(archive) == [10, 902, 903, 904]
+
+
+def test_a_kept_step_outlives_a_return_from_the_archive_through_its_own_archive(store, archive):
+    with_step_10_kept(store, archive)
+    job(archive, 40, 50, archive=(new := Run("run")))
+    job(new, 60, 70, 80, archive=archive)
+    assert steps_of(archive) == [10, 60, 70, 80]
+
+
+@pytest.mark.parametrize("way_in", ["rewind", "copy"])
+def test_a_backup_does_not_release_a_step_that_was_kept_after_it(store, archive, way_in):
+    backup = copy_of(store)
+    rules.set_kept(job(store, 20, archive=archive), 20, True)
+    job(store, 30, archive=archive)
+    if way_in == "rewind":
+        rules.rewind(archive, 10, overwrite=False)
+    else:
+        send(job(backup, 40), archive, "copy")
+    job(backup, 50, 60, 70, archive=archive)
+    assert steps_of(archive) == [20, 50, 60, 70]
+
+
+def test_a_kept_step_that_the_store_has_lost_stays_in_the_archive(store, archive):
+    with_step_10_kept(store, archive)
+    rules.remove_checkpoints(store, [1], gives_up=True)
+    job(store, 30, 40, 50, archive=archive)
+    assert steps_of(archive) == [10, 30, 40, 50]
+
+
+def test_a_store_still_releases_its_steps_once_it_has_fetched_one_back(store, archive):
+    with_step_10_kept(store, archive, launches=2)
+    rules.remove_checkpoints(store, [rules.require_step(store, 20).serial])
+    rules.set_kept(send(archive, store, "copy", 20), 10, False)
+    job(store, 30, 40, 50, archive=archive)
+    assert steps_of(archive) == [30, 40, 50]
+
+
+def test_a_step_that_is_fetched_back_after_a_rewind_does_not_shut_the_archive(store, archive):
+    job(with_step_10_kept(store, archive), 30, archive=archive)
+    rules.rewind(store, 10, overwrite=False)
+    rules.remove_checkpoints(store, [2, 3])
+    job(send(archive, store, "copy", 20), 21, archive=archive)
+    assert steps_of(archive)[-1] == 21
+
+
+def test_an_archive_keeps_a_periodic_step_of_a_run_that_has_just_been_moved(store):
+    store.retention = Retention(keep_every=20)
+    moved = send(job(store, 20), Run("run"), "copy")
+    job(moved, 21, 22, 23, archive=(archive := send(moved, Run("run"))))
+    assert steps_of(archive) == steps_of(moved) == [20, 21, 22, 23]
+
+
+def test_a_second_copy_of_a_step_brings_its_keep(store):
+    moved = send(store, Run("run"), "copy")
+    rules.set_kept(store, 10, True)
+    assert steps_of(job(send(store, moved, "copy"), 20, 30, 40)) == [10, 20, 30, 40]
 
 
 def test_a_trainer_in_the_archive_cannot_release_what_an_operator_has_kept(store, archive):
@@ -217,6 +313,12 @@ def test_an_older_archive_takes_a_run_that_has_been_rewound_and_retires_nothing_
     assert steps_of(archive) == [10, 20, 14, 15, 16]
 
 
+def test_an_older_archive_whose_latest_came_by_the_verb_takes_the_run(upgraded, archive):
+    archive.is_archive = False
+    job(upgraded, *range(60, 65), archive=archive)
+    assert steps_of(archive) == [10, 20, 62, 63, 64]
+
+
 def test_an_older_archive_s_steps_do_not_bar_a_job_after_a_later_rewind(upgraded, archive):
     rules.rewind(job(upgraded, 60, archive=archive), 10, overwrite=False)
     job(upgraded, 20, archive=archive)
@@ -272,3 +374,14 @@ def test_an_older_archive_refuses_a_fork_that_has_only_caught_up(store, archive)
     fork = job(copy_of(store), 20)
     job(store, 20, archive=archive)
     assert_is_refused(as_format_6(fork, archive), archive)
+
+
+@beside_a_control("is_copied", False, True, reason="A copy that becomes the latest replaces the archive's lines.")
+def test_a_copy_from_a_backup_does_not_cost_the_archive_the_work_that_this_has_missed(store, archive, is_copied):
+    backup = job(copy_of(store), 30)
+    job(store, 20, archive=archive)
+    if is_copied:
+        send(backup, archive, "copy")
+    with contextlib.suppress(RefusedError):
+        job(backup, 40, 50, 60, archive=archive)
+    demand(20 in steps_of(archive), "the only copy of step 20 is gone")
