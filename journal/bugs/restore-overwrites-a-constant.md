@@ -28,4 +28,4 @@ An optimizer whose state began as some module's weights gets new tensors.
 
 **Test.** `test_a_constant_that_a_fresh_object_starts_from_keeps_its_value` and those after it, in `tests/integration/torch/test_own_loading.py`. The last is expected to fail.
 
-**Cost.** A restore of such an object, or into an optimizer that has state, searches the process for modules. Nothing more is copied. An object can no longer count on a tensor being filled that it replaces, nor on its NumPy arrays being filled before it loads.
+**Cost.** A restore of such an object, or into an optimizer whose state shares memory, searches the process for modules. Nothing more is copied. An object can no longer count on a tensor being filled that it replaces, nor on its NumPy arrays being filled before it loads.

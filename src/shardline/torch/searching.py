@@ -15,10 +15,13 @@ _PADDING = 256
 def find_all(*bases: type) -> list[Any]:
     """Look through all of the process's objects, which is too slow to do at every save.
 
-    Each pass runs wholly in C. If another thread ran while we held a tuple that it is building, it would get a
+    The pass runs wholly in C. If another thread ran while we held a tuple that it is building, it would get a
     `SystemError`.
     """
-    kinds = {kind for kind in set(map(type, _all_objects())) if issubclass(kind, bases)}
+    found = list(bases)
+    for each in found:
+        found += type.__subclasses__(each)
+    kinds = set(found)
     objects, the_same = tee(chain(_all_objects(), repeat(None, _PADDING)))
     return list(compress(objects, map(kinds.__contains__, map(type, the_same))))
 

@@ -51,7 +51,7 @@ from shardline.torch.originals import Entry, Originals, memory_saved_by
 from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
 from shardline.torch.samplers import WORKERS_SEED, fit_place, sampler_of
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
-from shardline.torch.tensors import PLAIN_TYPES, Sharder, dtype_named, identity_of, name_of, storage_id
+from shardline.torch.tensors import PLAIN_TYPES, Sharder, dtype_named, has_aliases, identity_of, name_of, storage_id
 from shardline.torch.tree import holds_leaves, is_stateful, parts_to_store, require_dict, viewed
 from shardline.torch.values import from_plain, to_plain
 
@@ -268,7 +268,8 @@ class TorchTemplate(Template):
         refuse_placeholder(saved.name, held)
         if saved.name not in self.held.fixed and identity_of(held) in self.claimed:
             return False
-        if self._owner_of(saved.name) and storage_id(held) in self._memory_of_modules:
+        may_be_a_weight = self._owner_of(saved.name) and (isinstance(held, torch.nn.Parameter) or has_aliases(held))
+        if may_be_a_weight and storage_id(held) in self._memory_of_modules:
             return False  # The optimizer's state began as some model's weights.
         # A module would cast what it loads, which only `cast` allows.
         if says_where_it_lies(held) or (saved.name in self.held.ties and held.shape == saved.shape):
