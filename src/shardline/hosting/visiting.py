@@ -1,9 +1,9 @@
 """What a verb needs of a run whose job may be running."""
 
-import contextlib
-
 from shardline.catalog.run_log import RunLog
-from shardline.errors import AuthenticationError, StorageError, UnavailableError
+from shardline.errors import AuthenticationError, StorageError, UnavailableError, VersionError
+from shardline.format import RECORD_FORMAT
+from shardline.format.run_log import Entry
 from shardline.hosting import door
 from shardline.hosting.seats import unpack_seat
 from shardline.limits import CONTROL_SECONDS
@@ -15,14 +15,37 @@ from shardline.rpc.config import format_store
 _HAIL_SECONDS = 1.5
 
 
-async def reach_leader(objects: Objects, run: str) -> LeaderClient | None:
-    """Return None if no leader answers, or if this process may not write the run. Close the result's `client`."""
+async def reach_leader(objects: Objects, run: str, is_needed: bool) -> LeaderClient | None:
+    """Return None if no leader answers. Close the result's `client`.
+
+    A leader admits only a process that may write the run. Any other gets None, or the refusal if one `is_needed`.
+    """
+    is_alive = False
     if seat := unpack_seat((await RunLog(objects, run).newest()).seat):
-        with contextlib.suppress(UnavailableError, AuthenticationError, StorageError):
+        try:
             if (await door.hail(seat, _HAIL_SECONDS)).is_stuck:
                 return None
+            is_alive = True
             token = await door.knock(objects, run, seat, CONTROL_SECONDS)
             return LeaderClient(Client(token), format_store([seat.address]))
+        except (UnavailableError, AuthenticationError, StorageError) as error:
+            if is_needed and is_alive and isinstance(error, AuthenticationError):
+                raise
+    return None
+
+
+async def refusal_by_older_job(entry: Entry) -> VersionError | None:
+    """Return one if a leader of an earlier release serves a launch. It could not read a record that we write."""
+    seat, is_in_use = unpack_seat(entry.seat), any(not each.has_ended for each in entry.run.launches)
+    if entry.format < RECORD_FORMAT and is_in_use and seat:
+        try:
+            await door.hail(seat, _HAIL_SECONDS)
+        except UnavailableError as error:
+            if isinstance(error.__cause__, VersionError):
+                return VersionError(
+                    f"A job of an earlier release has run {entry.run.name!r} open: {error} Use that release, or stop "
+                    "the job, flush the run with that release, and stop its agents."
+                )
     return None
 
 

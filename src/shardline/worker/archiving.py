@@ -1,14 +1,18 @@
 """A worker's part in its archive: it tells the agent where that is, and waits for it as it starts and as it closes."""
 
 import os
+import queue
 
-from shardline.errors import InvalidInputError, NotSavedError, ShardlineError, UnavailableError
+from shardline.errors import InvalidInputError, NotSavedError, RefusedError, ShardlineError, UnavailableError
+from shardline.limits import CONTROL_SECONDS
 from shardline.objects.address import has_servers
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import TARGET_TOKEN_VARIABLE, StoreAddress, check_store, token_from_environment
-from shardline.rpc.host_token import access_variables
+from shardline.rpc.host_token import access_variables, refusal_to_write
+from shardline.runtime import clock
+from shardline.runtime.threads import start_daemon
 from shardline.worker.link.agent_client import AgentClient
 from shardline.worker.logs import log
 
@@ -26,6 +30,7 @@ def settings_of(archive: StoreAddress, store: str, every: float, overwrite: bool
 def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> bool:
     """Return whether it is known to be behind. An archive that is down must not keep a job from restarting."""
     try:
+        _require_own_right(settings.store, link.run, min(timeout, _CHECK_SECONDS))
         return link.ask_for(api.CheckArchive, api.ArchiveChecked, min(timeout, _CHECK_SECONDS)).is_behind
     except UnavailableError as error:
         log.warning("The archive at %s does not answer. Check its address. The job goes on. %s", settings.store, error)
@@ -34,13 +39,41 @@ def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: flo
         raise type(error)(f"The archive at {settings.store} cannot be used. {error}") from None
 
 
+def await_archive_if_behind(link: AgentClient, settings: api.ArchiveSettings, seconds: float) -> NotSavedError | None:
+    """For a job that has only resumed. As it started, the archive may have been down, or a rescue unfinished."""
+    try:
+        is_behind = check_archive(link, settings, seconds)
+    except ShardlineError as error:
+        log.warning("%s", error)
+        return None
+    return await_archive(link, settings, seconds) if is_behind else None
+
+
+def _require_own_right(archive: str, run: str, seconds: float) -> None:
+    """The agent may have rights that this process lacks. A thread asks, since the archive's mount may hang."""
+    answers = queue.SimpleQueue[ShardlineError | None]()
+    start_daemon(lambda: answers.put(refusal_to_write(archive, run, is_archive=True)), "shardline-archive")
+    try:
+        refusal = answers.get(timeout=seconds)
+    except queue.Empty:
+        raise UnavailableError(f"Its folder has not answered for {seconds:g} s.") from None
+    if refusal:
+        raise refusal
+
+
 def await_archive(link: AgentClient, settings: api.ArchiveSettings, seconds: float) -> NotSavedError | None:
     """Return the error for `close`. The first store may be scratch space, which goes once the job has succeeded."""
+    deadline = clock.now() + seconds
     try:
         link.ask_for(api.AwaitArchive, Done, seconds)
     except ShardlineError as error:
-        return NotSavedError(
-            f"The job ends before its last commit is in the archive, so only its store has that. {error} "
-            f"`shardline copy {link.run} --to {settings.store}` finishes the copy."
-        )
+        text = f"The job ends before its last commit is in the archive, so only its store has that. {error}"
+        if isinstance(error, RefusedError):  # the verb would get round the very rule that guards the archive's steps
+            return NotSavedError(text)
+        return NotSavedError(f"{text} `shardline copy {link.run} --to {settings.store}` finishes the copy.")
+    try:
+        link.ask_for(api.AwaitEarlierSteps, Done, max(deadline - clock.now(), CONTROL_SECONDS))
+    except ShardlineError as error:
+        advice = f"`shardline copy {link.run} --step STEP --to {settings.store}` copies one."
+        log.warning("The archive has the last commit, but not yet all kept and spared steps. %s %s", error, advice)
     return None

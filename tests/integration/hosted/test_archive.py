@@ -5,6 +5,7 @@ import subprocess
 import threading
 from pathlib import Path
 
+import numpy as np
 import pytest
 from harness import eventually, tensor_of
 from hosted import Hosted
@@ -56,7 +57,7 @@ def test_a_restart_with_nothing_left_to_train_brings_the_archive_up_to_date(fold
     assert steps_in(archive) == [1, 2]
 
 
-@beside_a_control("trouble", "none", "no answer", "overwrite", reason="Only the constructor finds an archive behind.")
+@pytest.mark.parametrize("trouble", ["none", "no answer", "overwrite"])
 def test_such_a_restart_does_so_whatever_its_constructor_has_found(folder, tmp_path, monkeypatch, trouble):
     def ask_in_vain(link, question, *arguments):
         if question is CheckArchive:
@@ -71,8 +72,31 @@ def test_such_a_restart_does_so_whatever_its_constructor_has_found(folder, tmp_p
     if trouble == "no answer":
         monkeypatch.setattr(AgentClient, "ask_for", ask_in_vain)
     with folder.launch("run", 1, hosts=1, archive=archive, overwrite=trouble == "overwrite") as job:
+        monkeypatch.setattr(AgentClient, "ask_for", ask_for)
         assert job.restore_tensor(tensor_of(2))[0] == 2
-    demand(steps_in(archive)[-1] == 2, "the job has closed cleanly, and the archive lacks its last step")
+    assert steps_in(archive)[-1] == 2
+
+
+def test_such_a_restart_also_brings_a_step_that_was_committed_after_its_constructor(folder, tmp_path):
+    with folder.launch("run", 1, hosts=1, archive=(archive := tmp_path / "archive")) as job:
+        job.commit(1)
+    with folder.launch("run", 1, hosts=1) as job:
+        assert snapshot(job, 2) == {"held"}
+        restart = folder.launch("run", 1, hosts=1, archive=archive)
+    with restart:
+        assert restart.restore_tensor(tensor_of(2))[0] == 2
+    assert steps_in(archive) == [1, 2]
+
+
+def test_a_restart_s_first_commit_is_archived_at_once_also_after_a_snapshot(folder, tmp_path):
+    with folder.launch("run", 1, hosts=1) as job:
+        job.commit(1)
+    with folder.launch("run", 1, hosts=1, archive=(archive := tmp_path / "archive")) as job:
+        assert job.restore_tensor(tensor_of(1))[0] == 1
+        assert snapshot(job, 2) == {"held"}
+        eventually(lambda: steps_in(archive) == [1])
+        job.commit(3)
+        eventually(lambda: steps_in(archive) == [1, 3])
 
 
 @beside_a_control("read_only", True, False, reason="A launch that saves nothing is taken for a finished restart.")
@@ -170,6 +194,31 @@ def test_an_archive_spares_what_the_trainer_spares_until_that_is_released(folder
         assert commit(6, 7) == [3, 4, 7]  # The new store never had step 3, so nobody has released it.
 
 
+@pytest.mark.parametrize("mark", ["spared", "kept", "kept after the last copy"])
+def test_an_archive_gets_a_best_step_that_fell_between_two_copies(folder, tmp_path, mark):
+    with Hosted(tmp_path / "archive", tmp_path / "archive-logs") as archive:
+        with folder.launch("run", 2, archive=archive.store, keep_last=3) as job:
+            job.commit(1)
+            eventually(lambda: steps_in(archive.store) == [1])
+            for step in 2, 3, 4:
+                job.each(lambda ckpt, step=step: ckpt.spare_saves(mark == "spared" and step == 2))
+                job.commit(step)
+            if mark == "kept":
+                job.ranks[0].keep(2)
+        if mark == "kept after the last copy":
+            Admin(folder.store).keep("run", 2)
+            with folder.launch("run", 2, archive=archive.store) as job:
+                assert job.restore_tensor(tensor_of(4))[0] == 4
+        assert steps_in(archive.store) == [1, 2, 4]
+        for step in 5, 6:
+            with folder.launch("run", 1, hosts=1, archive=archive.store) as job:
+                job.commit(step)
+        assert steps_in(archive.store) == [2, 4, 5, 6]
+        with archive.launch("run", 1, hosts=1, read_only=True) as reader:
+            assert reader.ranks[0].restore({"w": (restored := np.zeros_like(tensor_of(2)))}, 2) == 2
+        assert np.array_equal(restored, tensor_of(2))
+
+
 @pytest.mark.parametrize("name", ["AWS_ENDPOINT_URL_S3", "AWS_SESSION_TOKEN"])
 def test_a_variable_that_only_the_agent_has_is_not_used_for_the_archive(healthy, bucket, s3_server, monkeypatch, name):
     with monkeypatch.context() as patch:
@@ -208,8 +257,9 @@ def test_close_does_not_wait_for_an_archive_that_refuses_the_step(folder, tmp_pa
         with Hosted(tmp_path / "archive", tmp_path / "logs") as archive, archive.launch("run", 1, hosts=1) as rival:
             rival.commit(5)
         job.commit(1)
-        with pytest.raises(NotSavedError, match="does not descend"):
+        with pytest.raises(NotSavedError, match="does not descend") as raised:
             job.ranks[0].close()
+        assert "finishes the copy" not in str(raised.value)
 
 
 def test_a_job_whose_store_is_put_back_under_it_goes_on_archiving(folder, tmp_path):
