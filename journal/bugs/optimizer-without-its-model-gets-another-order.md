@@ -10,7 +10,7 @@ The review of 9c4015d listed this as inherent. 2346c71 refused it, and [the stor
 If a restore finds the same names in another order within their groups, it gives each parameter its own state. With any other names it goes by position, so a renamed model still resumes.
 A fresh `state_dict()` leads to no optimizer. It is refused if the process has optimizers over those names, and none of them has the saved order. Those whose parameters are in the state count first.
 
-**What cannot be known.** If no one module has the parameters, a program that lists two of equal shape in the other order makes the same calls as one that keeps the order, with arbitrary fresh values. To refuse one would refuse both. Nor are there names for a deep copy of a `state_dict()`, after `gc.freeze()`, or in an earlier checkpoint.
+**What cannot be known.** If no one module has the parameters, a program that lists two of equal shape in the other order makes the same calls as one that keeps the order, with arbitrary fresh values. To refuse one would refuse both. Nor are there names for a deep copy of a `state_dict()`, or in an earlier checkpoint.
 
 **Tests.** `test_numbered_state_follows_the_names_that_a_module_outside_the_state_gives` in `tests/integration/torch/test_new_splits.py`. The test after it has no module, and is expected to fail.
 

@@ -4,18 +4,23 @@ import gc
 import inspect
 import sys
 import traceback
+from itertools import chain, compress, repeat, starmap, tee
 from types import FrameType
 from typing import Any
 
+_PADDING = 256
+"""More than `tee` keeps of the last items."""
 
-def instances_of(kind: Any) -> list[Any]:
-    """This is for a weight's engine or optimizer, to which the weight does not lead back."""
-    kinds = [kind]
+
+def instances_of(*bases: Any) -> list[Any]:
+    """This is for a weight's module, engine or optimizer, to which the weight does not lead back."""
+    kinds = list(bases)
     for each in kinds:
-        kinds += each.__subclasses__()
-    holders = gc.get_referrers(*kinds)
-    found = {id(each): each for each in holders if type(each) in kinds}
-    if not any(each is kind.__mro__ for each in holders):  # The class is frozen, so its objects may be too.
+        kinds += type.__subclasses__(each)
+    # This runs wholly in C. A thread that ran while we held a tuple that it is building would get a `SystemError`.
+    objects, the_same = tee(chain(chain.from_iterable(starmap(gc.get_objects, [()])), repeat(None, _PADDING)))
+    found = {id(each): each for each in list(compress(objects, map(set(kinds).__contains__, map(type, the_same))))}
+    if not any(each is bases[0].__mro__ for each in gc.get_referrers(bases[0])):  # It is frozen, as its objects may be.
         found |= _within_reach(set(map(id, kinds)))
     return list(found.values())
 

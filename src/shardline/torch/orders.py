@@ -13,8 +13,8 @@ from torch.nn import Module
 from torch.optim import Optimizer
 
 from shardline.adapter import ITSELF, Note
+from shardline.torch.instances import instances_of
 from shardline.torch.optimizers import numbers_of, parameters_of, refuse_reordered
-from shardline.torch.searching import find_all
 
 ORDER = "order"
 """The kind of a note that has the names."""
@@ -40,14 +40,14 @@ class Orders:
             return {}
         ids, (last_ids, model) = list(map(id, parameters_of(optimizer))), self._models.get(name, ([], None))
         if ids != last_ids or (model and model() is None):
-            found = _smallest_with(ids, find_all(Module))
+            found = _smallest_with(ids, instances_of(Module))
             self._models[name] = ids, (model := None if found is None else ref(found))
         names = _names(ids, model() if model else None)
         return {note_name(name): (ORDER, *names)} if len(names) == len(numbers_of(state)) else {}
 
     def _optimizer_of(self, name: str, state: Any) -> Optimizer | None:
         if name not in self._not_found and not any(_has_given(each, state) for each in self._optimizers):
-            self._optimizers.update(found := [each for each in find_all(Optimizer) if _has_given(each, state)])
+            self._optimizers.update(found := [each for each in instances_of(Optimizer) if _has_given(each, state)])
             self._not_found |= set() if found else {name}
         return next((each for each in self._optimizers if _has_given(each, state)), None)
 
@@ -55,7 +55,7 @@ class Orders:
 def saved_numbers(name: str, optimizer: Optimizer, state: Any, saved: Sequence[str]) -> dict[int, int]:
     """Return the number that each parameter had, by the one that it has. With other names, position decides."""
     ids = list(map(id, parameters_of(optimizer)))
-    if sorted(names := _names(ids, _smallest_with(ids, find_all(Module)))) != sorted(saved):
+    if sorted(names := _names(ids, _smallest_with(ids, instances_of(Module)))) != sorted(saved):
         return {}
     before = dict(zip(saved, numbers := numbers_of(state), strict=True))
     moved = {number: before[each] for number, each in zip(numbers, names, strict=True) if before[each] != number}
@@ -68,8 +68,8 @@ def saved_numbers(name: str, optimizer: Optimizer, state: Any, saved: Sequence[s
 
 def optimizer_for(name: str, state: Any, saved: Sequence[str], is_held: Callable[[Any], bool]) -> Optimizer | None:
     """Return the one that will load this `state_dict()`, if the state shows that. Raise if none has the saved order."""
-    modules, fitting = find_all(Module), list[tuple[Optimizer, list[str]]]()
-    for each in find_all(Optimizer):
+    modules, fitting = instances_of(Module), list[tuple[Optimizer, list[str]]]()
+    for each in instances_of(Optimizer):
         if len(ids := list(map(id, _parameters(each)))) == len(saved) == len(numbers_of(state)):
             names = _names(ids, _smallest_with(ids, modules))
             fitting += [(each, names)] if sorted(names) == sorted(saved) else []

@@ -20,8 +20,8 @@ from torch.overrides import TorchFunctionMode
 from shardline import Keyed, PerRank, Shard
 from shardline.torch.attributes import Path, follow, leaves_of
 from shardline.torch.copies import Copies
+from shardline.torch.instances import instances_of
 from shardline.torch.protocols import says_where_it_lies
-from shardline.torch.searching import find_all
 from shardline.torch.tensors import PLAIN_TYPES, bytes_of, data_of, parts_of, storage_id
 from shardline.torch.values import map_items
 
@@ -157,7 +157,7 @@ def _places_in(owner: object) -> dict[object, _Places]:
 def memory_saved_by(*kinds: type) -> set[int | None]:
     """Return the `storage_id` of all that the process's modules or optimizers have in their states."""
     tensors: list[Any] = []
-    for each in find_all(*kinds):
+    for each in instances_of(*kinds):
         own = vars(each)
         if isinstance(each, torch.optim.Optimizer):
             tensors.append(own.get("state"))
