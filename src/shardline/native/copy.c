@@ -201,7 +201,7 @@ void copy_range(const int64_t *table, int64_t rows, int dimensions, int64_t star
 
 /* ---- Fingerprints: hashes of a box's items in C order, which do not depend on its strides ---- */
 
-enum { HASH_SAMPLE = 1, HASH_WHOLE = 2, HASH_GATHERED_SAMPLE = 4 };
+enum { HASH_SAMPLE = 1, HASH_WHOLE = 2 };
 enum { LANES = 8, STRIPE_BYTES = 8 * LANES };
 
 typedef struct {
@@ -276,10 +276,6 @@ static inline int64_t sampled_position(int64_t i, int64_t taken, int64_t volume,
     return i * length + smaller(i, longer) + (int64_t)((unsigned __int128)chance * (length + (i < longer)) >> 64);
 }
 
-void sampled_positions(int64_t taken, int64_t volume, uint64_t seed, int64_t *positions) {
-    for (int64_t i = 0; i < taken; i++) positions[i] = sampled_position(i, taken, volume, seed);
-}
-
 static void feed_sample(Hash *hash, const Box *box, int64_t itemsize, uint64_t seed, Clock *clock) {
     int64_t in_run = box->run / itemsize, volume = in_run;
     for (int d = 0; d < box->depth; d++) volume *= box->axes[d].count;
@@ -313,10 +309,10 @@ static __attribute__((noinline)) int fingerprint_all(const int64_t *table, int64
             hashes[0] = digest(&hash);
             if (clock.bytes_until_check <= 0 && is_overdue(&clock)) return 0;
         }
-        if (modes[row] & (HASH_WHOLE | HASH_GATHERED_SAMPLE)) {
+        if (modes[row] & HASH_WHOLE) {
             Hash hash = {0};
             if (!feed_box(&hash, &box, box.depth, box.source, &clock)) return 0;
-            hashes[modes[row] & HASH_WHOLE ? 1 : 0] = digest(&hash);
+            hashes[1] = digest(&hash);
         }
     }
     return 1;

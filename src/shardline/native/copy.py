@@ -13,15 +13,13 @@ from shardline.native.library import kernels
 
 Ints = NDArray[np.int64]
 
-HASH_SAMPLE, HASH_WHOLE, HASH_GATHERED_SAMPLE = 1, 2, 4
-"""What `Copies.fingerprints` hashes of a box. The last is for a source that holds only the items of a sample."""
+HASH_SAMPLE, HASH_WHOLE = 1, 2
+"""What `Copies.fingerprints` hashes of a box."""
 _TABLE = (c_void_p, c_int64, c_int)
 kernels.copy_boxes.argtypes = [*_TABLE, c_double]
 kernels.copy_range.argtypes, kernels.copy_range.restype = [*_TABLE, *[c_int64] * 3], None
 kernels.fingerprint_boxes.argtypes = [*_TABLE, c_void_p, c_uint64, c_double, c_void_p]
 kernels.copy_lent.argtypes = [c_void_p, c_int, c_void_p, c_void_p, c_int64, c_int, c_void_p, c_void_p]
-kernels.sample_size.argtypes, kernels.sample_size.restype = [c_int64, c_int64], c_int64
-kernels.sampled_positions.argtypes = [c_int64, c_int64, c_uint64, c_void_p]
 
 
 @contextlib.contextmanager
@@ -32,13 +30,6 @@ def catching_faults() -> Iterator[None]:
         yield
     finally:
         kernels.catch_faults(-1)
-
-
-def sampled_positions(volume: int, itemsize: int, seed: int) -> Ints:
-    """Which items of a box are in its sample, counting in C order."""
-    positions = np.empty(kernels.sample_size(volume, itemsize), np.int64)
-    kernels.sampled_positions(len(positions), volume, seed, positions.ctypes.data)
-    return positions
 
 
 class Copies:
