@@ -96,7 +96,11 @@ class Bucket:
         with self._asking("write to"), contextlib.suppress(exceptions.AlreadyExistsError):
             await _call(obstore.put, self._store, self._prefix + name, data, mode="create")
             return True
-        if (found := await self.get(name)) is None:  # S3 also refuses while a rival's write is under way
+        try:
+            found = await self.get(name)
+        except UnavailableError:  # A server may drop the connection of a refusal, so a new try would meet the same.
+            found = await self.get(name)
+        if found is None:  # S3 also refuses while a rival's write is under way
             raise UnavailableError(f"{self.address}/{name} is being written or deleted by somebody else.")
         return found == data
 
