@@ -29,6 +29,7 @@ from shardline.limits import RETRY_SECONDS, TRANSFER_SECONDS
 from shardline.plan.boxes import Tensor
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import (
+    RESCUE_HOLD_SECONDS,
     AnnounceMaintenance,
     AwaitRescue,
     Deletion,
@@ -66,8 +67,6 @@ T = TypeVar("T")
 
 _LOOK_SECONDS = 1.0
 _STUCK_SECONDS = 5.0
-_RESCUE_HELD_SECONDS = 5.0
-"""The leader holds an `AwaitRescue` back for this long."""
 _FAILOVER_SECONDS = 5.0
 """A store that is only changing its leader serves again within this time."""
 
@@ -137,7 +136,7 @@ class Admin:
     def await_rescue(self, run: str, step: int | None = None, seconds: float = 600) -> None:
         """Return once the store has committed what a job that has failed left in its hosts' memory, if anything."""
         request, deadline = AwaitRescue(check_run_name(run), check_step_if_named(step)), time.monotonic() + seconds
-        while not (reply := self.converse(lambda leader: leader.call(request, Flushed, _RESCUE_HELD_SECONDS))).is_done:
+        while not (reply := self.converse(lambda leader: leader.call(request, Flushed, RESCUE_HOLD_SECONDS))).is_done:
             if time.monotonic() > deadline:
                 why = reply.reason or "Try again."
                 raise UnavailableError(f"The store is still committing the last step of run {run!r}. {why}")

@@ -109,7 +109,11 @@ class _Route:
         # The verb's own launch must outlive any job. And to find a step lost, one may have to read all of it.
         self._has_a_launch |= isinstance(request, api.HostStatus)
         is_long = isinstance(request, operator_api.Remove) and request.gives_up == "lost"
-        if not (self._has_a_launch or is_long or isinstance(request, _IN_THE_RECORDS)) and await self._find_leader():
+        is_local = self._has_a_launch or is_long or isinstance(request, _IN_THE_RECORDS)
+        if isinstance(request, operator_api.CheckImport):  # the leader may have changed during the upload
+            self._hang_up()
+            is_local, self._looks_for_leader = False, True
+        if not is_local and await self._find_leader():
             assert self._leader
             with contextlib.suppress(UnavailableError):
                 return await self._leader.call(request, reply_type, held_seconds)

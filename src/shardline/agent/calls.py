@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
@@ -14,6 +15,7 @@ from shardline.agent.worker_channel import Call
 from shardline.errors import (
     InvalidInputError,
     LaunchError,
+    NotSavedError,
     PinExpiredError,
     RefusedError,
     ShardlineError,
@@ -33,6 +35,7 @@ from shardline.protocol.agent_api import (
 )
 from shardline.protocol.coordinator_api import AwaitEnd, KeepStep, OperationId, PutTrace, RestoreId, StartFrom
 from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import RESCUE_HOLD_SECONDS, AwaitRescue, Flushed
 from shardline.protocol.query_api import ListSteps, Steps
 from shardline.rpc.manifests import list_tensors
 from shardline.runtime import clock
@@ -215,6 +218,16 @@ async def await_archive(launch: HostLaunch, call: Call) -> None:
             raise error
         call.still_waiting(error)
         await launch.changed.until(lambda: archiver.has_latest or archiver.is_refused, _ARCHIVE_NEWS_SECONDS)
+    call.answer(Done())
+
+
+async def await_restored(context: AgentContext, run: str, step: int, call: Call) -> None:
+    ask, reply = partial(context.leader.call, AwaitRescue(run, step), Flushed, RESCUE_HOLD_SECONDS), Flushed(False)
+    while not reply.is_done:
+        call.still_waiting(UnavailableError(reply.reason or "The hosts go on committing it while their agents live."))
+        reply = await _persist(call, ask)
+    if reply.reason and step not in (await _persist(call, lambda: context.leader.call(ListSteps(run), Steps))).steps:
+        raise NotSavedError(reply.reason)
     call.answer(Done())
 
 

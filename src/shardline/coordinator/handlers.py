@@ -16,6 +16,7 @@ from shardline.coordinator.arrivals import Arrivals
 from shardline.coordinator.batches import Turns, serve_each, serve_together, with_one_view
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.choice import list_newest
+from shardline.coordinator.launch.imports import ImportGuard
 from shardline.coordinator.launch.keeping import Keeping
 from shardline.coordinator.launch.lending import Loan
 from shardline.coordinator.launch.rescue import Readers, flush
@@ -74,6 +75,7 @@ _Listing = (
     | query_api.GetTrace
     | query_api.ListCheckpoints
     | operator_api.AwaitRescue
+    | operator_api.CheckImport
 )
 _OfOperator = (
     operator_api.GetTicket
@@ -258,6 +260,9 @@ class Handlers(abc.ABC):
         match request:
             case operator_api.AwaitRescue(run, step):
                 return await self._readers.await_rescue(run, step, partial(self._launches, run))
+            case operator_api.CheckImport(run, step):
+                guard = ImportGuard(lambda: {token: each.missing for token, each in self._launches(run).items()})
+                return guard.check(self._records.run(run), step)
             case query_api.ListSteps(run, only_spared=True):
                 return query_api.Steps(rules.spared_steps(self._records.run(run)))
             case query_api.ListSteps(run):

@@ -3,7 +3,7 @@
 import msgspec
 
 from shardline.format.following import Cursor
-from shardline.format.records import Attempt, Natural, Parent, Pin, ResumePoint, SaveOutcome, Want
+from shardline.format.records import Attempt, Natural, Parent, Pin, ResumePoint, SaveOutcome, Seen, Want
 from shardline.format.segments import Segment
 from shardline.plan.boxes import Tensor
 from shardline.protocol.coordinator_api import (
@@ -175,7 +175,7 @@ class AskToKeep(Ask):
     step: int
     is_spared: bool | None = None
     """As in `KeepStep`."""
-    seen: ResumePoint | None = None
+    seen: Seen | None = None
 
 
 class AskToStartFrom(Ask):
@@ -204,6 +204,12 @@ class ArchiveChecked(Message):
 
 class AwaitArchive(Ask):
     """Answered by `Done` once the archive has the latest commit."""
+
+
+class AwaitRestored(Ask):
+    """Answered by `Done` once the snapshot of this step is committed, or is known to be that of a running job."""
+
+    step: int
 
 
 class MakeRoom(Ask):
@@ -397,6 +403,7 @@ Question = (
     | MakeRoom
     | CheckArchive
     | AwaitArchive
+    | AwaitRestored
 )
 FromWorker = (
     GetTraffic

@@ -17,6 +17,7 @@ from shardline.format.records import (
     Pin,
     ResumePoint,
     SaveOutcome,
+    Seen,
     Step,
     Want,
 )
@@ -474,7 +475,7 @@ class KeepStep(Message):
     """A random number, the same in all tries."""
     is_spared: bool | None = None
     """If it is set, the step is not kept, but spared for the trainer or released."""
-    seen: ResumePoint | None = None
+    seen: Seen | None = None
 
 
 class StartFrom(Message):

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from shardline.format.records import Maintenance, ResumePoint, SaveId
+from shardline.format.records import Maintenance, SaveId, Seen
 from shardline.protocol.coordinator_api import SlowHost
 from shardline.protocol.messages import Message
 from shardline.protocol.node_api import DiskFault
@@ -224,7 +224,7 @@ class Keep(Change):
     run: str
     step: int
     is_kept: bool
-    seen: ResumePoint | None = None
+    seen: Seen | None = None
     """The checkpoint that a rank means. With an epoch, that launch has committed it, under this serial or later."""
 
 
@@ -244,11 +244,25 @@ class Flush(Message):
     """A random number, the same in all requests of one flush."""
 
 
+RESCUE_HOLD_SECONDS = 5.0
+"""The leader holds an `AwaitRescue` back for this long, in which it hears from every worker that lives."""
+
+
 class AwaitRescue(Message):
     """Wait as a read-only restore does for what a failed job had staged. Answered by `Flushed`, and sent until done."""
 
     run: str
     step: int | None
+
+
+class CheckImport(Message):
+    """Would an import of this step end a later snapshot? Answered by `Flushed`, which is done once that is ruled out.
+
+    In a folder or a bucket the import has a coordinator of its own, and only the run's leader hears the job's hosts.
+    """
+
+    run: str
+    step: int
 
 
 class Flushed(Message):
@@ -257,7 +271,7 @@ class Flushed(Message):
     step: int | None = None
     """The run's latest step, once `is_done` is set."""
     reason: str = ""
-    """What the caller waits for, unless that is making progress."""
+    """What the caller waits for, unless that is making progress. Once a rescue is done, what it has left behind."""
 
 
 class Drain(Change):

@@ -108,8 +108,8 @@ class Keeper(Protocol):
     def is_readable(self, save: SaveId) -> bool:
         """Whether a restore of this checkpoint would get an answer now, be it that the checkpoint is lost."""
 
-    def takes_bytes(self, save: SaveId) -> bool:
-        """Whether the leader sees that the storage would take a few bytes of this save now. Keep asking."""
+    def takes_bytes(self, save: SaveId, size: int) -> bool:
+        """Whether the leader sees that the storage would take a host's upload of this size now. Keep asking."""
 
     def why_saves_are_refused(self) -> str: ...
 

@@ -1,5 +1,6 @@
 """Streams boxes into a new checkpoint. It does an agent's work itself, since a worker would stage everything first."""
 
+import asyncio
 import hashlib
 import math
 from collections import defaultdict
@@ -10,16 +11,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardline.admin.router import tier_of
+from shardline.admin.router import Router, tier_of
 from shardline.errors import InvalidInputError, NotSavedError, RefusedError, UnavailableError
 from shardline.format.records import Attempt, SaveId, SaveOutcome
 from shardline.format.segments import Scattered, Segment
 from shardline.format.tables import pack_layout
-from shardline.limits import MIB, SECTION_BYTES
+from shardline.limits import MIB, SECTION_BYTES, SILENT_HOLDER_SECONDS
 from shardline.plan.boxes import PER_RANK, VALUE
 from shardline.plan.layout import sizes_of
 from shardline.plan.save import segment_starts
 from shardline.protocol.coordinator_api import HostSave, LaunchView, UploadResult
+from shardline.protocol.operator_api import CheckImport, Flushed
 from shardline.protocol.query_api import ListSteps, Steps
 from shardline.rpc.agentless import AgentlessLaunch
 from shardline.rpc.client import LeaderClient
@@ -31,6 +33,7 @@ from shardline.worker.state import Box, layout_of
 
 READ_BYTES = 4 * MIB
 _READERS = 3
+_LOOK_SECONDS = 1.0
 _SILENCE_SECONDS = 600.0
 """The store gives up an import that is silent for this long, since a killed one's open save would hold up drains."""
 
@@ -93,6 +96,8 @@ class Importer:
                 f"Run {run!r} has reached step {max(steps)}, and a restart would resume from step {step} instead. "
                 "Choose another run or a higher --step, or add --overwrite."
             )
+        if not overwrite:
+            await _require_no_later_snapshot(leader, run, step)
         agentless = AgentlessLaunch(leader, run, read_only=False, overwrite=overwrite, world_size=self._world_size)
         attempt, ranks = Attempt(step, 0), list(range(self._world_size))
         digest = hashlib.blake2b(self._layout, digest_size=16).digest()
@@ -132,6 +137,9 @@ class Importer:
                 save_id = SaveId(run, upload.serial)
                 new_writer = partial(tier_of(leader).writer, save_id, agentless.nodes)
                 segments = await agentless.during(self._upload(new_writer, note_progress))
+                # The job may have gone on until the fence, and the verb's own coordinator would not know.
+                if isinstance(leader, Router) and not overwrite:
+                    await agentless.during(_require_no_later_snapshot(leader, run, step))
                 save.report = UploadResult(upload, segments, samples=bytes(8 * len(self._parts)), warm_address="")
                 await until(lambda view: view.outcomes)
             except BaseException:
@@ -148,6 +156,14 @@ class Importer:
 
         shares = (each.tolist() for each in np.array_split(range(len(starts)), _READERS) if len(each))
         return [each.segment for written in await run_all(map(write, shares), _READERS) for each in written]
+
+
+async def _require_no_later_snapshot(leader: LeaderClient, run: str, step: int) -> None:
+    deadline = clock.now() + SILENT_HOLDER_SECONDS
+    while not (reply := await leader.call(CheckImport(run, step), Flushed)).is_done:
+        if clock.now() > deadline:
+            raise RefusedError(reply.reason)
+        await asyncio.sleep(_LOOK_SECONDS)
 
 
 def _joined(boxes: Sequence[Incoming]) -> list[Incoming]:

@@ -122,7 +122,7 @@ class NodeKeeper:
     def why_saves_are_refused(self) -> str:
         return self._registry.why_saves_are_refused()
 
-    def takes_bytes(self, save: SaveId) -> bool:
+    def takes_bytes(self, save: SaveId, size: int) -> bool:
         return not any(each.disk_trouble for each in self.targets().rows.values())
 
     def note_stalled(self, stalled: set[SaveId], before: set[SaveId]) -> None:

@@ -4,24 +4,27 @@ import contextlib
 import math
 from collections.abc import Callable, Collection, Sequence
 
+import numpy as np
+
 from shardline.errors import DataLossError, ShardlineError
 from shardline.format.records import SaveId
-from shardline.format.segments import Segment
+from shardline.format.segments import Scattered, Segment
 from shardline.format.store import RecordCopy, Serials
 from shardline.format.timeline import Timeline
-from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS
+from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, TRANSFER_SECONDS
 from shardline.objects import layout
 from shardline.objects.interface import Listing, Objects
 from shardline.objects.patient import Patient
+from shardline.plan.save import segment_starts
 from shardline.protocol.coordinator_api import NodeSet
 from shardline.protocol.restore_api import Placement
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
-from shardline.tiers.interface import Writer
+from shardline.tiers.interface import Writer, Written
 from shardline.tiers.objects.sweeper import Look, Sweeper
 from shardline.tiers.objects.tier import ObjectTier
-
-_PROBE_BYTES = 4096
+from shardline.tiers.objects.writer import ObjectWriter
+from shardline.tiers.stats import NodeStats
 
 
 class ObjectKeeper:
@@ -33,7 +36,8 @@ class ObjectKeeper:
         self._sweeper = Sweeper(objects, background, look)
         self._serials: dict[str, Serials] = {}
         self._asked_at, self._is_asking, self._has_answered = -math.inf, False, True
-        self._next_probe_at = self._stored_at = -math.inf
+        self._next_probe_at = self._probe_moved_at = -math.inf
+        self._has_stored = False
 
     def writer(self, save: SaveId) -> Writer:
         return self._tier.writer(save, self.targets)
@@ -101,12 +105,13 @@ class ObjectKeeper:
             self._background.spawn(self._ask(save.run))
         return self._has_answered
 
-    def takes_bytes(self, save: SaveId) -> bool:
-        """The probe goes where the hosts write, since a bucket throttles and refuses by prefix."""
+    def takes_bytes(self, save: SaveId, size: int) -> bool:
+        """The probe is like a host's segment, since a bucket throttles and refuses by prefix and by size."""
         if clock.now() > self._next_probe_at:
-            self._next_probe_at = math.inf
-            self._background.spawn(self._probe(layout.segment(save.run, save.serial, clock.new_id())))
-        return clock.now() - self._stored_at < LOST_HOST_SECONDS
+            self._has_stored &= clock.now() - self._next_probe_at < LOST_HOST_SECONDS
+            self._next_probe_at, self._probe_moved_at = math.inf, clock.now()
+            self._background.spawn(self._probe(save, max(min(size, segment_starts(size).step), 1)))
+        return self._has_stored and clock.now() - self._probe_moved_at < TRANSFER_SECONDS
 
     def why_saves_are_refused(self) -> str:
         return ""
@@ -120,16 +125,19 @@ class ObjectKeeper:
     async def _list_save(self, folder: str) -> Listing:
         return await self._tier.for_saves.list(folder)
 
-    async def _probe(self, name: str) -> None:
-        """It goes as an orphan, or with its save."""
+    async def _probe(self, save: SaveId, size: int) -> None:
+        """It goes as an orphan, or with its save. So one that has been stored is not repeated soon."""
 
-        async def fill(_: int, piece: memoryview) -> None:
-            piece[:] = bytes(len(piece))
+        async def read(_: int, count: int) -> Scattered:
+            self._probe_moved_at = clock.now()
+            return Scattered.of(memoryview(bytes(count)))
 
+        written: list[Written] = []
         with contextlib.suppress(ShardlineError):
-            await self._objects.put(name, [_PROBE_BYTES], fill)
-            self._stored_at = clock.now()
-        self._next_probe_at = clock.now() + LOST_HOST_SECONDS / 2
+            writer = ObjectWriter(self._objects, save, NodeStats(), read, None)
+            written = await writer.write_all([np.array([[0, size]])], 0, 1)
+        self._has_stored, self._probe_moved_at = bool(written), clock.now()
+        self._next_probe_at = clock.now() + (TRANSFER_SECONDS if written else LOST_HOST_SECONDS / 2)
 
     async def _ask(self, run: str) -> None:
         try:

@@ -71,6 +71,8 @@ class WorkerProtocol:
         """The newest save or snapshot that has an outcome other than "skipped"."""
         self._last_whole: Flight | None = None
         """The newest snapshot that was held or staged, since the last rewind."""
+        self._restored_snapshot: int | None = None
+        """The step that the rank has last restored from the hosts' memory, unless it has saved or rewound since."""
         self._closing: Save | None = None
         self._news = api.LaunchNews()
         self._faults: deque[Flight] = deque(maxlen=_FAULTS_MAX)
@@ -95,6 +97,11 @@ class WorkerProtocol:
         if flight is None or flight.attempt.restores < self._rewound:
             return None
         return flight.attempt.step if flight.sequence > self._committed_sequence else None
+
+    @property
+    def borrowed_step(self) -> int | None:
+        """The step at which a job would end that has none of its own, if that may be only in the hosts' memory."""
+        return None if self.member.read_only or self.fenced or self._last_whole else self._restored_snapshot
 
     @property
     def has_taken_snapshots(self) -> bool:
@@ -220,13 +227,15 @@ class WorkerProtocol:
 
     def end_restore(self, pin: Pin | None) -> None:
         """The pin is None if the restore raises."""
-        self.continuity.note_restore(pin.point if pin else None)
+        self.continuity.note_restore(pin.point if pin else None, pin.held if pin else None)
         self.forget_failures()
         self._committed_steps.clear()
         if pin:
             self._restored = self.member.restores_done + 1
             if pin.is_rewind:
-                self._rewound, self._last_whole = self._restored, None
+                self._rewound, self._last_whole, self._restored_snapshot = self._restored, None, None
+            elif pin.held:
+                self._restored_snapshot = None if pin.checkpoint else pin.held.step
         self.end_description()
 
     def end_description(self) -> None:
@@ -330,12 +339,13 @@ class WorkerProtocol:
             if is_alike and save.step < earlier.attempt.step:
                 self.withdraw(earlier, "earlier step")
         self._sequence += 1
+        self._restored_snapshot = None
         is_spared = self.spares_saves and not is_snapshot
         flight = Flight(save, *self._attempts.begin(save.step, is_snapshot, generation, is_spared), self._sequence)
         flight.has_all_ranks = self.member.world_size == 1
         flight.previous, self._last_attempt = self._last_attempt, flight.attempt
         self._past = self._past.with_call(flight.attempt)
-        self.continuity.note_try(save.step, self.member.epoch, generation)
+        self.continuity.note_try(flight.attempt, self.member.epoch)
         if is_snapshot:
             self._last_snapshot = flight
         else:
