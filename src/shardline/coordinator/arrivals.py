@@ -6,11 +6,12 @@ from collections.abc import Awaitable, Callable, Mapping
 import msgspec
 
 from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.imports import snapshots_beyond
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.records import arrivals, rules
 from shardline.errors import DataLossError, RefusedError, UnavailableError
 from shardline.format.manifest import head_size
-from shardline.format.records import Run, Unsaved, check_run_name
+from shardline.format.records import Run, check_run_name
 from shardline.limits import RETRY_SECONDS
 from shardline.protocol.copy_api import CommitCopy, CopyState, NoteCopy, Offer, OpenCopy, ToTarget
 from shardline.runtime import clock
@@ -69,15 +70,9 @@ class Arrivals:
         """The record names a dead job's snapshot only once all its hosts are silent, and only if they told of it."""
         if not (offer.purpose == "copy" and arrivals.becomes_latest(run, offer)):
             return
-        watched = self._launches(run.name)
-        for launch in (each for each in run.launches if not rules.is_void(run, each)):
-            if saves := watched.get(launch.token):
-                left = saves.missing.unsaved()
-            else:  # its coordinator may have gone with the job
-                is_unheard = launch.may_have_a_snapshot and rules.may_have_staged_work(run, launch)
-                left = Unsaved(None, launch.committed_sequence + 1) if is_unheard else None
-            if left and not left.reason:
-                arrivals.require_not_ended_by(run, launch.token, left, offer.checkpoint.step)
+        watched = {token: each.missing for token, each in self._launches(run.name).items()}
+        for token, newest in snapshots_beyond(run, watched, offer.checkpoint.step):
+            arrivals.require_not_ended_by(run, token, newest, offer.checkpoint.step)
 
     async def _commit(self, request: CommitCopy) -> None:
         context, save, original = self._context, request.save, request.offer.checkpoint

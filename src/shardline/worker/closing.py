@@ -50,6 +50,7 @@ class Closer:
         """Set once `close` has stopped waiting. Until then a signal handler may still save."""
         self.found_archive_behind = False
         """A job that has resumed then owes it a copy, even with nothing left to train."""
+        self._unsaved: NotSavedError | None = None
         self._unarchived: NotSavedError | None = None
         self._has_closed = False
         self._pid = os.getpid()
@@ -94,15 +95,25 @@ class Closer:
                 step,
                 f"Its last commit is step {last.step}" if last else "It has committed nothing",
             )
-        return error or self._unarchived
+        return error or self._unsaved or self._unarchived
 
     def _finish_saves(self) -> None:
         self._saver.wait_within_deadline(snapshots=True)
         if closing := self._link.locked(lambda: None if self._ending else self._protocol.begin_closing()):
             closing._until_over(self._save_deadline + OUTCOME_SECONDS)
         is_owed = self._protocol.last_commit or (self.found_archive_behind and self._protocol.member.restores_done)
+        if (step := self._protocol.borrowed_step) is not None and not self._ending:
+            self._unsaved = self._await_restored(step)
         if self._archive and is_owed and not self._ending:
             self._unarchived = await_archive(self._link, self._archive, self._save_deadline)
+
+    def _await_restored(self, step: int) -> NotSavedError | None:
+        """The scheduler may take the hosts away as soon as the job has ended."""
+        try:
+            self._link.ask_for(partial(api.AwaitRestored, step=step), Done, self._save_deadline)
+        except ShardlineError as error:
+            return NotSavedError(f"The job ends before step {step}, which it has restored, is committed. {error}")
+        return None
 
     def _end_unless_saved_since(self, called_at: float) -> None:
         """A save that a signal handler has made while `close` waited must be waited for too."""

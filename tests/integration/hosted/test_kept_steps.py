@@ -3,10 +3,11 @@
 import contextlib
 
 import pytest
-from harness import tensor_of
+from harness import eventually, tensor_of
 
 from shardline import Admin
 from shardline.errors import InvalidInputError, RefusedError
+from shardline.protocol.agent_api import Decided
 
 
 def test_a_job_that_has_been_rewound_does_not_replace_a_kept_step(folder):
@@ -50,6 +51,43 @@ def test_a_reader_of_a_snapshot_does_not_keep_the_try_before_a_rewind(folder):
         ckpt.commit(3, state)
         with pytest.raises(RefusedError, match="another save of it"):
             reader.keep(2)
+
+
+@pytest.mark.parametrize("committed", ["the same try", "a later try", "an earlier try"])
+def test_a_reader_of_a_snapshot_keeps_only_a_commit_of_that_try(folder, committed):
+    state = {"w": tensor_of(1)}
+    with folder.launch("run", 1, hosts=1) as job, folder.join("run", 0, 1, "eval", "eval", read_only=True) as reader:
+        (ckpt,) = job.ranks
+        ckpt.commit(1, state)
+        if committed == "an earlier try":
+            ckpt.commit(2, state)
+        ckpt.restore(state, 1)
+        assert ckpt.snapshot(2, state).wait().status == "held"
+        assert reader.restore({"w": tensor_of(0)}, "held") == 2
+        if committed == "a later try":
+            ckpt.restore(state, 1, rewind=True)
+        ckpt.commit(3 if committed == "an earlier try" else 2, state)
+        with contextlib.nullcontext() if committed == "the same try" else pytest.raises(RefusedError, match="another"):
+            reader.keep(2)
+    assert folder.entry("run").run.kept_steps == [2] * (committed == "the same try")
+
+
+def test_a_skipped_second_try_does_not_keep_the_first_that_commits_after_it(folder, monkeypatch):
+    with folder.launch("run", 1, hosts=1) as job:
+        (ckpt,), state, outcomes = job.ranks, {"w": tensor_of(1)}, []
+        hear = ckpt._protocol.hear
+        with monkeypatch.context() as late:
+            late.setattr(
+                ckpt._protocol,
+                "hear",
+                lambda news, at: outcomes.append(news) if isinstance(news, Decided) else hear(news, at),
+            )
+            ckpt.save(2, state)
+            eventually(lambda: outcomes)
+            assert ckpt.save(2, state, generation=1).wait().status == "skipped"
+        ckpt._link.locked(lambda: hear(outcomes[0], 0))
+        with pytest.raises(RefusedError, match="another save of it"):
+            ckpt.keep(2)
 
 
 def test_a_second_generation_s_failed_save_does_not_keep_the_first_s(folder):

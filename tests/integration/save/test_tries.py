@@ -150,6 +150,15 @@ def test_a_commit_of_the_next_generation_follows_a_save_that_a_rank_has_left_out
     healthy.assert_restores(run, 10)
 
 
+def test_an_evaluator_of_all_ranks_may_read_before_one_rank_s_save_and_after_another_s(healthy: Cluster) -> None:
+    """Up to the outcome, it makes the very calls of the test below."""
+    with two_processes(healthy) as both, both.readers() as readers:
+        early = both.begin("save", 0, 10, 10)
+        readers.ranks[1].restore({"w": tensor_of(0)})
+        assert outcome_of([early, both.begin("save", 1, 10, 10)]).status == "committed"
+        assert readers.ranks[0].restore({"w": tensor_of(0)}) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The read cannot be told from an evaluation.")
 def test_a_rollback_through_a_reader_that_is_open_already_joins_no_two_tries(healthy: Cluster) -> None:
     with two_processes(healthy) as both, both.readers() as readers:

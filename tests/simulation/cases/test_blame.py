@@ -59,3 +59,24 @@ def test_the_job_goes_on_though_only_the_old_leader_knew_why_two_snapshots_faile
         assert job.outcomes[-2:] == ["committed"] * 2
 
     play(script, SHAPE)
+
+
+def test_a_slow_rank_is_not_blamed_for_snapshots_that_failed_before_a_change_of_leader(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        def fail_on_rank_1(self: HostSaves, part: HostSaveState) -> bool:
+            if 1 in part.stagings and part.attempt.step in (2, 3):
+                raise UnavailableError("This host has a passing trouble.")
+            return True
+
+        monkeypatch.setattr(HostSaves, "_has_room", fail_on_rank_1)
+        early, late = [Action("snapshot", only_by=1)] * 2, [Action("snapshot", 15, only_by=0)] * 2
+        actions = [Action("snapshot"), *early, *late, Action("save")]
+        job = Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True, is_in_lockstep=False))
+        assert await job.on_outcome.until(lambda: len(job.outcomes) == 4, 10)
+        change_leader(cluster)
+        assert await job.changed.until(lambda: job.is_over, 60) and not job.errors
+        assert [each.split()[0].rstrip(":") for each in job.outcomes[2:]] == ["failed"] * 4 + ["committed"] * 2
+
+    play(script, SHAPE)

@@ -1,15 +1,17 @@
 """An import ends a later snapshot only if the user has asked for that."""
 
 import asyncio
+import contextlib
 import sys
 
 import numpy as np
 import pytest
-from open_bugs import beside_a_control, demand
 
 from shardline.admin.transfer.importing import Importer, Incoming
+from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch.imports import ImportGuard
 from shardline.errors import RefusedError
+from shardline.rpc.agentless import AgentlessLaunch
 from shardline.rpc.client import Client, LeaderClient
 from shardline.worker.state import FlatState
 from simulation.cases.test_outages import change_leader, cut_off, restart, step_of
@@ -19,7 +21,7 @@ from simulation.cluster import TOKEN, Shape
 from simulation.history import Launch, SaveCall
 from simulation.programs import Action
 from simulation.serverless import story as on_a_bucket
-from simulation.serverless.cluster import NEAR_DESK
+from simulation.serverless.cluster import FAR_DESK, NEAR_DESK
 from simulation.stories import MODEL, tell
 
 SHAPE = Shape(domains=3, hosts=3)
@@ -43,7 +45,7 @@ def begin_import(story, step, overwrite=False):
     async def command():
         return await import_step(story, LeaderClient(Client(TOKEN), story.cluster.store, patience=30), step, overwrite)
 
-    return story.cluster.new_process("import", "desk").spawn(command())
+    return story.cluster.new_process(f"import{story.cluster.loop.now}", "desk").spawn(command())
 
 
 async def hold(story, steps, *then):
@@ -106,13 +108,15 @@ def test_an_import_waits_only_a_minute_for_hosts_that_are_gone():
         for host in story.cluster.hosts:
             story.cluster.power_off(host)
         change_leader(story.cluster)
-        assert not await asyncio.wait_for(begin_import(story, 9), 70)
+        assert "add --overwrite if they are gone" in await asyncio.wait_for(begin_import(story, 9), 70)
+        assert await story.steps() == []
+        assert not await asyncio.wait_for(begin_import(story, 9, overwrite=True), 3)
         assert await story.steps() == [9]
 
     tell(script, SHAPE)
 
 
-@beside_a_control("seconds", 30, 90, reason="It passes over hosts of which the leader has heard nothing.")
+@pytest.mark.parametrize("seconds", [30, 90])
 def test_an_import_ends_no_later_snapshot_of_hosts_that_a_new_leader_has_not_heard(seconds):
     async def script(story):
         job = await hold(story, 2)
@@ -122,18 +126,53 @@ def test_an_import_ends_no_later_snapshot_of_hosts_that_a_new_leader_has_not_hea
         importing = begin_import(story, 1)
         await asyncio.sleep(seconds)
         heal(story.cluster)
-        demand(await importing, "an import of step 1 has ended the held step 2")
+        assert await importing, "an import of step 1 has ended the held step 2"
 
     tell(script, SHAPE)
 
 
-@beside_a_control("step", 9, 1, reason="The import has a coordinator of its own, which hears none of the job's hosts.")
+@pytest.mark.parametrize("step", [9, 1])
 def test_an_import_into_a_bucket_ends_no_later_snapshot(step):
     async def script(story):
         job = story.job(*[Action("snapshot")] * 2, FOR_GOOD, ranks=2)
         assert await outcomes(job, 2) == ["held"] * 2
         refusal = await story.operator.run(lambda router: import_step(story, router, step), NEAR_DESK)
-        demand(bool(refusal) == (step < 2), f"an import of step {step} beside a held step 2 gave {refusal!r}")
+        assert bool(refusal) == (step < 2), f"an import of step {step} beside a held step 2 gave {refusal!r}"
+
+    on_a_bucket.tell(script)
+
+
+def test_nor_does_it_end_one_that_the_job_has_taken_since_the_import_began(monkeypatch):
+    async def script(story):
+        @contextlib.asynccontextmanager
+        async def join_late(launch):
+            assert await outcomes(job, 3) == ["held"] * 3
+            async with joined(launch):
+                yield
+
+        job = story.job(Action("snapshot"), Action("snapshot", 5), Action("snapshot"), FOR_GOOD, ranks=2)
+        await outcomes(job, 1)
+        monkeypatch.setattr(AgentlessLaunch, "joined", join_late)
+        with monkeypatch.context() as stalled:
+            stalled.setattr(Uploader, "upload", upload_slowly)
+            refusal = await story.operator.run(lambda router: import_step(story, router, 2), NEAR_DESK)
+        assert "has reached step 3 in a snapshot" in refusal
+        await story.until(lambda: story.steps() == [3], 60, "the snapshot's commit")
+
+    async def upload_slowly(*arguments):
+        await asyncio.sleep(20)
+        return await upload(*arguments)
+
+    joined, upload = AgentlessLaunch.joined, Uploader.upload
+    on_a_bucket.tell(script)
+
+
+def test_nor_does_it_end_one_whose_leader_it_cannot_reach():
+    async def script(story):
+        job = story.job(Action("snapshot"), Action("snapshot"), Action("snapshot", 90), FOR_GOOD, ranks=2)
+        assert await outcomes(job, 2) == ["held"] * 2
+        assert "do not answer" in await story.operator.run(lambda router: import_step(story, router, 1), FAR_DESK)
+        assert await outcomes(job, 3) == ["held"] * 3
 
     on_a_bucket.tell(script)
 

@@ -1,7 +1,8 @@
-"""Open bugs of the rule for giving a snapshot up. Each has its control."""
+"""Cases that the rule for giving a snapshot up could misjudge. Each has its control."""
 
 import asyncio
 
+import pytest
 from open_bugs import beside_a_control, demand
 
 from shardline.errors import UnavailableError
@@ -14,7 +15,7 @@ from simulation.serverless.cluster import _Connection
 from simulation.serverless.story import tell
 
 
-@beside_a_control("takes_probes", False, True, reason="A small probe does not show that an upload would succeed.")
+@pytest.mark.parametrize("takes_probes", [False, True])
 def test_a_bucket_that_fails_all_uploads_costs_no_snapshot(takes_probes, monkeypatch):
     async def script(story):
         async def put_or_refuse(connection, name, sizes, fill):
@@ -27,12 +28,12 @@ def test_a_bucket_that_fails_all_uploads_costs_no_snapshot(takes_probes, monkeyp
         monkeypatch.setattr(_Connection, "put", put_or_refuse)
         job.kill()
         new = story.job(Action("restore"), hosts=[spare], **PATIENT)
-        demand(not await new.changed.until(lambda: new.is_over, 400), "the restart has gone on without the snapshot")
+        assert not await new.changed.until(lambda: new.is_over, 400), "the restart has gone on without the snapshot"
 
     tell(script, hosts=3)
 
 
-@beside_a_control("is_lost", False, True, reason="Only a commit after the job's failure records that nothing is left.")
+@pytest.mark.parametrize("is_lost", [False, True])
 def test_one_lost_host_costs_no_minute_if_the_last_snapshot_was_committed_before(is_lost):
     async def script(cluster, history):
         job = await hold_step_2(cluster, history)
@@ -43,7 +44,7 @@ def test_one_lost_host_costs_no_minute_if_the_last_snapshot_was_committed_before
         await asyncio.sleep(15)
         change_leader(cluster)
         new = restart(cluster, history)
-        demand(await new.changed.until(lambda: new.is_over, 25), "the restart still waits")
+        assert await new.changed.until(lambda: new.is_over, 25), "the restart still waits"
 
     play(script, Shape(domains=3, hosts=2))
 

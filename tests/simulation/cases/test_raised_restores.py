@@ -215,6 +215,27 @@ def test_a_restore_ends_the_commit_that_a_timer_has_begun(commit_every: float, m
     play(script, SHAPE)
 
 
+@pytest.mark.parametrize("waits", [True, False])
+@pytest.mark.parametrize("is_held", [True, False])
+def test_a_job_that_restores_after_every_snapshot_still_commits(
+    is_held: bool, waits: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def upload_slowly(*arguments: Any) -> Any:
+        await asyncio.sleep(5)
+        return await upload(*arguments)
+
+    async def script(cluster: Cluster, history: History) -> None:
+        read = Action("restore", is_held=True) if is_held else Action("restore", step=1)
+        actions = [Action("save"), *[Action("snapshot", 2, waits), read] * 20, FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 2, keep_last=9, commit_every=10, uses_all_hosts=True))
+        await asyncio.sleep(45)
+        assert sum(each.attempt.is_snapshot for each in history.commits) >= 2 and not job.errors
+
+    upload = Uploader.upload
+    monkeypatch.setattr(Uploader, "upload", upload_slowly)
+    play(script, SHAPE)
+
+
 @pytest.mark.parametrize(("then", "step"), [("snapshot", 2), ("save", 2), ("rewind", 1), ("a failed snapshot", 3)])
 def test_only_a_later_step_or_a_rewind_takes_its_place(then: Any, step: int) -> None:
     async def script(cluster: Cluster, history: History) -> None:

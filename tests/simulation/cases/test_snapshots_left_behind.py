@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from open_bugs import beside_a_control, demand
 
 from shardline.agent.save.upload import Uploader
@@ -14,7 +15,7 @@ from simulation.stories import tell
 SHAPE = Shape(domains=3, hosts=2)
 
 
-@beside_a_control("verb", "save", "snapshot", reason="A restore does not wait for a snapshot that lacks a report.")
+@pytest.mark.parametrize("verb", ["save", "snapshot"])
 def test_no_step_commits_behind_a_restart_because_an_agent_has_paused(verb):
     async def script(story):
         cluster, history = story.cluster, story.history
@@ -32,12 +33,12 @@ def test_no_step_commits_behind_a_restart_because_an_agent_has_paused(verb):
         step = await step_of(new, history, 8)
         await asyncio.sleep(20)
         latest = (await story.steps())[-1]
-        demand(step == latest, f"the restart got step {step}, and step {latest} was committed afterwards")
+        assert step == latest, f"the restart got step {step}, and step {latest} was committed afterwards"
 
     tell(script, SHAPE)
 
 
-@beside_a_control("is_held", False, True, reason="`close` waits only for its own launch's snapshots.")
+@pytest.mark.parametrize("is_held", [False, True])
 def test_a_restart_that_has_closed_cleanly_has_its_step_committed(monkeypatch, is_held):
     async def upload_slowly(*arguments):
         await asyncio.sleep(8)
@@ -51,7 +52,30 @@ def test_a_restart_that_has_closed_cleanly_has_its_step_committed(monkeypatch, i
         job.kill()
         await story.finish(new := story.job(Action("restore", is_held=is_held), ranks=2), 60)
         assert story.restored(new) == [2, 2] and not new.close_errors
-        demand(await story.steps() == [1, 2], "the job has ended at a step that is only in memory")
+        assert await story.steps() == [1, 2], "the job has ended at a step that is only in memory"
 
     upload = Uploader.upload
+    tell(script, SHAPE)
+
+
+@beside_a_control("seconds", 3, 20, reason="Until some agent tells of a death, the job may only be paused.")
+def test_no_step_commits_behind_a_restart_because_all_agents_have_paused(seconds):
+    async def script(story):
+        cluster, history = story.cluster, story.history
+        story.start(*story.servers)
+        cluster.hosts = ["host1"]
+        job = story.job(Action("snapshot"), Action("save"), Action("snapshot", 1), FOR_GOOD)
+        assert await outcomes(job, 2) == ["held", "committed"]
+        await asyncio.sleep(0.8)
+        (agent := cluster.processes["agent@host1"]).pause()
+        await asyncio.sleep(0.6)
+        job.kill()
+        cluster.hosts = ["host0"]
+        new = restart(cluster, history)
+        await asyncio.sleep(seconds)
+        agent.resume()
+        step = await step_of(new, history, 8)
+        await asyncio.sleep(20)
+        demand(step == (await story.steps())[-1], f"the restart got step {step}, and a later one was committed")
+
     tell(script, SHAPE)

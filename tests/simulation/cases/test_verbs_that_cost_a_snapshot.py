@@ -8,6 +8,7 @@ from open_bugs import beside_a_control, demand
 
 from shardline.admin.access import Storage, open_access
 from shardline.admin.transfer.copying import copy
+from shardline.coordinator.launch.saves import Saves
 from shardline.errors import RefusedError
 from shardline.objects.patient import Patient
 from shardline.protocol.messages import Done
@@ -53,7 +54,7 @@ def test_such_a_keep_works_beside_a_job_that_is_past_the_step(has_gone_back):
     tell(script)
 
 
-@beside_a_control("desk", NEAR_DESK, FAR_DESK, reason="The record shows no rollback that the store has not served.")
+@pytest.mark.parametrize("desk", [NEAR_DESK, FAR_DESK])
 def test_such_a_keep_costs_no_snapshot_of_a_job_that_has_gone_back_from_its_own_memory(desk):
     async def script(story):
         job = story.job(*[Action("save")] * 3, Action("snapshot", 5), Action("snapshot"), FOR_GOOD, keep_last=5)
@@ -68,6 +69,12 @@ def test_such_a_keep_costs_no_snapshot_of_a_job_that_has_gone_back_from_its_own_
         demand(story.history.commits[-1].attempt.is_snapshot, "the held snapshot has not been committed")
 
     tell(script)
+
+
+@beside_a_control("desk", NEAR_DESK, FAR_DESK, reason="A snapshot does not wait for the record of its rollback.")
+def test_nor_does_it_before_the_leader_has_recorded_that(desk, monkeypatch):
+    monkeypatch.setattr(Saves, "_record_going_back", lambda _: asyncio.sleep(0))
+    test_such_a_keep_costs_no_snapshot_of_a_job_that_has_gone_back_from_its_own_memory(desk)
 
 
 async def copy_step_2(cluster, bucket, is_back):

@@ -52,6 +52,8 @@ async def commit(
         clock.calendar_time(),
         head_size(segments),
         clock_jump=context.clock_jump(run),
+        restores=save.attempt.restores,
+        generation=save.attempt.generation,
     )
     # The commit point is in `update`, which returns once the change is durable.
     save.move(StateOnLeader.RECORDING)

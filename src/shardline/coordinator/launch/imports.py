@@ -1,37 +1,76 @@
 """An import's commit ends the snapshots of the run's other launches, so it must not be of an earlier step than they."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 
-from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.missing import Missing
 from shardline.coordinator.records import rules
+from shardline.errors import RefusedError
 from shardline.format.records import Run
 from shardline.limits import SILENT_HOLDER_SECONDS
+from shardline.protocol.operator_api import Flushed
 
-Work = Callable[[], Iterable[tuple[Ledger, Missing]]]
-"""Gives what the leader has, and what it lacks, of each launch of one run."""
+Watched = Mapping[str, Missing]
+"""By token, the launches of one run that this coordinator watches."""
+
+
+def snapshots_beyond(run: Run, watched: Watched, step: int) -> Iterator[tuple[str, int | None]]:
+    """Yield each launch that may have a later snapshot which can commit, with that one's step if it is known."""
+    for launch in (each for each in run.launches if each.takes_snapshots and not rules.is_void(run, each)):
+        if missing := watched.get(launch.token):
+            newest, is_unheard = missing.newest_unsaved_step(), missing.are_holders_unheard
+        else:  # its coordinator is out of reach, or has gone with the job
+            is_left = rules.may_return_with_a_snapshot(run, launch)
+            newest = launch.unsaved.step if launch.unsaved and is_left else None
+            is_unheard = is_left or (launch.may_have_a_snapshot and rules.may_have_staged_work(run, launch))
+        if is_unheard if newest is None else newest > step:
+            yield launch.token, newest
 
 
 class ImportGuard:
     """It holds back nothing but an import without `--overwrite`."""
 
-    def __init__(self, work: Work) -> None:
-        self._work = work
+    def __init__(self, watched: Callable[[], Watched]) -> None:
+        self._watched = watched
+
+    def check(self, run: Run, step: int) -> Flushed:
+        """Answer `CheckImport`."""
+        try:
+            self.require_no_later_snapshot(run, rules.Intent(is_import=True), step)
+        except rules.NotContinuingError as error:
+            raise RefusedError(str(error)) from None
+        for token, newest in snapshots_beyond(run, self._watched(), step):
+            if newest is None:
+                return Flushed(False, reason=_describe_unheard(run, token, step))
+        return Flushed(True)
 
     def awaits_hosts(self, run: Run, intent: rules.Intent, since: float, now: float) -> bool:
         """Whether hosts may yet tell a new leader of a snapshot."""
-        are_due = any(missing.awaits_hosts(now) for _, missing in self._at_stake(run, intent))
+        watched = self._watched() if _is_guarded(intent) else {}
+        at_stake = (each for each in run.launches if each.token in watched and each.takes_snapshots)
+        are_due = any(watched[each.token].awaits_hosts(now) and not rules.is_void(run, each) for each in at_stake)
         return are_due and now - since < SILENT_HOLDER_SECONDS
 
     def require_no_later_snapshot(self, run: Run, intent: rules.Intent, step: int) -> None:
-        for ledger, missing in self._at_stake(run, intent):
-            if (newest := missing.newest_unsaved_step()) is not None and newest > step:
+        for token, newest in snapshots_beyond(run, self._watched(), step) if _is_guarded(intent) else ():
+            if newest is not None:
                 raise rules.NotContinuingError(
-                    f"Run {run.name!r} has reached step {newest} in a snapshot of launch {ledger.record.token!r}, "
+                    f"Run {run.name!r} has reached step {newest} in a snapshot of launch {token!r}, "
                     f"which an import of step {step} would end. Choose a higher --step, or add --overwrite."
                 )
 
-    def _at_stake(self, run: Run, intent: rules.Intent) -> Iterator[tuple[Ledger, Missing]]:
-        for ledger, missing in self._work() if intent.is_import and not intent.overwrite else ():
-            if ledger.record.takes_snapshots and not rules.is_void(run, ledger.record):
-                yield ledger, missing
+    def require_hosts_heard(self, run: Run, intent: rules.Intent, step: int) -> None:
+        """The leader may have changed since the last `CheckImport`, which covers those of other coordinators."""
+        for token, newest in snapshots_beyond(run, self._watched(), step) if _is_guarded(intent) else ():
+            if newest is None and token in self._watched():
+                raise rules.NotContinuingError(_describe_unheard(run, token, step))
+
+
+def _describe_unheard(run: Run, token: str, step: int) -> str:
+    return (
+        f"The hosts of launch {token!r} do not answer, and may hold a later snapshot of run {run.name!r}, which an "
+        f"import of step {step} would end. Commit it with `shardline flush`, or add --overwrite if they are gone."
+    )
+
+
+def _is_guarded(intent: rules.Intent) -> bool:
+    return intent.is_import and not intent.overwrite

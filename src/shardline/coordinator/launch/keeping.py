@@ -12,7 +12,7 @@ from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.rescue import Launches
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError
-from shardline.format.records import Checkpoint, ResumePoint, Run
+from shardline.format.records import Checkpoint, Run, Seen
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.operator_api import Keep
 from shardline.runtime import clock
@@ -65,8 +65,9 @@ class Keeping:
         return ""
 
 
-def _is_meant(run: Run, checkpoint: Checkpoint, seen: ResumePoint) -> bool:
-    """A try that has no serial yet stands for its launch's later commit, but not for one that a rewind has left."""
+def _is_meant(run: Run, checkpoint: Checkpoint, seen: Seen) -> bool:
+    """A try that has no serial yet stands for a commit of that same try, but not for one that a rewind has left."""
     if seen.epoch and checkpoint.serial not in run.abandoned:
-        return checkpoint.epoch == seen.epoch and checkpoint.serial >= seen.serial
+        is_same_try = (checkpoint.epoch, checkpoint.restores, checkpoint.generation) == (seen.epoch, *seen.tried)
+        return is_same_try and checkpoint.serial >= seen.serial
     return checkpoint.serial == seen.serial

@@ -110,8 +110,9 @@ class Lending:
         name = hashlib.blake2b(f"{record.roster} {sequence}".encode() + digest, digest_size=7).digest()
         serial = HELD_SERIALS + int.from_bytes(name)
         self._offered.append(sequence)
+        tried = snapshot.attempt.restores, snapshot.attempt.generation
         try:
-            yield Held(serial, snapshot.attempt.step, record.world_size, record.epoch, sequence, digest)
+            yield Held(serial, snapshot.attempt.step, record.world_size, record.epoch, sequence, digest, tried)
         finally:
             self._offered.remove(sequence)
 

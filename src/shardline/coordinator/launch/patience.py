@@ -92,6 +92,8 @@ class Patience:
         self.is_failing = False
         """Whether a try has failed since one last got further."""
         self._seconds, self._furthest = 0.0, 0
+        self._forgiven = 0.0
+        """The seconds that the present try's progress has struck off."""
         self._subject: Hashable = None
         self._last_look = -math.inf
         self._limits: dict[Hashable, float] = {}
@@ -99,11 +101,17 @@ class Patience:
     def look(self, subject: Hashable, mark: int, is_serving: bool, now: float) -> None:
         """The time begins anew when the `subject` changes, as it does when there is another snapshot to rescue."""
         if subject != self._subject or mark > self._furthest:
+            self._forgiven = self._forgiven + self._seconds if subject == self._subject else 0.0
             self._subject, self._furthest, self._seconds, self._limits = subject, mark, 0.0, {}
             self.is_failing = False
         elif is_serving and now - self._last_look < CONTROL_SECONDS:
             self._seconds += now - self._last_look
         self._last_look = now
+
+    def note_failure(self, was_in_vain: bool) -> None:
+        """If no byte of some part has left its hosts, it does not count how far the other parts happened to get."""
+        self._seconds += self._forgiven if was_in_vain else 0.0
+        self._forgiven, self.is_failing = 0.0, True
 
     def has_run_out(self, kind_of_waiter: Hashable) -> bool:
         """The first of each kind waits for one more try, since the trouble may have ended just before it came."""

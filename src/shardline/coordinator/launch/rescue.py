@@ -19,7 +19,7 @@ from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import Run, Unsaved
 from shardline.limits import CONTROL_SECONDS, FALLBACK_SECONDS, RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
-from shardline.protocol.operator_api import Flush, Flushed
+from shardline.protocol.operator_api import RESCUE_HOLD_SECONDS, Flush, Flushed
 from shardline.runtime import clock
 
 log = logging.getLogger(__name__)
@@ -29,8 +29,6 @@ Launches = Callable[[], Mapping[str, Saves]]
 
 LAST_WORD_SECONDS = 0.5
 """Agents batch their news, so a save that seems to lack ranks gets this long to show that it is whole."""
-_HOLD_SECONDS = 5.0
-"""Long enough to hear from every worker that lives, and shorter than a reader waits for one answer."""
 _SILENT = "No host that has some part of it answers."
 _IF_GONE = "If no agent runs on those hosts any more, what they held is gone, and waiting longer will not help."
 _UNREADABLE = "Too few storage nodes answer, so the last commit cannot be read either."
@@ -89,6 +87,9 @@ class Rescue:
             wait.wants_held = wants_held
             if not wait.goes_on(is_heard, hosts, now):
                 del self._waits[token]
+                if not wait.is_read_only and wait.step is None:
+                    wait.saves.timekeeper.give_up_partial_snapshots()
+                    wait.saves.wake()
                 if warning := wait.warning():
                     log.warning("%s", warning)
                     wait.saves.missing.note_warning(warning, is_for_a_restart=not wait.is_read_only)
@@ -287,12 +288,12 @@ class Readers:
         now, key = clock.now(), (run, step)
         self._rescues = {each: kept for each, kept in self._rescues.items() if now < kept[1] + CONTROL_SECONDS}
         rescue = self._rescues[key][0] if key in self._rescues else Rescue(launches, "", step, True, now)
-        self._rescues[key] = rescue, (until := now + _HOLD_SECONDS)
+        self._rescues[key] = rescue, (until := now + RESCUE_HOLD_SECONDS)
         while not (is_over := rescue.is_over(True, clock.now())) and clock.now() < until:
             await asyncio.sleep(RETRY_SECONDS)
         if is_over and key in self._rescues and self._rescues[key][0] is rescue:
             del self._rescues[key]
-        return Flushed(is_over, reason=rescue.hindrance)
+        return Flushed(is_over, reason=" ".join(rescue.warnings.values()) if is_over else rescue.hindrance)
 
 
 def stands_by(old: Saves, launches: Collection[Saves], now: float) -> bool:

@@ -111,6 +111,9 @@ class Restores:
         is_next = asked.cursor is not None and asked.cursor.commit is not None
         if is_known or is_late or is_next or asked.rewinds or (first and not first.awaits_rescue):
             found: Offer | Otherwise = Otherwise.COMMIT
+        elif self._saves.has_an_overdue_commit(clock.now()):
+            self._awaited[number] = self._saves
+            return False
         elif (found := await self._look(number, asked.want, asked.step)) is Otherwise.WAIT:
             return False
         token, overwrite = self._ledger.launch.token, self._membership.may_overwrite()

@@ -171,6 +171,12 @@ class LeaderSave:
             self.state, 0
         )
 
+    @property
+    def has_an_unsent_part(self) -> bool:
+        """Whether, in the present try, no holder of some part has sent a byte."""
+        holders = map(self.barrier.able_holders, self.barrier.unreported(self.upload).values() if self.upload else ())
+        return any(not any(self.bytes_uploaded.get(holder.agent) for holder in each) for each in holders)
+
     def is_sooner_anew(self, nodes: int) -> bool:
         """Whether all of it would go to that many nodes sooner than its rest does to those that it began with."""
         assert self.plan

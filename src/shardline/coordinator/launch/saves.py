@@ -21,9 +21,10 @@ from shardline.coordinator.launch.save import LeaderSave, StateOnLeader, failure
 from shardline.coordinator.launch.search import Search
 from shardline.coordinator.launch.timekeeper import Timekeeper
 from shardline.coordinator.launch.uploads import Uploads
-from shardline.coordinator.records import hosts, rules
+from shardline.coordinator.records import hosts, remaking, rules
 from shardline.errors import UnavailableError
 from shardline.format.records import Run, SaveOutcome
+from shardline.limits import LOST_HOST_SECONDS
 from shardline.protocol.coordinator_api import (
     CommitFailure,
     LaunchId,
@@ -103,6 +104,23 @@ class Saves:
         is_decided = any(each.outcome for each in self.ledger.uncommitted_snapshots())
         return not (is_decided or self.missing.may_hide_work(clock.now()))
 
+    def has_an_overdue_commit(self, now: float) -> bool:
+        """Whether the launch's next restore would end a commit that has been put off before, and that goes well."""
+        record = self.ledger.record
+        if not self.schedule.goes_before_restores or rules.why_fenced(self.ledger.run, record):
+            return False
+        uncommitted = self.ledger.uncommitted_snapshots()
+
+        def goes_well(snapshot: LeaderSave) -> bool:
+            if snapshot.state is StateOnLeader.COLLECTING:
+                return now - snapshot.barrier.began < LOST_HOST_SECONDS
+            return snapshot in uncommitted and snapshots.is_at_hand(snapshot, now) and not snapshot.stands_still(now)
+
+        taken = (each for each in self.ledger.live.values() if each.is_snapshot)
+        recent = [each for each in taken if each.attempt.restores >= record.restores]
+        chosen = [each for each in recent if self.ledger.is_open(each)] if record.open else recent
+        return any(map(goes_well, chosen)) and self.timekeeper.is_readable()
+
     def why_too_slow(self, wanted: Sequence[LeaderSave], hosts: Collection[str]) -> str:
         """Say why a restart on these hosts should not wait for those snapshots, if so.
 
@@ -130,6 +148,9 @@ class Saves:
         if not fenced or self.ledger.record.adopted:
             await self._advance_snapshots(stands_by())
             await self._record_new_hosts()
+            await self.uploads.record_if_drained()
+        if not fenced:
+            await self._record_going_back()
         self.uploads.note_stalled()
 
     async def hold_snapshots(self) -> None:
@@ -187,6 +208,8 @@ class Saves:
         barrier, now = save.barrier, clock.now()
         if outcome := save.refusal or barrier.failure:
             return outcome
+        if save.is_snapshot and save.is_given_up:
+            return SaveOutcome(save.attempt, "failed", "The job has lost a rank, and a restart has gone on without it.")
         if self.planner.passes_by_earlier_plan(save):
             pass
         elif not (plan := await self.planner.plan(save, self.ledger.live.values())):
@@ -237,6 +260,16 @@ class Saves:
         if not (addresses := membership.addresses()) <= (known := hosts.recorded(record)):
             addresses |= known if membership.digest is None else set()
             await self.ledger.update(lambda run: hosts.note(run, record.token, addresses, membership.members.values()))
+
+    async def _record_going_back(self) -> None:
+        """No restore of this launch shows a rollback from the job's own memory, or through another Checkpointer."""
+        record = self.ledger.record
+        for snapshot in self.ledger.uncommitted_snapshots():
+            is_untold = remaking.is_untold(self.ledger.run, self.ledger.record, snapshot.attempt, snapshot.sequence)
+            if is_untold and not (self.membership.may_overwrite() or self._context.records.fence.hindrance()):
+                await self.ledger.update(
+                    partial(remaking.note_snapshot, token=record.token, step=snapshot.attempt.step)
+                )
 
     def _mirror_snapshots(self) -> None:
         now, whole, opened = clock.now(), self.ledger.snapshots(), self.ledger.opened()
@@ -302,6 +335,7 @@ class Saves:
         Two failures need no write unless the save is open. One is a save that a host has aborted for good. The other is
         a snapshot that was never complete: its hosts hold the only copies of their parts, and drop them when it fails.
         """
+        was_in_vain = save.has_an_unsent_part
         save.failed_uploads += save.state is StateOnLeader.UPLOADING
         if save.state is StateOnLeader.COMMITTING:  # cancel the commit, or it could succeed while we record the abort
             save.move(StateOnLeader.STAGED)
@@ -316,7 +350,8 @@ class Saves:
         self._note_failure(save, outcome)
         self.ledger.figures.saves["failed"] += 1
         self.schedule.note_failure(clock.now())
-        self.ledger.commit_failure, self.timekeeper._patience.is_failing = CommitFailure(clock.new_id(), outcome), True
+        self.timekeeper.note_failure(was_in_vain)
+        self.ledger.commit_failure = CommitFailure(clock.new_id(), outcome)
         if self.ledger.barred_sequence():
             self.ledger.commit_failure = msgspec.structs.replace(self.ledger.commit_failure, needs_operator=True)
         if outcome.is_invalid:  # the same bytes would fail in the same way

@@ -33,6 +33,8 @@ class Schedule:
         """Whether a restore or a flush has asked for the requested commit."""
         self.restores = 0
         """How many the launch has made."""
+        self._is_put_off = False
+        """Whether a commit has been due since the last one, and a restore has hidden a snapshot from it."""
         self._membership = membership
         self._requested = 0
         self._is_only_hung = False
@@ -46,6 +48,11 @@ class Schedule:
     def is_requested(self) -> bool:
         return self._requested > 0
 
+    @property
+    def goes_before_restores(self) -> bool:
+        """A job that restores more often than a commit takes would otherwise never have one."""
+        return self._is_put_off and not self._failures_in_a_row
+
     def note_snapshot(self, now: float) -> None:
         if self._last_snapshot is not None:
             self._gaps.append(now - self._last_snapshot)
@@ -56,7 +63,7 @@ class Schedule:
         self._last_snapshot = now
 
     def note_commit(self, sequence: int, began: float) -> None:
-        self.last_commit, self._failures_in_a_row = began, 0
+        self.last_commit, self._failures_in_a_row, self._is_put_off = began, 0, False
         if sequence >= self._requested:
             self._requested, self.is_rescue, self.is_demanded = 0, False, False
 
@@ -88,8 +95,11 @@ class Schedule:
         self._notice_trouble(uncommitted, now)
         held = [each for each in uncommitted if each.outcome == "held"]
         is_exposed = bool(held) and has_lost_a_mirror(held[-1])
+        is_time = now >= self.last_commit + self._membership.commit_every
         if not is_exposed and (self._is_only_hung or not self._requested):
-            uncommitted = [each for each in uncommitted if each.attempt.restores >= self.restores]
+            recent = [each for each in uncommitted if each.attempt.restores >= self.restores]
+            self._is_put_off |= is_time and len(recent) < len(uncommitted)
+            uncommitted = recent
         if opened:
             is_awaited = self._requested and opened.state is StateOnLeader.UPLOADING
             if not is_awaited:
@@ -97,7 +107,7 @@ class Schedule:
             # Until it has an outcome, its upload is no older than its mirror, so little is lost by dropping that.
             first = None if opened.outcome else _threatened_before(opened, held, now)
             return first or self._surer_than(opened, uncommitted, now)
-        is_due = self._requested or now >= self.last_commit + self._membership.commit_every
+        is_due = self._requested or is_time
         if now < self._retry_at or not (is_due or is_exposed):
             return None
         # When they are the last, they take turns, so that one which cannot commit does not cost the one before it.

@@ -63,7 +63,7 @@ class LaunchState:
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
         self._membership = Membership(self._launch.world_size if self._launch else 0)
-        imports = ImportGuard(lambda: [(each.ledger, each.missing) for each in launches().values()])
+        imports = ImportGuard(lambda: {token: each.missing for token, each in launches().items()})
         self.saves = Saves(launch, self._membership, context, imports, self._has_news.set)
         self.saves.ledger.meanwhile = self._keep_holding_snapshots
         self.archiving = Archiving(self.saves.ledger, self._membership, context.records, self._has_news.set)

@@ -3,7 +3,7 @@
 - The part's holders are known not to have it any more.
 - Or they have all been silent for a minute in which the store served somebody who waited.
 - Or they show signs of life, but for five minutes have not found the leader, or have been shut out of storage
-  that takes bytes from others.
+  that takes as large an upload from others.
 
 Nothing else counts. In an outage, and full storage is one, a wait ends with an error at its caller's timeout, and the
 agents keep the snapshot. Work that was never held gets only the time that a live host needs to call.
@@ -19,7 +19,7 @@ from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.mirroring import Mirroring
 from shardline.coordinator.launch.missing import Missing
 from shardline.coordinator.launch.patience import Flushing, Patience, Silence, Streak
-from shardline.coordinator.launch.save import LeaderSave
+from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.search import DOUBT_SECONDS, Search
 from shardline.coordinator.launch.snapshots import Schedule
 from shardline.coordinator.records import hosts, rules
@@ -65,8 +65,8 @@ class Timekeeper:
         self._looked_at = self._awaited_at = -math.inf
         self._was_readable = True
 
-    def note_failure(self) -> None:
-        self._patience.is_failing = True
+    def note_failure(self, was_in_vain: bool) -> None:
+        self._patience.note_failure(was_in_vain)
 
     def pass_time(self, now: float, is_awaited: bool = False) -> None:
         """Time counts only between signs of this launch's hosts, or of somebody who waits for it."""
@@ -172,13 +172,36 @@ class Timekeeper:
         why = f"Its hosts cannot upload it, and have got no further for {RESCUE_PATIENCE_SECONDS:g} s. {self.trouble}"
         return why.strip()
 
-    def is_the_last(self, save: LeaderSave) -> bool:
+    def is_the_last(self, sequence: int) -> bool:
         """Whether the job has failed, and no later snapshot is whole. Each host would have a part of such a one."""
-        others = (each for each in self._ledger.live.values() if each.is_snapshot and each is not save)
-        later = (each for each in others if not 0 < each.sequence < save.sequence)
+        others = (each for each in self._ledger.live.values() if each.is_snapshot)
+        later = (each for each in others if not 0 < each.sequence <= sequence)
         return bool(self._membership.departed) and not any(
             each.sequence or each.is_whole or each.barrier.is_complete or self._are_two_unheard() for each in later
         )
+
+    def has_failed_with_nothing_left(self, now: float) -> bool:
+        """Whether no snapshot is left to commit, though a lost host may keep the launch from ending."""
+        record, membership = self._ledger.record, self._membership
+        if not (0 < len(membership.departed) < record.world_size and self.is_the_last(record.committed_sequence)):
+            return False
+        if self._missing.unsaved() or self._missing.may_hide_work(now) or self._are_two_unheard():
+            return False
+        gone = map(membership.members.__getitem__, membership.departed)
+        has_died = not all(each.has_closed or each.has_hung_up for each in gone)
+        return has_died or bool(hosts.recorded(record) - membership.addresses(in_touch_at=now))
+
+    def give_up_partial_snapshots(self) -> None:
+        """A restart goes on. What a dead job's paused host has yet to report must not be committed behind it.
+
+        Only those go that no leader can have called held.
+        """
+        if not self._membership.departed or self._are_two_unheard():
+            return
+        has_heard_all = self._membership.digest == self._ledger.record.roster
+        for save in self._ledger.live.values():
+            if save.is_snapshot and save.state is StateOnLeader.COLLECTING and (has_heard_all or not save.is_whole):
+                save.is_given_up = True
 
     def _are_two_unheard(self) -> bool:
         return len(hosts.recorded(self._ledger.record) - self._membership.addresses()) > 1
@@ -230,7 +253,9 @@ class Timekeeper:
 
     def _takes_bytes(self, serial: int | None) -> bool:
         """A host's error does not tell whether all others would meet it too."""
-        return serial is not None and self._context.keeper.takes_bytes(SaveId(self._ledger.launch.run, serial))
+        plans = (each.plan for each in self._ledger.uncommitted_snapshots() if each.plan)
+        size = max((share.size for plan in plans for share in plan.assignments.values()), default=0)
+        return serial is not None and self._context.keeper.takes_bytes(SaveId(self._ledger.launch.run, serial), size)
 
     def _can_be_tried(self, snapshot: LeaderSave, now: float) -> bool:
         return snapshots.is_at_hand(snapshot, now) and not self._membership.is_cut_off_from_nodes(now)

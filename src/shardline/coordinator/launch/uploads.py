@@ -82,6 +82,24 @@ class Uploads:
             await self._ledger.update(lambda run: hosts.set_drained(run, self._ledger.launch.token, False))
             self._may_be_drained = False
 
+    async def record_if_drained(self) -> None:
+        """Later leaders would otherwise wait a minute for a lost host, and warn of a snapshot that does not exist."""
+
+        def is_due() -> bool:
+            record = self._ledger.record
+            return record.may_have_a_snapshot and self._timekeeper.has_failed_with_nothing_left(clock.now())
+
+        def rule(run: Run) -> None:
+            if is_due():
+                self._set_drained(run)
+
+        if is_due() and not self._context.records.fence.hindrance():
+            await self._ledger.update(rule)
+
+    def _set_drained(self, run: Run) -> None:
+        self._may_be_drained = True
+        hosts.set_drained(run, self._ledger.launch.token, True)
+
     async def open(self, save: LeaderSave) -> SaveOutcome | None:
         """Open the save in the catalog, which closes any other of this launch, and let the hosts upload."""
         if reason := self._context.keeper.why_saves_are_refused():
@@ -191,10 +209,10 @@ class Uploads:
         def rule(run: Run, checkpoint: Checkpoint, warnings: tuple[str, ...], plan_digest: bytes) -> None:
             marked = msgspec.structs.replace(checkpoint, is_rescue=is_rescue)
             self._imports.require_no_later_snapshot(run, intent, checkpoint.step)
+            self._imports.require_hosts_heard(run, intent, checkpoint.step)
             rules.commit_save(run, token, marked, warnings, intent, plan_digest)
-            if ledger.record.takes_snapshots and self._timekeeper.is_the_last(save):
-                self._may_be_drained = True
-                hosts.set_drained(run, token, True)
+            if ledger.record.takes_snapshots and self._timekeeper.is_the_last(save.sequence):
+                self._set_drained(run)
 
         def is_rushed() -> bool:
             return self._schedule.holds_up_a_rescue(save, ledger.uncommitted_snapshots(), clock.now())

@@ -11,7 +11,7 @@ import msgspec
 from shardline.coordinator.records import marks, rules
 from shardline.errors import NotSavedError, RefusedError
 from shardline.format import ancestry
-from shardline.format.records import Arrival, Checkpoint, Retention, RetentionChange, Run, Unsaved
+from shardline.format.records import Arrival, Checkpoint, Retention, RetentionChange, Run
 from shardline.protocol.copy_api import Copied, History, Offer
 
 _ARRIVALS_MAX = 4
@@ -107,10 +107,10 @@ def _must_descend(offer: Offer, lines: ancestry.Lines) -> bool:
     return offer.purpose != "copy"
 
 
-def require_not_ended_by(run: Run, token: str, left: Unsaved, step: int) -> None:
+def require_not_ended_by(run: Run, token: str, left: int | None, step: int) -> None:
     """A copy of this step must not end a snapshot that is further on, or that may be."""
-    if left.step is None or left.step > step:
-        what = "may have left a later snapshot" if left.step is None else f"has left a snapshot of step {left.step}"
+    if left is None or left > step:
+        what = "may have left a later snapshot" if left is None else f"has left a snapshot of step {left}"
         raise RefusedError(
             f"In the target, launch {token!r} {what} of run {run.name!r}, which step {step} would end. Commit it with "
             "`shardline flush`. If its hosts are gone, give it up with `shardline rewind`, or with "
@@ -146,4 +146,4 @@ def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
     if offer.purpose == "copy" and becomes_latest(run, offer):
         for launch in (each for each in run.launches if rules.may_return_with_a_snapshot(run, each)):
             assert launch.unsaved
-            require_not_ended_by(run, launch.token, launch.unsaved, step)
+            require_not_ended_by(run, launch.token, launch.unsaved.step, step)

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from shardline.errors import InvalidInputError, NotSavedError
-from shardline.format.records import ResumePoint, SaveOutcome
+from shardline.format.records import Attempt, Held, ResumePoint, SaveOutcome, Seen
 from shardline.format.resuming import RESUME_POINTS_MAX, why_not_continuing
 from shardline.objects.address import has_servers
 from shardline.rpc.config import parse_store
@@ -54,7 +54,7 @@ class Continuity:
         self._memory = memory
         self._own: dict[tuple[int, ...], ResumePoint] | None = None
         """What this rank resumed from, by `_name_of`. While it is None, the process's last point is used."""
-        self.seen: dict[int, ResumePoint] = {}
+        self.seen: dict[int, Seen] = {}
         """By step, what this rank has last restored or tried to save, oldest first. `keep` means that checkpoint."""
         self._highest_serial = self._generation = 0
         self._run_has_checkpoints = False
@@ -85,20 +85,21 @@ class Continuity:
         if is_writer:
             self._memory.last_writer = epoch
 
-    def note_restore(self, point: ResumePoint | None) -> None:
+    def note_restore(self, point: ResumePoint | None, held: Held | None = None) -> None:
         """The point is None if the restore has raised."""
         self._own = self._own or {}
         if point:
             self._own[_name_of(point)], self._refusal = point, None
             self._run_has_checkpoints |= bool(point.serial)
-            self._remember(point)
+            self._remember(point, held.tried if held else (0, 0))
         if len(self._own) > RESUME_POINTS_MAX:
             del self._own[_name_of(min(self._own.values(), key=lambda each: (not each.is_stale, _name_of(each))))]
 
-    def note_try(self, step: int, epoch: int, generation: int) -> None:
-        """Unless the rank is still at this step, only a later commit of its own launch has the state that it means."""
+    def note_try(self, attempt: Attempt, epoch: int) -> None:
+        """Unless the rank is still at this step, only a later commit of this try has the state that it means."""
+        step, generation, serial = attempt.step, attempt.generation, self._highest_serial + 1
         if next(reversed(self.seen), None) != step or generation != self._generation:
-            self._see(ResumePoint(step, self._highest_serial + 1, epoch=epoch))
+            self._see(Seen(step, serial, epoch=epoch, tried=(attempt.restores, generation)))
         self._generation = generation
 
     def note_save(self) -> None:
@@ -110,15 +111,18 @@ class Continuity:
             self._may_be_accepted, self._refusal = False, (points, outcome.reason)
         elif outcome.point:
             self._own = {_name_of(outcome.point): outcome.point}
+            attempt, meant = outcome.attempt, self.seen.get(outcome.point.step)
             self._remember(outcome.point)
+            if meant and meant.tried > (attempt.restores, attempt.generation):
+                self._see(meant)  # the rank has tried the step again while this save was in flight
 
-    def _remember(self, point: ResumePoint) -> None:
+    def _remember(self, point: ResumePoint, tried: tuple[int, int] = (0, 0)) -> None:
         self._memory.remember(point)
         self._highest_serial = max(self._highest_serial, point.serial)
         if point.serial or point.epoch:
-            self._see(point)
+            self._see(Seen(**msgspec.structs.asdict(point), tried=tried))
 
-    def _see(self, point: ResumePoint) -> None:
+    def _see(self, point: Seen) -> None:
         self.seen.pop(point.step, None)
         self.seen[point.step] = point
         if len(self.seen) > _SEEN_STEPS_MAX:

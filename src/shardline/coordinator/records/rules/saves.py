@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from shardline.coordinator.records import retention
+from shardline.coordinator.records import remaking, retention
 from shardline.coordinator.records.rules.following import count_commit
 from shardline.coordinator.records.rules.keeping import is_protected, keep_if_periodic
 from shardline.coordinator.records.rules.launches import (
@@ -152,6 +152,7 @@ def commit_save(
         launch.last_snapshot_commit = outcome
     else:
         launch.last_commit, launch.last_snapshot_commit = outcome, None
+    remaking.note_commit(launch, outcome.attempt)
     launch.committed_sequence, launch.open = launch.open.sequence, None
     for each in run.launches:
         each.pins = [with_commit(pin, checkpoint, launch.committed_sequence, plan_digest) for pin in each.pins]
