@@ -3,10 +3,11 @@
 Testers saw these once, or a reader suspected them. None has been fixed or dismissed.
 
 - The check of DDP's groups passes over buffers that are DTensors, sparse, quantized or extra state.
-- A slow rank that stages a failed snapshot only after a change of leader may still be blamed for it.
 - A leader reads the whole catalog in one request of at most 8 s, so a very large catalog may never start.
 
 ## Settled
+
+A slow rank that stages a failed snapshot only after a change of leader is not blamed for it, since [hosts tell their past](hosts-tell-their-past.md). `tests/simulation/cases/test_blame.py` shows that.
 
 All three leads on the Lightning example were real, and `test_averages_and_links_resume_and_an_optimizer_that_has_grown_is_refused` covers them.
 

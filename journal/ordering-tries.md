@@ -46,6 +46,7 @@ A store sees calls, their arguments and their order. If two programs make the sa
    Up to the commit, each rank has called `save(10)` once in both, and any bytes are possible in both. The first must commit, so the second does. A limit on the delay would fail only one program or the other, since a rollback can be quick and a rank slow.
 2. **A rollback through another object, by ranks that do not wait for each other.** Rank 0 saves step 10. Rank 1 restores through its reader, and saves step 10 before rank 0 has done anything more.
    If that read was an evaluation, the save must commit. If it was a rollback, it must not. This also holds for an open reader of all ranks, if only some may read through it. 2346c71 refused both programs there, and now both commit.
+   The sound program need break no rule: rank 0 may make its own read after its save. `test_an_evaluator_of_all_ranks_may_read_before_one_rank_s_save_and_after_another_s` is that program.
 3. **A save between `restore` and the program's own `load_state_dict`.** The save gets restored tensors and a plain value that was not restored. So does the save of a program that restores its weights and changes its learning rate on purpose.
 
 A different `generation` makes the calls differ in the first two. In the third, the checkpoint holds exactly what was passed.

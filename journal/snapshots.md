@@ -132,7 +132,7 @@ Wrong guesses and false alarms:
 Eleven bugs were planted. Ten were found, after 1 to 52 seeds, and the one that releases the only held snapshot for a staged one took 40. The eleventh reported a whole snapshot as failed.
 It was not found in the few minutes that its search had, and is not in the list of planted bugs.
 
-Known and left as it is: `close` raises at the first failed commit of the last snapshot. The leader tries again, so that step may still be committed after the error.
+`close` used to raise at the first failed commit of the last snapshot. It [now waits through failed tries](bugs/close-reports-failure-of-a-step-that-commits.md), and at its deadline says that the step may yet commit.
 
 Not mended: in one storm the leader changed again and again, a rescue failed 44 s into the run, and the restart then found no host that answered. The job had a short
 `save_deadline`. The likely cause is that agents drop a dead job's snapshots 30 s after that deadline, even while a restart waits for them. That has not been confirmed.

@@ -12,4 +12,6 @@
 
 **Cost.** Such a snapshot is given up after five minutes, as the manual says.
 
-**What is left.** With both holders' mounts read-only, one run on real processes resumed after 304 s, and one had not after 483 s. A guess is that the leader first saw the sound host's bytes in a late try, and took that for progress.
+**The five minutes began anew.** With both holders' mounts read-only, one run on real processes resumed after 304 s, and one had not after 483 s. A log of the leader's clock showed why, in one run of three. After 150 s a try lasted long enough for the sound host to upload its mirror too. That got it from 5 sixteenths to 10, which passed for progress.
+
+A try that fails with no byte of some part sent now gives back the time that its progress has struck off. `test_what_a_sound_host_adds_to_a_late_try_does_not_begin_the_five_minutes_anew` in the same file shows it.

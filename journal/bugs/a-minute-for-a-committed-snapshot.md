@@ -11,4 +11,7 @@ Counting the hosts that are left would not do, since one host can hold several m
 
 **Test.** `tests/simulation/cases/test_drained_launches.py`.
 
-**Cost.** One field in the launch's record. A job whose last snapshot was committed before it failed still gets the minute.
+**Cost.** One field in the launch's record.
+
+**A second form.** A job whose last snapshot was committed before it failed had no such write, and still got the minute. The simulator found the same for a job whose last snapshots had failed. The leader now sets `is_drained` by a write of its own, once nothing is left to commit and a worker has died, or one has closed while a host is silent. The restart then waits 10 s.
+`test_one_lost_host_costs_no_minute_if_the_last_snapshot_was_committed_before` in `tests/simulation/cases/test_misjudged_holders.py` shows it. A leader that dies before that write still leaves the minute.

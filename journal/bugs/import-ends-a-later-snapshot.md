@@ -8,10 +8,10 @@
 
 **Fix.** Without `--overwrite`, the leader refuses an import below a snapshot that can still commit, as it refuses such a `copy`. It checks before the fence, so that a live job goes on, and again at the commit. A new leader first waits for the job's hosts, for a minute at most.
 
-**What is left.** In a folder or a bucket the import has a coordinator of its own, which hears none of the job's hosts, so the bug is open there. A cure to try is to ask the run's leader before the fence and before the commit.
+**Two more forms.** In a folder or a bucket the import has a coordinator of its own, which hears none of the job's hosts. And an independent tester paused a dead job's agents on servers and restarted the coordinator. The import waited its minute and then ended step 50, since the leader passed over a snapshot whose step it did not know.
+
+The import now sends `CheckImport` to the run's leader before the fence, and in a folder or a bucket again before the commit. With no leader in reach, the record decides. A step that stays unknown for a minute refuses the import. `copy` goes by the same function, `snapshots_beyond`.
 
 **Test.** `tests/simulation/cases/test_imports_behind_snapshots.py`.
 
-**Cost.** If the job passes the import's step just as it is fenced, the job ends and the import is refused too. If the leader has heard no host of a job that took snapshots, an import commits up to a minute later. That minute is plain time since this leader granted the upload, so an outage within it counts.
-
-**A form on servers is open too.** An independent tester of the fix paused a dead job's agents and restarted the coordinator. The import waited its minute and then ended step 50, with no warning. `newest_unsaved_step` passes over a snapshot whose step is not known, where `copy` refuses. `test_an_import_ends_no_later_snapshot_of_hosts_that_a_new_leader_has_not_heard` is expected to fail.
+**Cost.** If the job passes the import's step just as it is fenced, the job ends and the import is refused too. After a job that took snapshots was killed with all its agents, or from a machine that cannot reach a running one, an import may need `--overwrite`, whatever its step.

@@ -12,4 +12,8 @@
 
 **Test.** `test_keep_from_a_machine_that_cannot_reach_the_job_costs_no_held_snapshot` in `tests/simulation/cases/test_verbs_that_cost_a_snapshot.py`.
 
-**Cost.** One optional field in the record. A job that goes back from its own memory, or through another Checkpointer, is still not seen from afar. A strict expected failure in the same file shows the first.
+**Other rollbacks.** A job that goes back from its own memory, or through another Checkpointer, pins nothing. Its leader now writes the same note when it has a whole snapshot of a step that the run has passed. `test_such_a_keep_costs_no_snapshot_of_a_job_that_has_gone_back_from_its_own_memory` shows it.
+
+**Cost.** One optional field in the record, and one write for each such rollback and each commit until the job has caught up.
+
+**What is left.** The snapshot does not wait for that write, since snapshots are held in an outage too. So a `keep` of the very first step that is made again can still come between the two.
