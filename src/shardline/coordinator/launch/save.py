@@ -234,6 +234,12 @@ class LeaderSave:
         return now - self.holds_up_since > LOST_HOST_SECONDS
 
     @property
+    def do_all_owners_stop(self) -> bool:
+        """Such agents may exit before their workers, and then nobody tells the leader of the job's end."""
+        stopping = self.stopping_agents
+        return bool(stopping) and all(stopping.intersection(part.owners) for part in self.barrier.parts.values())
+
+    @property
     def needs_stopping_agents(self) -> bool:
         """Whether it is held, and the agents that must stop would take every copy of some part with them."""
         holders = ({each.agent for each in self.barrier.able_holders(part)} for part in self.barrier.parts.values())

@@ -172,11 +172,14 @@ class Timekeeper:
         why = f"Its hosts cannot upload it, and have got no further for {RESCUE_PATIENCE_SECONDS:g} s. {self.trouble}"
         return why.strip()
 
-    def is_the_last(self, sequence: int) -> bool:
-        """Whether the job has failed, and no later snapshot is whole. Each host would have a part of such a one."""
+    def is_the_last(self, sequence: int, do_all_stop: bool = False) -> bool:
+        """Whether the job has failed or all its agents stop, and no later snapshot is whole.
+
+        Each host would have a part of such a one.
+        """
         others = (each for each in self._ledger.live.values() if each.is_snapshot)
         later = (each for each in others if not 0 < each.sequence <= sequence)
-        return bool(self._membership.departed) and not any(
+        return bool(self._membership.departed or do_all_stop) and not any(
             each.sequence or each.is_whole or each.barrier.is_complete or self._are_two_unheard() for each in later
         )
 

@@ -211,7 +211,7 @@ class Uploads:
             self._imports.require_no_later_snapshot(run, intent, checkpoint.step)
             self._imports.require_hosts_heard(run, intent, checkpoint.step)
             rules.commit_save(run, token, marked, warnings, intent, plan_digest)
-            if ledger.record.takes_snapshots and self._timekeeper.is_the_last(save.sequence):
+            if ledger.record.takes_snapshots and self._timekeeper.is_the_last(save.sequence, save.do_all_owners_stop):
                 self._set_drained(run)
 
         def is_rushed() -> bool:
