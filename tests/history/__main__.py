@@ -73,7 +73,11 @@ def run(
         str(outages),
         str(outage_seconds),
     ]
-    stores = [subprocess.Popen([*command, each, str(seed * 100 + n), *arguments]) for n, each in enumerate(folders)]
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    stores = [
+        subprocess.Popen([*command, each, str(seed * 100 + n), *arguments], start_new_session=True)
+        for n, each in enumerate(folders)
+    ]
     try:
         if {store.wait() for store in stores} != {0}:
             raise SystemExit("The checker itself has failed.")
@@ -145,6 +149,8 @@ def _goes_on(conductor: Conductor, faults: int, length: Length, stores: int, nam
     conductor.unmet = unmet_cases(counts, stores)
     if reasons := length.reasons_to_go_on(counts):
         print(f"After {faults} faults, {name} goes on for: {'; '.join(reasons)}", flush=True)
+    if any(each.startswith("snapshots:") for each in reasons):
+        return conductor.expect_a_restart()
     return bool(reasons)
 
 

@@ -11,7 +11,7 @@ from shardline.errors import InvalidInputError, NotSavedError, ShardlineError
 from shardline.limits import LEAVING_SECONDS
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
-from shardline.worker.archiving import await_archive
+from shardline.worker.archiving import await_archive, await_archive_if_behind
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.exits import is_crash, note_failed_close
 from shardline.worker.link.agent_client import AgentClient
@@ -106,6 +106,8 @@ class Closer:
             self._unsaved = self._await_restored(step)
         if self._archive and is_owed and not self._ending:
             self._unarchived = await_archive(self._link, self._archive, self._save_deadline)
+        elif self._archive and self._protocol.member.restores_done and not self._ending:
+            self._unarchived = await_archive_if_behind(self._link, self._archive, self._save_deadline)
 
     def _await_restored(self, step: int) -> NotSavedError | None:
         """The scheduler may take the hosts away as soon as the job has ended."""

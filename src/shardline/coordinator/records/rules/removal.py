@@ -10,11 +10,14 @@ from shardline.coordinator.records.rules.steps import readable
 from shardline.errors import RefusedError
 from shardline.format import ancestry
 from shardline.format.records import (
+    HAS_LOADED,
     Branch,
     Checkpoint,
     Retention,
     Run,
 )
+
+_LOST_MAX = 1000
 
 
 def remove_checkpoints(
@@ -42,6 +45,9 @@ def remove_checkpoints(
     if doomed and doomed[-1] is run.checkpoints[-1]:
         _give_up_latest(run, [each for each in run.checkpoints if each.serial not in serials], vanished)
     run.branches = [each for each in run.branches if each.checkpoint not in doomed]
+    if gives_up:
+        marked = (each for each in doomed if each.manifest and each.step in (*run.kept_steps, *run.spared_steps))
+        run.lost = [*run.lost, *(each.identity for each in marked)][-_LOST_MAX:]
     rest = _without(run, serials)
     run.checkpoints, run.kept_steps, run.periodic_steps = rest.checkpoints, rest.kept_steps, rest.periodic_steps
     run.kept_for_source = [step for step in run.kept_for_source if step in run.kept_steps]
@@ -57,15 +63,24 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
         raise RefusedError(f"Run {run.name!r} is being written: it has just committed step {unseen[-1]}.")
     if run.checkpoints:  # otherwise the request is a repeat, and a new run may be starting
         _require_no_branch(run, run.branches)
+        if any(token not in vanished for token in loaders(run)):
+            raise RefusedError(
+                f"Nothing was removed: a job has read run {run.name!r} with `dcp.load`, and may go on to save. Stop "
+                "that job first. If its hosts are gone, try again in a minute."
+            )
         remove_checkpoints(run, serials, gives_up=True, vanished=vanished)
         if readable(run):
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
         run.retention, run.earlier_retentions, run.rewinds = Retention(), [], {}
         run.arrivals, run.branch_id, run.parent = [], 0, None
-        run.abandoned = []
+        run.abandoned, run.lost = [], []
     elif not serials and may_have_left_work(run, vanished):
         _give_up_latest(run, [], vanished)
         run.retention, run.arrivals, run.branch_id = Retention(), [], 0
+
+
+def loaders(run: Run) -> list[str]:
+    return [each.token for each in run.launches if each.token.startswith(HAS_LOADED) and not each.has_ended]
 
 
 def may_have_left_work(run: Run, vanished: Collection[str]) -> bool:
