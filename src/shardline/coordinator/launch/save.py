@@ -171,6 +171,12 @@ class LeaderSave:
             self.state, 0
         )
 
+    @property
+    def has_an_unsent_part(self) -> bool:
+        """Whether, in the present try, no holder of some part has sent a byte."""
+        holders = map(self.barrier.able_holders, self.barrier.unreported(self.upload).values() if self.upload else ())
+        return any(not any(self.bytes_uploaded.get(holder.agent) for holder in each) for each in holders)
+
     def is_sooner_anew(self, nodes: int) -> bool:
         """Whether all of it would go to that many nodes sooner than its rest does to those that it began with."""
         assert self.plan
@@ -226,6 +232,12 @@ class LeaderSave:
 
     def has_held_up_a_stop(self, now: float) -> bool:
         return now - self.holds_up_since > LOST_HOST_SECONDS
+
+    @property
+    def do_all_owners_stop(self) -> bool:
+        """Such agents may exit before their workers, and then nobody tells the leader of the job's end."""
+        stopping = self.stopping_agents
+        return bool(stopping) and all(stopping.intersection(part.owners) for part in self.barrier.parts.values())
 
     @property
     def needs_stopping_agents(self) -> bool:
