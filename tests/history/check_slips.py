@@ -27,6 +27,9 @@ from history.record import SLIPS, Launch
 _LAUNCHES_REMEMBERED = 64
 """The store fences a launch that it has forgotten, which takes this many newer ones."""
 
+_REPORTING_SECONDS = 20.0
+"""A rank whose join fails leaves the store before it tells the record, and may be paused between the two."""
+
 _SEEN_IN_EVERY_RUN = [
     "commits after an evaluator had joined",
     "commits after another job was refused",
@@ -144,6 +147,32 @@ def may_be_fenced(model: Model, launch: Launch, at: float) -> bool:
     return model.excuses.allow("launch too old to be remembered", len(newer) >= _LAUNCHES_REMEMBERED)
 
 
+def _is_left_out(model: Model, save: Save, at: float) -> bool:
+    """Whether by then a rank that it lacks had ended, gone on, or missed the deadline while its host was in touch."""
+    launch, due = save.launch, save.began + record.SAVE_DEADLINE
+    events = [each for each in model.history if isinstance(each, record.OfRank) and each.launch == launch.number]
+
+    def goes_on(event: record.OfRank) -> bool:
+        if isinstance(event, record.Restoring):
+            return event.number > save.rollbacks
+        return isinstance(event, record.Saving) and model.save_of(event).order > save.order
+
+    def shows_life(event: record.OfRank) -> bool:
+        if isinstance(event, record.Raised):
+            return event.at > at + _REPORTING_SECONDS * (event.restore is None)
+        return event.at > at and isinstance(event, record.Joined | record.Restored | record.Saving)
+
+    for rank in set(range(len(launch.hosts))) - save.calls.keys():
+        own, host = [each for each in events if each.rank == rank], launch.hosts[rank]
+        ends = any(isinstance(each, record.Left | record.Gone) for each in own)
+        is_lost = any(isinstance(each, record.HostLost) and each.host == host and each.at < at for each in events)
+        has_ended = (ends or is_lost or model.excuses.may_be_killed(launch, host, at)) and not any(map(shows_life, own))
+        is_late = due < at and not model.excuses.is_cut_off(host, save.began, at)
+        if has_ended or is_late or any(each.at < at and goes_on(each) for each in own):
+            return True
+    return False
+
+
 class _Rank:
     """Follows one rank's calls in order, and yields a promise and a detail for each answer that is wrong."""
 
@@ -213,7 +242,7 @@ class _Rank:
         *earlier, call = self._calls
         lacks_outcomes = call.busy or call.is_behind_others
         unheard = {self._model.save_of(each) for each in earlier} - heard if lacks_outcomes else ()
-        has_cause = sum(each.differs or each.lacks_a_rank for each in unheard) >= 2
+        has_cause = sum(each.differs or _is_left_out(self._model, each, event.at) for each in unheard) >= 2
         if not (event.error == "InvalidInputError" and has_cause):
             yield "errors", f"step {event.step} raised {event.error}: {event.text}"
 

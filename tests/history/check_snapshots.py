@@ -124,6 +124,17 @@ class _Snapshots:
             ):
                 yield Violation("from memory", f"{restore} got {got}, though {snapshot} was held before")
 
+    def may_go_during(self, restore: Restore, at: float) -> bool:
+        """Whether its snapshot may have been taken back for a later one, fenced by a newer job, or lost to a fault."""
+        held = (each for each in self.saves if each.launch.mirror and each.promised < restore.began)
+        newest = max(held, key=lambda each: each.began, default=None)
+        others = [each for each in self.saves if each is not newest and each.began < at]
+        has_a_rival = any(not self.model.precedes(each, newest) for each in others) if newest else len(others) > 1
+        since = newest.launch.at if newest else -inf
+        is_stopping = any(isinstance(each, record.AgentStopped) and since < each.at < at for each in self.events)
+        is_struck = self._victims(restore.began - _RESTART_SECONDS, at) or self.model.excuses.is_overloaded(at)
+        return has_a_rival or is_stopping or bool(is_struck)
+
     def _has_restored(self, heirs: Iterable[Launch], snapshot: Save) -> bool:
         """Whether one of them has got this snapshot from memory, or a later one of its launch that was not held."""
         numbers = {each.number for each in heirs}
@@ -394,8 +405,9 @@ def may_raise_on_all_ranks(model: Model, restore: Restore, event: record.Raised)
     """A restore from memory may end on all ranks if it loses a rank, or a snapshot that it cannot fall back from."""
     if not restore.is_held or restore.answers:
         return False
-    if event.error == "FallBackError":  # the job may take it back, or a newer one may fence that job
-        return model.excuses.allow("described snapshot that went before its restore", restore.describes)
+    if event.error == "FallBackError":
+        has_cause = restore.describes and _Snapshots(model).may_go_during(restore, event.at)
+        return model.excuses.allow("described snapshot that went before its restore", has_cause)
     since = [each for each in model.history if restore.launch.at < each.at < event.at]
     if "without its bytes" in event.text:
         is_ended = any(

@@ -126,7 +126,7 @@ class Excuses:
         return (
             self.allow(name, holds)
             or self.allow("launch that has lost a rank", launch is not None and self._lacks_a_rank(launch, ended))
-            or self.allow("overloaded machine", self._is_overloaded(ended))
+            or self.allow("overloaded machine", self.is_overloaded(ended))
         )
 
     def shortage(self, text: str, began: float, ended: float) -> bool:
@@ -157,7 +157,7 @@ class Excuses:
             seconds["run"] += 1
             seconds["outage"] += is_disturbed
             seconds[_LONG_WAIT] += is_in_trouble and self._was_disturbed(began, at)
-            seconds["overloaded machine"] += is_in_trouble and not is_disturbed and self._is_overloaded(at)
+            seconds["overloaded machine"] += is_in_trouble and not is_disturbed and self.is_overloaded(at)
             seconds["lost catalog"] += self._is_catalog_lost(at, at)
         return seconds
 
@@ -206,13 +206,28 @@ class Excuses:
 
     def _lacks_a_rank(self, launch: Launch, at: float) -> bool:
         """A rank that was killed, or has exited with an error of its own, stays away however well the store is."""
+        is_killed = any(self.may_be_killed(launch, host, at) for host in set(launch.hosts))
+        return is_killed or self._first_exits.get(launch.number, inf) < at
+
+    def may_be_killed(self, launch: Launch, host: str, at: float) -> bool:
+        """Whether a fault may have killed one of the launch's workers on that host."""
         kills = (each for each in self._spells if each.fault.kind.startswith("kill") and each.fault.at < at)
         kills = (each for each in kills if launch.at - _LAUNCHING_SECONDS < each.ended)
-        if any(set(each.fault.victims) & set(launch.hosts) and "agent" not in each.fault.target for each in kills):
-            return True
-        return self._first_exits.get(launch.number, inf) < at
+        return any(host in each.fault.victims and "agent" not in each.fault.target for each in kills)
 
-    def _is_overloaded(self, at: float) -> bool:
+    def is_cut_off(self, host: str, began: float, ended: float) -> bool:
+        """Whether it is certain that no leader has heard from that host in all this time."""
+        leaders = {each.leader for each in self._terms}
+        lasting = (each for each in self._spells if each.fault.at + _LOGGING_SECONDS < began)
+        for fault in (each.fault for each in lasting if ended + _LOGGING_SECONDS < each.ended):
+            beyond = fault.others if host in fault.victims else fault.victims if host in fault.others else ()
+            if (fault.kind, fault.target) in (("pause", host), ("outage", "network")):
+                return True
+            if fault.kind == "partition" and leaders and leaders <= set(beyond):
+                return True
+        return False
+
+    def is_overloaded(self, at: float) -> bool:
         return sum(at - _HEALING_SECONDS < each < at for each in self._starved) >= _STARVED_SECONDS_MIN
 
     def _is_catalog_lost(self, began: float, ended: float) -> bool:

@@ -334,8 +334,16 @@ STORIES |= {
     "copies that differ and commit": ("copies", unlike(("committed",) * 2)),
     "copies that are alike and fail": ("copies", Story().save(0, 3, FAILED, reason=UNLIKE)),
     "two unread failures that raise": ("", unlike_twice().refuse(1, 5, "InvalidInputError", unread=True)),
-    "two unread saves that lack a rank and raise": (
+    "two unread saves that lack a rank which has ended, and raise": (
         "",
+        Story()
+        .add(record.Left(0, 1))
+        .save(0, 3, (), ranks=1)
+        .save(0, 4, (), ranks=1)
+        .refuse(0, 5, "InvalidInputError", unread=True),
+    ),
+    "two that lack a rank which still has time, and raise": (
+        "errors",
         Story().save(0, 3, (), ranks=1).save(0, 4, (), ranks=1).refuse(0, 5, "InvalidInputError", unread=True),
     ),
     "two unread saves with no fault that raise": (

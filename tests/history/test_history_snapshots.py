@@ -98,9 +98,14 @@ class Snapshots(Story):
         self.launch(writes=False, run=RUN, held=[0]).add(*(record.Restoring(2, rank, 0) for rank in callers))
         return self.add(record.Raised(2, 0, 0, "RefusedError", "without its bytes"), record.Gone(2, 1))
 
-    def lose_in_restore(self, describes: bool) -> Self:
-        self.launch(writes=False, run=RUN, held=[0]).add(record.Restoring(2, 0, 0, describes))
+    def ask_for_held(self, describes: bool = True) -> Self:
+        return self.launch(writes=False, run=RUN, held=[0]).add(record.Restoring(2, 0, 0, describes))
+
+    def lose_it(self) -> Self:
         return self.add(record.Raised(2, 0, 0, "FallBackError"))
+
+    def lose_in_restore(self, describes: bool) -> Self:
+        return self.ask_for_held(describes).snapshot(1, 3).lose_it()
 
     def adopt(self, step: int) -> Self:
         """Launch 2 restores that step from memory, and both of its ranks take a snapshot that has no outcome yet."""
@@ -162,6 +167,11 @@ STORIES = {
     "a refusal for an error that is recorded later": ("", expired(0)),
     "a refusal before an error in the next restore": ("errors", expired(1)),
     "a loss for which describe raises": ("", Snapshots().lose_in_restore(describes=True)),
+    "one that has no cause": ("errors", Snapshots().ask_for_held().lose_it()),
+    "one for the job's death alone": ("errors", Snapshots().ask_for_held().die().lose_it()),
+    "one for a fault that is over": ("errors", Snapshots().suffer("pause", *BOTH).ask_for_held().lose_it()),
+    "one for a fault": ("", Snapshots().ask_for_held().suffer("kill", *BOTH).lose_it()),
+    "one for a fence": ("", Snapshots().ask_for_held().writer().save(3, 1).lose_it()),
     "a loss for which a restore does not fall back": ("errors", Snapshots().lose_in_restore(describes=False)),
     "a loss for which only one rank raises": ("errors", Snapshots().lose_in_restore(True).get(2, 1, ranks=(1,))),
     "a skip while a writer may adopt an older one": ("", Snapshots().lend_and_skip(to_a_writer=True)),
@@ -287,9 +297,41 @@ def test_a_history_with_snapshots_is_judged_rightly(name: str) -> None:
 def test_a_save_may_raise_only_for_two_unheard_snapshots_that_lack_a_rank(
     lacking: int, is_behind: bool, broken: set[str]
 ) -> None:
-    story = Snapshots().add(*(record.Saving(1, 0, 3 + each, False, is_snapshot=True) for each in range(lacking)))
+    story = Snapshots().lose_rank_1()
+    story.add(*(record.Saving(1, 0, 3 + each, False, is_snapshot=True) for each in range(lacking)))
     story.add(record.Saving(1, 0, 5, False, is_behind_others=is_behind), record.Refused(1, 0, 5, "InvalidInputError"))
     assert {violation.promise for violation in check(story.history)} == broken
+
+
+def cut_from(other: str) -> record.Fault:
+    return record.Fault("partition", "host-1", ("host-1",), (other,))
+
+
+ABSENCES: dict[str, tuple[bool, float, list[record.Entry], list[record.Entry]]] = {
+    "has been killed": (True, 1, [record.Fault("kill", "worker-of-host-1", ("host-1",))], []),
+    "has gone on": (True, 1, [record.Saving(1, 1, 6, False, is_snapshot=True)], []),
+    "misses the deadline in touch with the leader": (True, 9, [cut_from("node-0")], []),
+    "still has time": (False, 1, [], []),
+    "is cut off": (False, 9, [cut_from("coordinator-0")], []),
+    "is paused": (False, 9, [pause("host-1")], []),
+    "has only lost its agent": (False, 1, [record.Fault("kill", "agent-of-host-1", ("host-1",))], []),
+    "is cut off, and ends later": (
+        False,
+        9,
+        [cut_from("coordinator-0")],
+        [record.Saving(1, 1, 6, False, is_snapshot=True), record.Left(1, 1)],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", ABSENCES)
+def test_whether_a_save_may_raise_for_a_rank_that(name: str) -> None:
+    may_raise, seconds, before, afterwards = ABSENCES[name]
+    story = Snapshots().add(record.Leading("coordinator-0", True), *before)
+    story.add(*(record.Saving(1, 0, step, False, is_snapshot=True) for step in (3, 4)), after=2)
+    story.add(record.Saving(1, 0, 5, False, is_behind_others=True), after=seconds)
+    story.add(record.Refused(1, 0, 5, "InvalidInputError"), *afterwards)
+    assert {violation.promise for violation in check(story.history)} == (set() if may_raise else {"errors"})
 
 
 def test_a_run_that_met_no_rescue_by_a_partner_fails() -> None:
