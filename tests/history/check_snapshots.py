@@ -19,7 +19,6 @@ _TICK_SECONDS = 0.1
 _SILENCE_SECONDS, _UNMIRRORED_SILENCE_SECONDS = 55.0, 5.0
 """The store gives the holders of a held snapshot a minute, and other hosts 10 s. A fault that is 5 s shorter can keep a
 host silent for that long, since it must find the leader again."""
-_READER_WAITS_SECONDS = 10.0
 _RESTART_SECONDS = 3.0
 """A process that is started again needs a moment, and the leader another to hear from it."""
 
@@ -107,7 +106,7 @@ class _Snapshots:
         for restore, got, at in self.answers:
             if restore.began > claim.since and (got is None or self.model.precedes(got, snapshot)):
                 rolls_back = restore.launch is snapshot.launch and not restore.is_held  # "latest" judges that one
-                if claim.promise == "rescue" and (rolls_back or self._may_be_apart(restore, snapshot, at)):
+                if claim.promise == "rescue" and rolls_back:
                     continue  # the next restore must still get it
                 if not self._may_be_lost(claim, min(at, claim.in_memory_until)):
                     what = f"{snapshot} was {'/'.join(sorted(snapshot.statuses))} and {claim.cause}"
@@ -117,10 +116,8 @@ class _Snapshots:
     def _of_freshness(self, restore: Restore, got: Save | None, at: float) -> Iterator[Violation]:
         """Beside a live job too, "held" gets the newest snapshot that was held, or a later step."""
         for snapshot in filter(None, (self._newest(number, restore.began) for number in list(self.of_launch))):
-            if (
-                (got is None or self.model.precedes(got, snapshot))
-                and not self._may_be_apart(restore, snapshot, at)
-                and not self._may_be_lost(_Claim("rescue", snapshot, snapshot.promised, "", inf), at)
+            if (got is None or self.model.precedes(got, snapshot)) and not self._may_be_lost(
+                _Claim("rescue", snapshot, snapshot.promised, "", inf), at
             ):
                 yield Violation("from memory", f"{restore} got {got}, though {snapshot} was held before")
 
@@ -144,18 +141,6 @@ class _Snapshots:
             or (got.launch is snapshot.launch and got.order > snapshot.order and got.statuses != {"held"})
             for got in filter(None, gots)
         )
-
-    def _may_be_apart(self, restore: Restore, missed: Save, at: float) -> bool:
-        """Without servers, a reader that could not reach the job's coordinator goes by the commits alone.
-
-        If the job was taking snapshots when it came, it must first have waited, unless it could not write.
-        """
-        launch, is_serverless = restore.launch, isinstance(self.model.history[0], record.Serverless)
-        was_cut = self._victims(launch.at, at, "partition", "one-way partition", "pause", "kill", "kill all")
-        must_wait = any(each.whole < launch.at for each in self.of_launch[missed.launch.number])
-        has_given_up = was_cut and (not must_wait or at - launch.at >= _READER_WAITS_SECONDS)
-        is_apart = launch.is_read_only and bool(has_given_up or self._victims(launch.at, at, "full disk"))
-        return self.model.excuses.allow("reader apart from its job", is_serverless and is_apart)
 
     def _may_be_lost(self, claim: _Claim, at: float) -> bool:
         snapshot, allow = claim.snapshot, self.model.excuses.allow
