@@ -19,6 +19,8 @@ _TICK_SECONDS = 0.1
 _SILENCE_SECONDS, _UNMIRRORED_SILENCE_SECONDS = 55.0, 5.0
 """The store gives the holders of a held snapshot a minute, and other hosts 10 s. A fault that is 5 s shorter can keep a
 host silent for that long, since it must find the leader again."""
+_READER_WAITS_SECONDS = 10.0
+"""For a job's hosts to replace their coordinator."""
 _RESTART_SECONDS = 3.0
 """A process that is started again needs a moment, and the leader another to hear from it."""
 
@@ -106,7 +108,7 @@ class _Snapshots:
         for restore, got, at in self.answers:
             if restore.began > claim.since and (got is None or self.model.precedes(got, snapshot)):
                 rolls_back = restore.launch is snapshot.launch and not restore.is_held  # "latest" judges that one
-                if claim.promise == "rescue" and rolls_back:
+                if claim.promise == "rescue" and (rolls_back or self._meets_a_known_issue(restore, snapshot, at)):
                     continue  # the next restore must still get it
                 if not self._may_be_lost(claim, min(at, claim.in_memory_until)):
                     what = f"{snapshot} was {'/'.join(sorted(snapshot.statuses))} and {claim.cause}"
@@ -116,8 +118,10 @@ class _Snapshots:
     def _of_freshness(self, restore: Restore, got: Save | None, at: float) -> Iterator[Violation]:
         """Beside a live job too, "held" gets the newest snapshot that was held, or a later step."""
         for snapshot in filter(None, (self._newest(number, restore.began) for number in list(self.of_launch))):
-            if (got is None or self.model.precedes(got, snapshot)) and not self._may_be_lost(
-                _Claim("rescue", snapshot, snapshot.promised, "", inf), at
+            if (
+                (got is None or self.model.precedes(got, snapshot))
+                and not self._may_be_lost(_Claim("rescue", snapshot, snapshot.promised, "", inf), at)
+                and not self._meets_a_known_issue(restore, snapshot, at)
             ):
                 yield Violation("from memory", f"{restore} got {got}, though {snapshot} was held before")
 
@@ -141,6 +145,26 @@ class _Snapshots:
             or (got.launch is snapshot.launch and got.order > snapshot.order and got.statuses != {"held"})
             for got in filter(None, gots)
         )
+
+    def _meets_a_known_issue(self, restore: Restore, missed: Save, at: float) -> bool:
+        """Without servers, a reader sees only commits in the three cases of `test_readers_in_passing_faults.py`."""
+        launch, allow = restore.launch, self.model.excuses.allow
+        if not (launch.is_read_only and isinstance(self.model.history[0], record.Serverless)):
+            return False
+
+        def met(seconds_before: float, *kinds: str) -> bool:
+            return bool(self._victims(max(launch.at, restore.began - seconds_before), at, *kinds))
+
+        joins = (each.at for each in self.events if isinstance(each, record.Joined) and each.launch == launch.number)
+        stays_alone = len(launch.hosts) > 1 and self._victims(launch.at, min(max(joins), at), "full disk")
+        if stays_alone or met(_RESTART_SECONDS, "full disk"):
+            return allow("known issue: reader of a full folder", True)
+        must_wait = any(each.whole < launch.at for each in self.of_launch[missed.launch.number])
+        waited = at - launch.at - _READER_WAITS_SECONDS * must_wait
+        is_cut_off = waited >= 0 and met(_RESTART_SECONDS, "partition", "one-way partition")
+        is_silent = met(_RESTART_SECONDS, "pause") or met(_READER_WAITS_SECONDS, "kill", "kill all")
+        has_given_up = is_cut_off or (is_silent and waited >= launch.timeout / 2)
+        return allow("known issue: reader that has given its job's coordinator up", has_given_up)
 
     def _may_be_lost(self, claim: _Claim, at: float) -> bool:
         snapshot, allow = claim.snapshot, self.model.excuses.allow

@@ -68,6 +68,12 @@ class Snapshots(Story):
         self.launch(writes=False, run=RUN).add(record.Restoring(2, 0, 0), record.Fault(kind, "a", ("a",)))
         return self.add(record.Lifted(kind, "a"), after=seconds).get(1, launch=1, ranks=(0,))
 
+    def read_after(self, kind: str) -> Self:
+        """The fault comes and goes between the reader's join and its restore."""
+        self.history.insert(0, record.Serverless())
+        self.launch(writes=False, run=RUN).suffer(kind, "a").add(record.Restoring(2, 0, 0), after=20)
+        return self.get(1, launch=1, ranks=(0,))
+
     def recall(self, step: int, other_step: int | None = None, warning: str = "") -> Self:
         """A reader asks for "held". Its second rank may get another step."""
         self.launch(writes=False, run=RUN, held=[0]).add(record.Restoring(number := len(self.launches) - 1, 0, 0))
@@ -263,9 +269,15 @@ STORIES = {
         "rescue",
         Snapshots().roll_back_in_vain().suffer("kill", "host-0").die().restart(1),
     ),
-    "a reader that gives its job's coordinator up": ("rescue", Snapshots().die().read_apart("partition", 10)),
+    "a reader that gives its job's coordinator up": ("", Snapshots().die().read_apart("partition", 10)),
     "one that gives it up too soon": ("rescue", Snapshots().die().read_apart("partition", 1)),
-    "one that cannot write, and so does not wait": ("rescue", Snapshots().die().read_apart("full disk", 1)),
+    "one that cannot write, and so does not wait": ("", Snapshots().die().read_apart("full disk", 1)),
+    "one that gives paused hosts half of its timeout": ("", Snapshots().die().read_apart("pause", 18)),
+    "one that gives them only ten seconds": ("rescue", Snapshots().die().read_apart("pause", 10)),
+    "one that gives a killed host's fellows only ten": ("rescue", Snapshots().die().read_apart("kill", 10)),
+    "one that restores after a partition": ("rescue", Snapshots().die().read_after("partition")),
+    "one that restores after a pause": ("rescue", Snapshots().die().read_after("pause")),
+    "one that restores once there is room again": ("rescue", Snapshots().die().read_after("full disk")),
     "a skip with nothing in flight": ("skip", Snapshots().snapshot(1, 3, "skipped")),
     "a save that is skipped for a snapshot": ("skip", Snapshots().save(1, 3, ("skipped",) * 2)),
     "a save that is skipped behind three snapshots": ("", Snapshots().snapshot(1, 3).skip_a_save_behind(4)),
