@@ -429,8 +429,8 @@ class Drill:
         cluster = self._cluster
         cluster.network.cuts.clear()
         cluster.network.delays.clear()
-        cluster.network.slow_senders.clear()
-        cluster.network.slow_receivers.clear()
+        for host in [host for host, until in cluster.slow_until.items() if until == math.inf]:
+            slow_down(cluster, host, "both ways", 0)
         for machine in cluster.machines():
             cluster.power_on(machine)
 
@@ -466,7 +466,7 @@ class Drill:
         return holders
 
     def _is_pinned(self, lender: HostLaunch, part: HostSaveState) -> bool:
-        """A pin lasts until its ranks have been silent for long enough, unless one leader hears them all leave."""
+        """A pin lasts until its ranks have been silent for long enough, unless their agents say that they have left."""
         cluster, history = self._cluster, self._history
         epoch = next((each.epoch for each in history.launches if each.name == lender.id.token), 0)
         snapshot = lender.id.run, epoch, part.status and part.status.sequence
@@ -474,7 +474,7 @@ class Drill:
             if (reader.run, held.epoch, held.sequence) == snapshot and history.pinned_until[reader, number] == math.inf:
                 lost = {host for at, host in (*cluster.memory_losses, *cluster.agent_deaths) if at > reader.started}
                 lost |= {agent.machine for agent in cluster.told_to_stop}
-                if lost & reader.hosts or history.last_election > reader.started:
+                if lost & reader.hosts:
                     return True
         return False
 

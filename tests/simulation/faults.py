@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import ctypes
 import errno
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any
@@ -45,7 +46,7 @@ WAYS = "both ways", "sending", "receiving"
 
 def slow_down(cluster: Cluster, host: str, way: str, seconds: float) -> None:
     """Have each payload take that long on the host's link. With 0 it is well again."""
-    cluster.slowed_down.add(host)
+    cluster.slow_until[host] = math.inf if seconds else cluster.loop.now
     if way != "receiving":
         cluster.network.slow_senders[host] = seconds
     if way != "sending":

@@ -457,13 +457,23 @@ class SnapshotChecks:
         return got.step == self._replaced_by_step.get(old) and (got.launch.started > old.admitted or not has_twin)
 
     def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
+        excuses = self._cluster.excuses
+        return excuses(
+            "staged snapshot needs a slow host that is left out", self._needs_a_slow_host(restore, version, call)
+        ) or excuses("every copy of a part lost or out of reach", self._is_lost(restore, version, call))
+
+    def _needs_a_slow_host(self, restore: Restore, version: Version, call: SaveCall) -> bool:
+        """Whether a restart leaves out a host that has a part which only slow hosts have. It must also say so."""
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
-        said = [text for time, _, text in cluster.trace if began <= time <= restore.ended]
-        left_out = (old.hosts - restore.launch.hosts) & cluster.slowed_down if call.status == "staged" else ()
-        needs_slow_host = any(f"needs host {host!r}, which is slow" in text for host in left_out for text in said)
-        return cluster.excuses(
-            "staged snapshot needs a slow host that is left out", needs_slow_host
-        ) or cluster.excuses("every copy of a part lost or out of reach", self._is_lost(restore, version, call))
+        has_a_commit = any(each.launch is old and each.time <= restore.ended for each in self._history.commits)
+        if call.status != "staged" or restore.launch.read_only or not (old.mirror and has_a_commit):
+            return False
+        slow = {host for host, until in cluster.slow_until.items() if until >= began}
+        copies = (self._copies[old.name, call.attempt, rank] for rank in range(old.world_size))
+        holders = ({host for host, since in each.items() if since < call.heard} for each in copies)
+        left_out = {host for each in holders if each <= slow for host in each - restore.launch.hosts}
+        said = [text for time, _, text in cluster.trace if restore.began <= time <= restore.ended]
+        return any(f"needs host {host!r}, which is slow" in text for host in left_out for text in said)
 
     def _is_lost(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
