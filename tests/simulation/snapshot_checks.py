@@ -185,6 +185,8 @@ class SnapshotChecks:
         """For a fenced launch, its snapshot that the job has restored from memory, and so has not moved on from."""
         self._adoptions: dict[tuple[Launch, Launch, int], Version] = {}
         """Those snapshots by the launch and number of each later restore, as it was when that was last pinned."""
+        self._unasked: list[Commit] = []
+        """Commits of snapshots from before their launch's last restore, for which no fault or other caller accounts."""
         self._flushed: dict[str, float] = {}
         """By run, when an operator last asked for a flush."""
         self._unreachable = defaultdict[str, list[_Sample]](list)
@@ -325,7 +327,39 @@ class SnapshotChecks:
         fenced = self._fenced.get(launch, math.inf) if is_rescue else math.inf  # a fence excuses no timer's commit
         ended = min(launch.failed, launch.leaving, fenced)
         if ended == math.inf and not (harmed & launch.hosts or is_awaited):
-            self._violate("timer", f"{attempt} of {launch} commits after a restore, while its job is well")
+            self._unasked.append(history.commits[-1])
+
+    def _completes_a_takeover(self, commit: Commit) -> bool:
+        """Whether it is the first commit of a job that owes one, and no restore of that job has gone back behind it.
+
+        A job owes one if it has resumed from a snapshot that has not committed, or has only staged its own beside an
+        older job's held one.
+        """
+        history, heir = self._history, commit.launch
+        earlier = [each for each in history.commits if each.time < commit.time and each.launch.run == heir.run]
+        versions = [each for each in history.versions.values() if each.launch.run == heir.run]
+        own = [(each, call) for each in versions if each.launch is heir for call in each.calls]
+        version = next(each for each, call in own if call.attempt == commit.attempt)
+        returned = [each for each in history.restores if each.launch is heir and each.ended < math.inf]
+        since = (each for each in returned if each.number >= commit.attempt.restores and each.began <= commit.time)
+        if any(each.launch is heir for each in earlier) or any(each.version is not version for each in since):
+            return False
+
+        def is_committed(snapshot: Version, at: float) -> bool:
+            attempts = {call.attempt for call in snapshot.calls}
+            return any(
+                each.launch is snapshot.launch and each.attempt in attempts for each in earlier if each.time < at
+            )
+
+        parents = (each for each in _from_memory(returned) if each.launch is not heir)
+        older = (each for each in versions if each.launch.seniority < heir.seniority)
+        newest_held = {each.launch: each for each in older if any(call.status == "held" for call in each.calls)}
+        took_over = self._took_over.get(heir, commit.time)
+        rivals = (each for old, each in newest_held.items() if self._replaced.get(old, math.inf) >= took_over)
+        is_staged = any(call.status == "staged" for _, call in own if call.began < commit.time)
+        return any(not is_committed(each, commit.time) for each in parents) or (
+            is_staged and any(not is_committed(each, took_over) for each in rivals)
+        )
 
     def _note_flush(self, _: Process, __: str, message: Message) -> None:
         if isinstance(message, Relay) and b"Flush" in message.request[:20]:
@@ -353,6 +387,12 @@ class SnapshotChecks:
             began[commit.launch] = first if own else 0
             if commit.attempt.is_snapshot:
                 self._check_commit(commit, own, calls)
+        for commit in self._unasked:
+            if not self._cluster.excuses(
+                "first commit of a job that has taken over", self._completes_a_takeover(commit)
+            ):
+                detail = f"{commit.attempt} of {commit.launch} commits after a restore, while its job is well"
+                self._violate("timer", detail)
         for restore in self._first_calls():
             for launch in (each for each in calls if each.run == restore.launch.run):
                 if launch is not restore.launch and (launch.failed < restore.began or restore.is_held):

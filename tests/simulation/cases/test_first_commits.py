@@ -1,0 +1,37 @@
+"""The check of timers allows a job's first commit after a takeover, and nothing that only looks like it."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from shardline.coordinator.launch import restores, succession
+from simulation.cases.test_from_memory import HELD, start
+from simulation.cases.test_late_commits import delay_uploads
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes
+from simulation.cluster import Shape
+from simulation.programs import Action
+from simulation.scenario import play
+
+
+@pytest.mark.parametrize(
+    ("restore", "bug"),
+    [(HELD, ""), (Action("restore"), ""), (Action("restore"), "the rollback does not wait"), (HELD, "nothing is owed")],
+)
+def test_a_job_restores_while_its_first_snapshot_is_being_committed(restore, bug, monkeypatch):
+    async def script(cluster, history):
+        delay_uploads(monkeypatch, {2: 3})
+        snapshots = [Action("snapshot")] * 2 * (bug != "nothing is owed")
+        old = start(cluster, history, ["host0", "host1"], [Action("save"), *snapshots, FOR_GOOD])
+        await outcomes(old, 1 + len(snapshots))
+        actions = [Action("restore"), Action("snapshot"), restore, FOR_GOOD]
+        new = start(cluster, history, ["host2"], actions, mirror=False)
+        await asyncio.sleep(20)
+        assert history.commits[-1].launch is new.launch
+
+    if bug == "the rollback does not wait":
+        monkeypatch.setattr(restores, "owed_snapshots", lambda *_: [])
+    if bug == "nothing is owed":
+        monkeypatch.setattr(succession, "owed_snapshots", lambda heir, *_: heir.ledger.uncommitted_snapshots())
+    with pytest.raises(AssertionError, match="timer") if bug else contextlib.nullcontext():
+        play(script, Shape(domains=3, hosts=3))
