@@ -48,23 +48,27 @@ def run(seeds: int, first: int = 0, jobs: Jobs = _CORES, aftermath: Aftermath = 
 
 
 @app.command()
-def find(pattern: str, seeds: int = 2000, jobs: Jobs = _CORES, aftermath: Aftermath = "") -> None:
+def find(pattern: str, seeds: int = 2000, first: int = 0, jobs: Jobs = _CORES, aftermath: Aftermath = "") -> None:
     """Run seeds until the name of a violation matches the pattern, and say how many that took."""
-    for result in run_seeds(range(seeds), jobs, aftermath):
+    for result in run_seeds(range(first, first + seeds), jobs, aftermath):
         if found := [each for each in result.violations if re.search(pattern, each.name)]:
-            return print(f"{result.seed + 1} seeds ({found[0].name}: {found[0].detail})")
+            return print(f"{result.seed - first + 1} seeds ({found[0].name}: {found[0].detail})")
     print(f"not found in {seeds} seeds")
     raise typer.Exit(1)
 
 
 @app.command()
 def planted(
-    names: Annotated[list[str] | None, typer.Argument()] = None, seeds: int = 2000, jobs: Jobs = _CORES
+    names: Annotated[list[str] | None, typer.Argument()] = None,
+    seeds: int = 2000,
+    first: int = 0,
+    jobs: Jobs = _CORES,
+    cases: Annotated[bool, typer.Option(help="Use a bug's scripted case, if it has one, in place of seeds.")] = True,
 ) -> None:
     """Plant each known bug, or the named ones, in a copy of the source, and say how many seeds it takes to find it."""
     missed = 0
     for name in names or BUGS:
-        is_found, how = hunt(name, seeds, jobs)
+        is_found, how = hunt(name, seeds, jobs, first, cases)
         print(f"{name}: {how}", flush=True)
         missed += not is_found
     raise typer.Exit(bool(missed))

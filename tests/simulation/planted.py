@@ -153,7 +153,7 @@ _AFTERMATHS |= dict.fromkeys(serverless.BUGS, NO_SERVERS) | dict.fromkeys(_BUGS_
 # In the usual drills, the old hosts find a new leader as soon as the restart does.
 _AFTERMATHS["new-leader-awaits-no-hosts"] = DRILLS_WITH_LATE_HOSTS
 _CASES |= planted_voters.CASES | serverless.CASES
-_CASES |= {  # Random seeds take minutes to find these.
+_CASES |= {  # Random seeds take minutes to find these. `make faults` has them find the first two.
     "stale-surveys-trusted": "test_fresh_surveys.py",
     "stranger-elected": "test_intruder.py",
     "mirror-not-checked-on-arrival": "test_damaged_mirrors.py",
@@ -201,13 +201,13 @@ _AFTERMATHS |= dict.fromkeys(["only-whole-snapshot-overwritten", "parts-not-foun
 _TESTS = Path(__file__).parents[1]
 
 
-def hunt(name: str, seeds: int, jobs: int) -> tuple[bool, str]:
+def hunt(name: str, seeds: int, jobs: int, first: int = 0, may_use_case: bool = True) -> tuple[bool, str]:
     """Run seeds, or the bug's scripted case, on source that has the bug. Say whether that found it, and how."""
-    breaks, case = BUGS[name].breaks, _CASES.get(name)
+    breaks, case = BUGS[name].breaks, _CASES.get(name) if may_use_case else None
     if case:
         command = ["pytest", "-xq", "--tb=short", "-p", "no:cacheprovider", f"{_TESTS}/simulation/cases/{case}"]
     else:
-        command = ["simulation", "find", breaks, f"--seeds={seeds}", f"--jobs={jobs}"]
+        command = ["simulation", "find", breaks, f"--seeds={seeds}", f"--first={first}", f"--jobs={jobs}"]
         command.append(f"--aftermath={_AFTERMATHS.get(name, '')}")
     with tempfile.TemporaryDirectory() as folder:
         planted.plant(name, Path(folder), BUGS)
