@@ -91,10 +91,11 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | drain held up by a save | A drain that is not done | No save is open. |
 | every copy of a part lost or out of reach | A restart from an older step | It covers a snapshot only if holders of one part in two racks (one holder, if it is not mirrored) lost their memory after it began, were cut off from the nodes for five minutes while another host was not, or were out of reach for 55 s (5 s, if it is only staged) in which a restore, a flush or an agent that was told to stop was still waiting and could reach the store. A later snapshot that was as safe may stand in for it. |
 | a replaced snapshot is still kept | A skipped save | No agent may have given back any of the rank's three arenas, and some snapshot must lack its outcome or its mirror. |
-| staged snapshot needs a slow host that is left out | The same, but never for a held snapshot | It needs a fault to have slowed that host, the restart to do without it, and a warning that names it. |
+| staged snapshot needs a slow host that is left out | The same, but never for a held snapshot | It needs a part that only hosts have which a fault has slowed since the snapshot began, a restart that does without one of them, and a job with mirrors and a commit. The restart must also warn of that host. |
 | catalog lost under a snapshot | A commit out of order, but never a restart from an older step | It covers only what began before the loss. |
 | snapshot kept for an operator | A dead job's snapshot that stays in memory, since its commit would replace a kept step | The agent's ten minutes are over. |
-| snapshot pinned by a silent reader | A dead job's older snapshot that stays in memory | The catalog no longer has the pin. It needs the reader to have lost an agent, or the leader to have changed. |
+| snapshot pinned by a silent reader | A dead job's older snapshot that stays in memory | The catalog no longer has the pin. It needs the reader to have lost an agent. |
+| first commit of a job that has taken over | The commit of a snapshot from before a restore | It covers [one commit that the job owes](replaced-tests/a-takeovers-first-commit.md), and only if those restores have returned that snapshot. |
 | skip after a mirror that failed | A skip with no snapshot in flight | A later snapshot is held. |
 | an arena is kept for a second writer | A skipped snapshot or save | The catalog must have lent an older snapshot of the job to a newer launch that may save. It ends with the first whole snapshot after that pin. |
 | snapshot kept while a lost host may return | Memory that is not given back | The missing part is back. If the snapshot was never whole, also once 35 s have passed beyond ten minutes, or beyond the job's `save_deadline` if that is longer. |

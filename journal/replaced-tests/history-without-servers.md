@@ -19,4 +19,4 @@ There are three new excuses, and not two. A read-only launch may also be refused
 since its record does not say which host coordinates. It also covers a reader that asks for `"held"`. It never covers a restart, wrong bytes, or a step older than the latest commit.
 
 **It has since been narrowed.** If the job had a whole snapshot when the reader came, the reader must have waited the documented 10 s, unless the storage was full. Three stories in `test_history_snapshots.py` hold that in place.
-A fault of any host still counts, since the record does not name the coordinator's.
+A fault of any host still counts, since the record does not name the coordinator's. [Two narrower excuses](restored-checks.md) have now replaced it.

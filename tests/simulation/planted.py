@@ -153,7 +153,7 @@ _AFTERMATHS |= dict.fromkeys(serverless.BUGS, NO_SERVERS) | dict.fromkeys(_BUGS_
 # In the usual drills, the old hosts find a new leader as soon as the restart does.
 _AFTERMATHS["new-leader-awaits-no-hosts"] = DRILLS_WITH_LATE_HOSTS
 _CASES |= planted_voters.CASES | serverless.CASES
-_CASES |= {  # Random seeds take minutes to find these. `make faults` has them find the first two.
+_CASES |= {  # Random seeds take minutes to find these.
     "stale-surveys-trusted": "test_fresh_surveys.py",
     "stranger-elected": "test_intruder.py",
     "mirror-not-checked-on-arrival": "test_damaged_mirrors.py",
