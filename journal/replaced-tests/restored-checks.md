@@ -12,6 +12,8 @@ No limit, timing, workload or seed has changed. Each new rule is the old one wit
 
 The last rule knows that a host was out of touch only if one fault paused it, or cut it from every leader, for the whole time. Without servers the record names no leader, so only a pause counts there.
 
+A snapshot whose loss is excused for one restore is now judged anew for each later one, where that used to end its claim.
+
 Three histories that were made by hand gave no cause for these errors, and now have one. The forms with no cause are now violations.
 
 ## The simulator

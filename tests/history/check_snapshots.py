@@ -108,11 +108,12 @@ class _Snapshots:
         for restore, got, at in self.answers:
             if restore.began > claim.since and (got is None or self.model.precedes(got, snapshot)):
                 rolls_back = restore.launch is snapshot.launch and not restore.is_held  # "latest" judges that one
+                if self._may_be_lost(claim, min(at, claim.in_memory_until)):
+                    continue
                 if claim.promise == "rescue" and (rolls_back or self._meets_a_known_issue(restore, snapshot, at)):
                     continue  # the next restore must still get it
-                if not self._may_be_lost(claim, min(at, claim.in_memory_until)):
-                    what = f"{snapshot} was {'/'.join(sorted(snapshot.statuses))} and {claim.cause}"
-                    yield Violation(claim.promise, f"{restore} got {got}, though {what}")
+                what = f"{snapshot} was {'/'.join(sorted(snapshot.statuses))} and {claim.cause}"
+                yield Violation(claim.promise, f"{restore} got {got}, though {what}")
                 return
 
     def _of_freshness(self, restore: Restore, got: Save | None, at: float) -> Iterator[Violation]:
