@@ -1,0 +1,54 @@
+"""A store with a bug must not get an excuse from its own words, or from a fault that cannot be the cause."""
+
+import asyncio
+import contextlib
+import math
+
+import pytest
+
+from shardline.coordinator.launch.saves import Saves
+from shardline.protocol.restore_api import GetManifestHeader
+from simulation.cases.test_outages import restart, step_of
+from simulation.cases.test_sick_hosts import SHAPE, crash_with_one_copy_of_step_3_on_host1
+from simulation.cluster import Shape
+from simulation.drills import Drill
+from simulation.faults import slow_down
+from simulation.programs import Action
+from simulation.scenario import play
+from simulation.stories import MODEL, tell
+
+
+@pytest.mark.parametrize(("named", "is_still_slow"), [("host1", True), ("host1", False), ("host3", True)])
+def test_a_warning_of_a_slow_host_counts_only_if_it_is_true(named, is_still_slow, monkeypatch):
+    async def script(cluster, history):
+        slow_down(cluster, named, "sending", 0.01)
+        slow_down(cluster, named, "sending", 0.01 * is_still_slow)
+        await crash_with_one_copy_of_step_3_on_host1(cluster, history, monkeypatch, math.inf)
+        cluster.hosts = ["host0", "host2"]
+        assert await step_of(restart(cluster, history), history, 60) == 2
+
+    warning = f"It needs host {named!r}, which is slow."
+    monkeypatch.setattr(Saves, "why_too_slow", lambda self, *_: warning * (self.ledger.run.checkpoints[-1].step == 2))
+    is_true = (named, is_still_slow) == ("host1", True)
+    with contextlib.nullcontext() if is_true else pytest.raises(AssertionError, match="fifth promise"):
+        play(script, SHAPE)
+
+
+def test_a_change_of_leader_excuses_no_pin():
+    async def script(story):
+        await story.begin()
+        drill = Drill(story.cluster, story.history, MODEL)
+        job = story.job(Action("restore"), Action("snapshot"), Action("snapshot", 5), Action("save", 999), host="host0")
+        await asyncio.sleep(2)
+        (reader,) = drill._workers(story.job(Action("restore", is_held=True), host="host1", read_only=True))
+        await story.until_sent(lambda _, message: isinstance(message, GetManifestHeader), reader.pause)
+        story.restart("coordinator0")
+        await asyncio.sleep(5)
+        job.kill()
+        await asyncio.sleep(10)
+        assert drill._holders() == ["host0"]
+        reader.kill()
+        await asyncio.sleep(10)
+        assert not drill._holders()
+
+    tell(script, Shape(domains=3, hosts=2))
