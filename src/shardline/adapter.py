@@ -5,7 +5,7 @@ Most adapters need only what `shardline` itself exports, as those for JAX, Megat
 change more often than the rest. No adapter in this project may import any other inner module, which `make test` checks.
 """
 
-from shardline.format.records import check_run_name
+from shardline.format.records import HAS_LOADED, check_run_name
 from shardline.format.values import pack_value
 from shardline.limits import MIB
 from shardline.native.library import pointer_to
@@ -25,6 +25,7 @@ from shardline.state.names import (
 )
 from shardline.state.rebuilding import Later, Mode, Rebuilder, warn_of_passed_over
 from shardline.state.recording import PLAIN_MAPPINGS, Recorder
+from shardline.state.roles import ValuesOfRanks
 from shardline.state.tree import ARRAY, ITSELF, OBJECT, PLACED, Branch, Note, Tree, is_hidden
 from shardline.worker.arguments import check_if_named
 from shardline.worker.devices import Index, PageLocker, Read
@@ -54,6 +55,7 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     # Listing a checkpoint, and checking a state against it
     "Contents",
     "Filled",
+    "HAS_LOADED",
     "PER_RANK",
     "Tensor",
     "Tree",
@@ -79,6 +81,7 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "Rebuilder",
     "Recorder",
     "Template",
+    "ValuesOfRanks",
     "beginnings",
     "blank_array",
     "holds_dicts",

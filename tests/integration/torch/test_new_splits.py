@@ -116,14 +116,88 @@ def test_a_scheduler_s_lists_stay_as_they_were_if_the_groups_do(healthy):
     assert restored["scheduler"].state_dict() == saved["scheduler"].state_dict()
 
 
-OTHER_VALUES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only its rates follow the parameters.")
-
-
-@pytest.mark.parametrize("kind", ["lambda", pytest.param("own decay", marks=OTHER_VALUES)])
+@pytest.mark.parametrize("kind", ["lambda", "own decay"])
 def test_a_stage_that_has_moved_to_another_rank_keeps_its_schedule(healthy, kind):
     unbroken = rates_on(healthy, run := secrets.token_hex(8), [[0], [1]], [kind], False)
     for stages in ([[1], [0]], [[0], [1], [1]]):
         assert rates_on(healthy, run, stages, [kind], False) == unbroken
+
+
+def test_layers_of_several_stages_share_a_scheduler_only_if_just_their_rates_differed(healthy):
+    unbroken = rates_on(healthy, run := secrets.token_hex(8), [[0, 1], [2, 3]], ["lambda", "own decay"], False)
+    resumed = rates_on(healthy, run, [[0, 3], [2, 1]], ["lambda"], False)
+    assert resumed == {key: rate for key, rate in unbroken.items() if key[0] == "lambda"}
+    with pytest.raises(InvalidInputError, match=r"'lr_scheduler\.gamma' was saved with different values"):
+        rates_on(healthy, run, [[0, 3]], ["own decay"], False)
+
+
+def save_places(store, run):
+    """Only the first rank saves `best`, and both restore it."""
+    rank = dist.get_rank()
+    state = {"model": nn.ParameterList([torch.ones(1)]), "data": Holder({"epoch": 3, "place": 10 + rank})}
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        (warning,) = ckpt.save(1, state | ({} if rank else {"best": torch.ones(1)})).wait(PATIENCE).warnings
+        assert "its own back only within an object" in warning
+        ckpt.restore(state | {"data": (data := Holder(None)), "best": torch.zeros(1)})
+    assert data.state == {"epoch": 3, "place": 10 + rank}
+
+
+def test_another_world_size_gets_one_rank_s_value_only_if_it_asks_for_that_or_only_reads(healthy, caplog):
+    def restore(**options):
+        with Checkpointer(healthy.store, run, host=healthy.host("host-0"), timeout=PATIENCE, **options) as ckpt:
+            ckpt.restore({"data": (data := Holder(None)), "best": best})
+        return data.state
+
+    on_ranks(healthy, 2, save_places, run := secrets.token_hex(8))
+    best = torch.zeros(1)
+    with pytest.raises(InvalidInputError, match=r"may_differ=\['data\.place'\]"):
+        restore()
+    assert not best.item()
+    assert restore(may_differ=["data.place"]) == {"epoch": 3, "place": 10}
+    assert "different values" not in caplog.text
+    assert restore(read_only=True) == {"epoch": 3, "place": 10}
+    assert "'data.place' was saved with different values" in caplog.text
+
+
+def hold_a_layer(store, run, layers):
+    layer = layers[dist.get_rank()]
+    state = {f"layer {layer}": torch.ones(1), "own": (own := Holder({"value": None}))}
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        if ckpt.restore(state) is None:
+            ckpt.commit(1, state | {"own": Holder({"value": layer})})
+    return own.state["value"]
+
+
+def test_any_object_follows_the_layers_only_if_several_ranks_with_those_agreed(healthy):
+    on_ranks(healthy, 3, hold_a_layer, run := secrets.token_hex(8), "abb")
+    assert on_ranks(healthy, 1, hold_a_layer, run, "b") == ["b"]
+    with pytest.raises(InvalidInputError, match="saved with different values"):
+        on_ranks(healthy, 1, hold_a_layer, run, "a")
+
+
+def stepped(order):
+    model = nn.ModuleDict({name: nn.Linear(1, 1, bias=False) for name in order})
+    optimizer = torch.optim.SGD(model.parameters(), momentum=0.9)
+    for name, each in zip(order, model.parameters(), strict=True):
+        each.grad = torch.full((1, 1), float(ord(name)))
+    optimizer.step()
+    return model, optimizer
+
+
+@pytest.mark.parametrize("form", [lambda optimizer: optimizer, torch.optim.SGD.state_dict], ids=["itself", "dict"])
+def test_numbered_state_follows_the_names_that_a_module_outside_the_state_gives(healthy, form):
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        old, saved = stepped("abc")
+        ckpt.commit(1, {"optimizer": form(saved)})
+        for order, wanted in ("bca", b"bca"), ("abc", b"abc"), ("bcd", b"abc"):  # The last has only been renamed.
+            model, optimizer = stepped(order)
+            del optimizer.state[next(model.parameters())]
+            ckpt.restore({"optimizer": optimizer}, unexpected="raise")
+            assert [optimizer.state[each]["momentum_buffer"].item() for each in model.parameters()] == list(wanted)
+        ckpt.commit(2, {"model": old, "optimizer": saved.state_dict()})
+        model, optimizer = stepped("bca")
+        with pytest.raises(InvalidInputError, match="was parameter 1 of 'optimizer' and is now parameter 0"):
+            ckpt.restore({"model": model, "optimizer": optimizer.state_dict()})
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing names the parameters, so they go by position.")
