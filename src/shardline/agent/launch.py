@@ -100,7 +100,7 @@ class HostLaunch:
         self._abridger = Abridger()
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
-        self._is_reporting = self._has_finished = self._is_end_recorded = False
+        self._is_reporting = self._has_finished = self._is_end_recorded = self._has_had_partners = False
         self._untold_since: float | None = None
         self._last_worker_left = clock.now()
         self._seconds_refused = 0.0
@@ -133,6 +133,8 @@ class HostLaunch:
         self._background.keep_running(lambda: self.group.send_heartbeats(self._hold_seconds, self.group.count_hosts))
         while not await self.changed.until(lambda: self._is_finished() and not self._awaits_end(), _LINGER_SECONDS):
             self._fail_stranded_saves()
+            if self._is_finished():
+                self.saves.mirrors.drop_spare()
             if self.saves.keeper.notice_deaths():
                 self.report_status(urgently=True)
         self._has_finished = True
@@ -298,6 +300,7 @@ class HostLaunch:
                 self.view, self._partners, self.trouble = watched.view or old, watched.partners, None
                 answered_at, received_at, self._seconds_refused = watched.answered_at, clock.now(), 0.0
                 self._is_end_recorded = watched.is_over
+                self._has_had_partners |= bool(watched.partners)
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()
@@ -394,7 +397,8 @@ class HostLaunch:
 
     def _awaits_end(self) -> bool:
         """Until the record has the launch's end, only its hosts can tell a new leader that the workers have left."""
-        if self._is_end_recorded or not any(each.has_closed or each.read_only for each in self._admitted()):
+        is_awaited = self._has_had_partners or any(each.has_closed or each.read_only for each in self._admitted())
+        if self._is_end_recorded or not is_awaited:
             return False
         is_reading = self.view is not None and bool(self.view.pins)
         return clock.now() - self._last_worker_left < (PIN_SECONDS if is_reading else _ABANDON_SECONDS)

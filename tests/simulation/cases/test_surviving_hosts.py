@@ -1,0 +1,32 @@
+"""The hosts that outlast a job tell the next leader that it has left nothing, so one lost host costs no minute."""
+
+import asyncio
+
+import pytest
+
+from simulation.cases.test_outages import change_leader, restart, step_of, warnings_of
+from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, start
+from simulation.cluster import Shape
+from simulation.etcd import MEMBERS
+from simulation.programs import Action
+from simulation.scenario import play
+from simulation.snapshot_checks import launches_on
+
+
+@pytest.mark.parametrize("can_record", [True, False])
+def test_the_leader_that_has_heard_of_the_job_s_death_is_lost(can_record):
+    async def script(cluster, history):
+        await outcomes(job := start(cluster, history, [Action("snapshot"), Action("save"), FOR_GOOD]), 2)
+        await asyncio.sleep(1)
+        cluster.etcd.down.update(() if can_record else MEMBERS)
+        cluster.power_off(cluster.hosts.pop())
+        job.kill()
+        await asyncio.sleep(1)
+        assert not any(each.saves.mirrors.size for host in cluster.hosts for each in launches_on(cluster, host))
+        change_leader(cluster)
+        cluster.etcd.down.clear()
+        assert await step_of(new := restart(cluster, history), history, 25) == 2 and not warnings_of(cluster, new)
+        await asyncio.sleep(35)
+        assert not any(each.id.run == MODEL.run for host in cluster.hosts for each in launches_on(cluster, host))
+
+    play(script, Shape(domains=3, hosts=3))
