@@ -20,6 +20,7 @@ _SILENCE_SECONDS, _UNMIRRORED_SILENCE_SECONDS = 55.0, 5.0
 """The store gives the holders of a held snapshot a minute, and other hosts 10 s. A fault that is 5 s shorter can keep a
 host silent for that long, since it must find the leader again."""
 _READER_WAITS_SECONDS = 10.0
+"""For a job's hosts to replace their coordinator."""
 _RESTART_SECONDS = 3.0
 """A process that is started again needs a moment, and the leader another to hear from it."""
 
@@ -107,11 +108,12 @@ class _Snapshots:
         for restore, got, at in self.answers:
             if restore.began > claim.since and (got is None or self.model.precedes(got, snapshot)):
                 rolls_back = restore.launch is snapshot.launch and not restore.is_held  # "latest" judges that one
-                if claim.promise == "rescue" and (rolls_back or self._may_be_apart(restore, snapshot, at)):
+                if self._may_be_lost(claim, min(at, claim.in_memory_until)):
+                    continue
+                if claim.promise == "rescue" and (rolls_back or self._meets_a_known_issue(restore, snapshot, at)):
                     continue  # the next restore must still get it
-                if not self._may_be_lost(claim, min(at, claim.in_memory_until)):
-                    what = f"{snapshot} was {'/'.join(sorted(snapshot.statuses))} and {claim.cause}"
-                    yield Violation(claim.promise, f"{restore} got {got}, though {what}")
+                what = f"{snapshot} was {'/'.join(sorted(snapshot.statuses))} and {claim.cause}"
+                yield Violation(claim.promise, f"{restore} got {got}, though {what}")
                 return
 
     def _of_freshness(self, restore: Restore, got: Save | None, at: float) -> Iterator[Violation]:
@@ -119,10 +121,21 @@ class _Snapshots:
         for snapshot in filter(None, (self._newest(number, restore.began) for number in list(self.of_launch))):
             if (
                 (got is None or self.model.precedes(got, snapshot))
-                and not self._may_be_apart(restore, snapshot, at)
                 and not self._may_be_lost(_Claim("rescue", snapshot, snapshot.promised, "", inf), at)
+                and not self._meets_a_known_issue(restore, snapshot, at)
             ):
                 yield Violation("from memory", f"{restore} got {got}, though {snapshot} was held before")
+
+    def may_go_during(self, restore: Restore, at: float) -> bool:
+        """Whether its snapshot may have been taken back for a later one, fenced by a newer job, or lost to a fault."""
+        held = (each for each in self.saves if each.launch.mirror and each.promised < restore.began)
+        newest = max(held, key=lambda each: each.began, default=None)
+        others = [each for each in self.saves if each is not newest and each.began < at]
+        has_a_rival = any(not self.model.precedes(each, newest) for each in others) if newest else len(others) > 1
+        since = newest.launch.at if newest else -inf
+        is_stopping = any(isinstance(each, record.AgentStopped) and since < each.at < at for each in self.events)
+        is_struck = self._victims(restore.began - _RESTART_SECONDS, at) or self.model.excuses.is_overloaded(at)
+        return has_a_rival or is_stopping or bool(is_struck)
 
     def _has_restored(self, heirs: Iterable[Launch], snapshot: Save) -> bool:
         """Whether one of them has got this snapshot from memory, or a later one of its launch that was not held."""
@@ -134,17 +147,25 @@ class _Snapshots:
             for got in filter(None, gots)
         )
 
-    def _may_be_apart(self, restore: Restore, missed: Save, at: float) -> bool:
-        """Without servers, a reader that could not reach the job's coordinator goes by the commits alone.
+    def _meets_a_known_issue(self, restore: Restore, missed: Save, at: float) -> bool:
+        """Without servers, a reader sees only commits in the three cases of `test_readers_in_passing_faults.py`."""
+        launch, allow = restore.launch, self.model.excuses.allow
+        if not (launch.is_read_only and isinstance(self.model.history[0], record.Serverless)):
+            return False
 
-        If the job was taking snapshots when it came, it must first have waited, unless it could not write.
-        """
-        launch, is_serverless = restore.launch, isinstance(self.model.history[0], record.Serverless)
-        was_cut = self._victims(launch.at, at, "partition", "one-way partition", "pause", "kill", "kill all")
+        def met(seconds_before: float, *kinds: str) -> bool:
+            return bool(self._victims(max(launch.at, restore.began - seconds_before), at, *kinds))
+
+        joins = (each.at for each in self.events if isinstance(each, record.Joined) and each.launch == launch.number)
+        stays_alone = len(launch.hosts) > 1 and self._victims(launch.at, min(max(joins), at), "full disk")
+        if stays_alone or met(_RESTART_SECONDS, "full disk"):
+            return allow("known issue: reader of a full folder", True)
         must_wait = any(each.whole < launch.at for each in self.of_launch[missed.launch.number])
-        has_given_up = was_cut and (not must_wait or at - launch.at >= _READER_WAITS_SECONDS)
-        is_apart = launch.is_read_only and bool(has_given_up or self._victims(launch.at, at, "full disk"))
-        return self.model.excuses.allow("reader apart from its job", is_serverless and is_apart)
+        waited = at - launch.at - _READER_WAITS_SECONDS * must_wait
+        is_cut_off = waited >= 0 and met(_RESTART_SECONDS, "partition", "one-way partition")
+        is_silent = met(_RESTART_SECONDS, "pause") or met(_READER_WAITS_SECONDS, "kill", "kill all")
+        has_given_up = is_cut_off or (is_silent and waited >= launch.timeout / 2)
+        return allow("known issue: reader that has given its job's coordinator up", has_given_up)
 
     def _may_be_lost(self, claim: _Claim, at: float) -> bool:
         snapshot, allow = claim.snapshot, self.model.excuses.allow
@@ -394,8 +415,9 @@ def may_raise_on_all_ranks(model: Model, restore: Restore, event: record.Raised)
     """A restore from memory may end on all ranks if it loses a rank, or a snapshot that it cannot fall back from."""
     if not restore.is_held or restore.answers:
         return False
-    if event.error == "FallBackError":  # the job may take it back, or a newer one may fence that job
-        return model.excuses.allow("described snapshot that went before its restore", restore.describes)
+    if event.error == "FallBackError":
+        has_cause = restore.describes and _Snapshots(model).may_go_during(restore, event.at)
+        return model.excuses.allow("described snapshot that went before its restore", has_cause)
     since = [each for each in model.history if restore.launch.at < each.at < event.at]
     if "without its bytes" in event.text:
         is_ended = any(

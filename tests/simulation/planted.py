@@ -201,13 +201,13 @@ _AFTERMATHS |= dict.fromkeys(["only-whole-snapshot-overwritten", "parts-not-foun
 _TESTS = Path(__file__).parents[1]
 
 
-def hunt(name: str, seeds: int, jobs: int) -> tuple[bool, str]:
+def hunt(name: str, seeds: int, jobs: int, first: int = 0, may_use_case: bool = True) -> tuple[bool, str]:
     """Run seeds, or the bug's scripted case, on source that has the bug. Say whether that found it, and how."""
-    breaks, case = BUGS[name].breaks, _CASES.get(name)
+    breaks, case = BUGS[name].breaks, _CASES.get(name) if may_use_case else None
     if case:
         command = ["pytest", "-xq", "--tb=short", "-p", "no:cacheprovider", f"{_TESTS}/simulation/cases/{case}"]
     else:
-        command = ["simulation", "find", breaks, f"--seeds={seeds}", f"--jobs={jobs}"]
+        command = ["simulation", "find", breaks, f"--seeds={seeds}", f"--first={first}", f"--jobs={jobs}"]
         command.append(f"--aftermath={_AFTERMATHS.get(name, '')}")
     with tempfile.TemporaryDirectory() as folder:
         planted.plant(name, Path(folder), BUGS)
