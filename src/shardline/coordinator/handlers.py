@@ -355,7 +355,7 @@ class Handlers(abc.ABC):
         def is_refused(without: set[str]) -> bool:
             rules.release_all_pins(run := copy_of(self._records.run(request.run)), without)
             try:
-                apply_removal(request, run, self._write_off(run) | without)
+                self._apply_removal(request, run, self._write_off(run) | without)
             except (RefusedError, NotFoundError) as error:
                 return isinstance(error, RefusedError)
             return False
@@ -372,7 +372,7 @@ class Handlers(abc.ABC):
         name, serials = request.run, request.serials
 
         def remove(run: Run) -> None:
-            apply_removal(request, run, self._write_off(run))
+            self._apply_removal(request, run, self._write_off(run))
 
         if request.gives_up == "lost":
             for checkpoint in [each for each in self._records.run(name).checkpoints if each.serial in serials]:
@@ -387,6 +387,12 @@ class Handlers(abc.ABC):
         else:
             await self._records.update(name, self._guarded(request, name, remove), caller_repeats=True)
             log.warning("An operator removed saves %s of run %r", serials, name)
+
+    def _apply_removal(self, request: operator_api.Remove, run: Run, vanished: set[str]) -> None:
+        """A whole run need not wait for a rescue, which on full storage never ends."""
+        states = self._launch_states.items() if request.gives_up == "run" else ()
+        dead = {launch.token for launch, state in states if launch.run == run.name and state.only_awaits_a_rescue}
+        apply_removal(request, run, vanished | dead)
 
     async def _call_roll(self) -> None:  # noqa: B027
         """Find out which of the launches that other coordinators serve are gone."""
@@ -458,8 +464,11 @@ def apply_removal(request: operator_api.Remove, run: Run, vanished: set[str]) ->
         if request.is_dry_run and not has_something:
             raise NotFoundError(f"Run {run.name!r} has no checkpoint.")
         rules.remove_run(run, serials, vanished)
+    elif request.gives_up == "lost":
+        rules.require_no_snapshot_at_stake(run, serials)
+        rules.remove_checkpoints(run, serials, gives_up=True, vanished=vanished)
     else:
-        rules.remove_checkpoints(run, serials, request.gives_up == "lost", vanished)
+        rules.remove_checkpoints(run, serials)
 
 
 def _needs_watching(run: Run, launch: Launch) -> bool:

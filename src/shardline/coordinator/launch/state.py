@@ -90,8 +90,15 @@ class LaunchState:
     @property
     def is_deserted(self) -> bool:
         """Whether it has vanished, or its job has died and the hosts that answer only keep a stranded snapshot."""
-        has_died = bool(self._membership.departed) and clock.now() - self._workers_heard > IDLE_SECONDS
-        return self.has_vanished or (has_died and self.saves.timekeeper.is_stranded)
+        return self.has_vanished or (self._has_died and self.saves.timekeeper.is_stranded)
+
+    @property
+    def only_awaits_a_rescue(self) -> bool:
+        return self._has_died and bool(self.saves.ledger.uncommitted_snapshots())
+
+    @property
+    def _has_died(self) -> bool:
+        return bool(self._membership.departed) and clock.now() - self._workers_heard > IDLE_SECONDS
 
     async def report_status(self, host_status: HostStatus) -> HostStatusReply:
         self._agents_heard = clock.now()

@@ -154,7 +154,7 @@ class RunHandlers(handlers.Handlers):
     def _could_remove(self, request: operator_api.Remove, silent: Collection[int], gone: Collection[int]) -> bool:
         run = copy_of(self._records.entry.run)
         try:
-            handlers.apply_removal(request, run, self._write_off_those(run, silent, gone))
+            self._apply_removal(request, run, self._write_off_those(run, silent, gone))
         except (RefusedError, NotFoundError):
             return False
         return True

@@ -52,7 +52,13 @@ from shardline.coordinator.records.rules.pins import (
     settle_pin,
     warn_restore,
 )
-from shardline.coordinator.records.rules.removal import is_removed, may_have_left_work, remove_checkpoints, remove_run
+from shardline.coordinator.records.rules.removal import (
+    is_removed,
+    may_have_left_work,
+    remove_checkpoints,
+    remove_run,
+    require_no_snapshot_at_stake,
+)
 from shardline.coordinator.records.rules.rewinds import note_change, rewind, why_undone
 from shardline.coordinator.records.rules.saves import (
     Intent,
@@ -123,6 +129,7 @@ __all__ = [
     "replaced_by",
     "require_continuation",
     "require_may_keep",
+    "require_no_snapshot_at_stake",
     "require_replaceable",
     "require_step",
     "rewind",

@@ -4,7 +4,13 @@ from collections.abc import Collection
 
 import msgspec
 
-from shardline.coordinator.records.rules.launches import is_void, take_over_for_operator, writers
+from shardline.coordinator.records.rules.launches import (
+    is_void,
+    may_have_staged_work,
+    may_return_with_a_snapshot,
+    take_over_for_operator,
+    writers,
+)
 from shardline.coordinator.records.rules.rewinds import make_latest
 from shardline.coordinator.records.rules.steps import readable
 from shardline.errors import RefusedError
@@ -71,7 +77,21 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
 def may_have_left_work(run: Run, vanished: Collection[str]) -> bool:
     """Whether a dead job may have left a snapshot in its hosts, or anybody half an upload, a copy or a branch."""
     dead = (each for each in run.launches if each.token in vanished and not is_void(run, each))
-    return bool(run.arrivals or run.branch_id) or any(each.takes_snapshots or each.open for each in dead)
+    silent = [each for each in run.launches if may_return_with_a_snapshot(run, each)]
+    return bool(run.arrivals or run.branch_id or silent) or any(each.takes_snapshots or each.open for each in dead)
+
+
+def require_no_snapshot_at_stake(run: Run, serials: Collection[int]) -> None:
+    """Removing the latest step fences every launch. But to give up a lost step is not to give up a later snapshot."""
+    if not run.checkpoints or run.checkpoints[-1].serial not in serials:
+        return
+    for each in run.launches:
+        if may_return_with_a_snapshot(run, each) or (each.may_have_a_snapshot and may_have_staged_work(run, each)):
+            raise RefusedError(
+                f"Nothing was removed: launch {each.token!r} may hold a snapshot of run {run.name!r}, which would go "
+                "with the latest step. Commit it with `shardline flush`. If its hosts are gone, first `shardline "
+                "rewind` to an intact step, or use --all if there is none."
+            )
 
 
 def is_removed(run: Run) -> bool:
