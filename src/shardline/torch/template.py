@@ -15,6 +15,7 @@ from shardline.adapter import (
     ARRAY,
     ITSELF,
     PER_RANK,
+    SCALAR_TYPES,
     Branch,
     Contents,
     Later,
@@ -30,6 +31,7 @@ from shardline.adapter import (
 from shardline.torch.blanks import LOW_BIT, Blanks, order_of
 from shardline.torch.broadcast.reading import Broadcast
 from shardline.torch.copies import Copies, is_wrapper
+from shardline.torch.differing import DifferingValues, Reader
 from shardline.torch.extra_state import is_extra_state, is_no_pickle, names_of_other_modules, require_safe_extra_state
 from shardline.torch.loaders import let_loaders_be_asked
 from shardline.torch.low_bit import blank_low_bit, is_low_bit
@@ -44,9 +46,12 @@ from shardline.torch.optimizers import (
     parameters_of,
     refuse_reordered,
 )
+from shardline.torch.orders import note_name, optimizer_for, saved_numbers
+from shardline.torch.originals import Entry, Originals, memory_saved_by
 from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
+from shardline.torch.samplers import WORKERS_SEED, fit_place, sampler_of
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
-from shardline.torch.tensors import PLAIN_TYPES, Sharder, dtype_named, identity_of, name_of
+from shardline.torch.tensors import PLAIN_TYPES, Sharder, dtype_named, identity_of, name_of, storage_id
 from shardline.torch.tree import holds_leaves, is_stateful, parts_to_store, require_dict, viewed
 from shardline.torch.values import from_plain, to_plain
 
@@ -64,6 +69,7 @@ class Held:
         self.modules: dict[str, ModuleTarget] = {}
         """By prefix."""
         self.tensors: dict[str, torch.Tensor] = {}
+        self.leaves: list[tuple[str, Any]] = []
         self.other_names: list[str] = []
         """Those of the arrays, the Shards and the extra state."""
         self.fixed: dict[str, ModuleTarget | None] = {}
@@ -117,12 +123,15 @@ class Held:
             self.other_names.append(name)
         if isinstance(value, torch.Tensor):
             self.tensors[name] = value
+            self.leaves.append((name, value))
         elif is_stateful(value):
             self.objects[name] = value
             if self._has_tensors_to_fill(name, value):
                 self.ask(name, value)
         elif isinstance(value, Mapping) or (isinstance(value, list) and holds_leaves(value)):
             self._visit_entries(f"{name}.", value, is_in_object)
+        elif type(value) not in SCALAR_TYPES:
+            self.leaves.append((name, value))
 
 
 class _Owner(NamedTuple):
@@ -132,7 +141,13 @@ class _Owner(NamedTuple):
 
 class TorchTemplate(Template):
     def __init__(
-        self, pinned: Pinned, state: State, options: RestoreOptions, sharder: Sharder, broadcast: Broadcast | None
+        self,
+        pinned: Pinned,
+        state: State,
+        options: RestoreOptions,
+        sharder: Sharder,
+        broadcast: Broadcast | None,
+        reader: Reader,
     ) -> None:
         self._broadcast = broadcast
         self.held = held = Held(state, contents := pinned.contents(**options))
@@ -143,7 +158,9 @@ class TorchTemplate(Template):
         self._sharder, self._blanks = sharder, Blanks(held.tensors, self.contents, self.saved.notes)
         self.claimed.update(identity_of(held.tensors[name]) for name in held.fixed)
         self.objects = held.objects
+        self._reader, self._differing = reader, DifferingValues(self, reader, names)
         self._copies = Copies()
+        self._originals, self._surveyed = Originals(self._copies.exempt), 0
         self._by_name: dict[int, OptimizerTarget] = {}
         """By the `id` of each optimizer that was stored under its parameters' names."""
         self._owners: dict[str, _Owner] = {}
@@ -154,14 +171,18 @@ class TorchTemplate(Template):
 
     def restore(self, state: State) -> None:
         try:
-            self.plan(state)()
+            fill = self.plan(state)
+            self._differing.refuse([name for name in self._differing.undecided if not self._will_any_do(name)])
+            fill()
         finally:
             self._copies.release()
+            self._originals.release()
 
     def read(self) -> RestoreReport:
-        if not self._broadcast:
-            return super().read()
-        return self._broadcast.read(self.pinned, self.flat, self.contents, self.arrays_saved_as_values, self.options)
+        with self.pinned.filling(self._originals.arrays):
+            if not (broadcast := self._broadcast):
+                return super().read()
+            return broadcast.read(self.pinned, self.flat, self.contents, self.arrays_saved_as_values, self.options)
 
     def entry(self, name: str, held: Any, mode: Mode) -> Later:
         was_no_object = name in self.saved.leaves and f"{name}.{ITSELF}" not in self.saved.notes
@@ -223,12 +244,16 @@ class TorchTemplate(Template):
         return bool(owner and (saved.shape == owner.parameter.shape if saved else self._was_low_bit(name)))
 
     def leaf(self, name: str, held: Any, mode: Mode) -> Later:
+        if mode is not Mode.CHOSEN and (saved := self.contents.get(name)) and not saved.is_array:
+            self._differing.choose(name, self._object_with(name))
         is_ready = isinstance(held, torch.Tensor) and is_low_bit(held)
         if not is_ready and self._was_low_bit(name) and (owner := self._owner_of(name)):
             held = self._copies.exempt(blank_low_bit(name, *owner, name.rpartition(".")[2]))
         if name not in self.contents and any(each in self.contents for each in self.held.ties.get(name, ())):
             restored: Later = partial(_same, held)
         else:
+            if mode is Mode.NEW and name in self.contents:
+                held = self._set_aside(name, held)
             restored = super().leaf(name, held, Mode.CHOSEN if self._is_fixed(name, mode) else mode)
         is_for_object = mode is Mode.NEW and (name in self.contents or self.is_array(held))
         return self._handed_over(name, restored) if is_for_object else restored
@@ -243,6 +268,8 @@ class TorchTemplate(Template):
         refuse_placeholder(saved.name, held)
         if saved.name not in self.held.fixed and identity_of(held) in self.claimed:
             return False
+        if self._owner_of(saved.name) and storage_id(held) in self._memory_of_modules:
+            return False  # The optimizer's state began as some model's weights.
         # A module would cast what it loads, which only `cast` allows.
         if says_where_it_lies(held) or (saved.name in self.held.ties and held.shape == saved.shape):
             return True
@@ -297,9 +324,10 @@ class TorchTemplate(Template):
             require_safe_extra_state(
                 name, state := from_plain(name, value), names_of_other_modules(name, wrapper.value)
             )
-            load_state_dict_uncast(wrapper.value, state, self._former_dtype)
+            with self._originals.loading(wrapper.value):
+                load_state_dict_uncast(wrapper.value, state, self._former_dtype)
         else:
-            wrapper.value = from_plain(name, value, wrapper.value, self.filled)
+            wrapper.value = from_plain(name, value, self._set_aside(name, wrapper.value), self.filled)
             require_safe_extra_state(name, wrapper.value)
 
     def decoded(self, name: str, value: Any, held: Any, mode: Mode) -> Any:
@@ -320,6 +348,9 @@ class TorchTemplate(Template):
     def _object(self, name: str, stateful: Any) -> Later:
         if (name, id(stateful)) not in self.held.states and not (self.can_make(name) and self._is_told_whole(name)):
             self.held.ask(name, stateful)
+        if self._surveyed < len(leaves := self.held.leaves):
+            self._surveyed = len(leaves)
+            self._originals.survey([Entry(each, self.held.objects.get(self._loader_of(at))) for at, each in leaves])
         state, stand_in = self.held.states.get(key := (name, id(stateful))), self.held.stand_ins.get(key, stateful)
         self.note_taker(name, stateful)
         self.watched.add(f"{name}.")
@@ -334,7 +365,10 @@ class TorchTemplate(Template):
                 state = self.held.modules[f"{name}."].wrapped(state)
             if isinstance(stateful, LRScheduler) and (target := self._by_name.get(id(vars(stateful).get("optimizer")))):
                 target.regrouping().apply(name, stateful, state)
-            load_state_dict_uncast(stand_in, state, self._former_dtype)
+            if (sampler := sampler_of(stateful)) is not None:
+                fit_place(name, sampler, state, self.saved.notes.get(f"{name}.{ITSELF}", ()), self.pinned, self._reader)
+            with self._originals.loading(stateful):
+                load_state_dict_uncast(stand_in, state, self._former_dtype)
             return stateful
 
         return finish
@@ -346,7 +380,13 @@ class TorchTemplate(Template):
             if optimizer is not None:
                 self._by_name[id(optimizer)] = target
             return target.plan(mode, partial(self._expect_entries, optimizer))
-        parameters = dict(zip(numbers_of(state), parameters_of(optimizer), strict=False))
+        moved, order = dict[int, int](), self.saved.notes.get(note_name(name), ())[1:]
+        if order and optimizer is None:
+            optimizer = optimizer_for(name, state, order, lambda each: bool(self._name_of(each)))
+        elif order and (moved := saved_numbers(name, optimizer, state, order)):
+            state = _renumbered(state, moved)
+        numbers = (moved.get(number, number) for number in numbers_of(state))
+        parameters = dict(zip(numbers, parameters_of(optimizer), strict=False))
         if self.contents.names_under(f"{name}."):
             self.saved.assume_dict(f"{name}.state.", dict.fromkeys(numbers_of(state)) | state["state"])
         for number in numbers_of(state):
@@ -359,9 +399,21 @@ class TorchTemplate(Template):
 
         def finish() -> Any:
             refuse_reordered(name, _parameter_names(loaded := restored()), present)
-            return loaded
+            return _renumbered(loaded, {old: new for new, old in moved.items()}) if moved else loaded
 
         return finish
+
+    def _object_with(self, name: str) -> Any:
+        return next((self.held.objects[each] for each in beginnings(name) if each in self.objects), None)
+
+    def _will_any_do(self, name: str) -> bool:
+        """A scheduler's first rates follow its optimizer's groups, whichever stage's it gets."""
+        owner, (prefix, _, key) = self._object_with(name), name.rpartition(".")
+        if not (isinstance(owner, LRScheduler) and key in ("base_lrs", "_last_lr")):
+            return name.endswith(WORKERS_SEED)
+        target = self._by_name.get(id(vars(owner).get("optimizer")))
+        versions = self._differing.undecided.get(f"{prefix}.base_lrs", [])
+        return bool(target and target.regrouping().are_first_rates(versions))
 
     def _is_told_whole(self, name: str) -> bool:
         """Whether the entry comes back the same, whatever the state has in its place."""
@@ -381,12 +433,19 @@ class TorchTemplate(Template):
 
     def _handed_over(self, name: str, restored: Later) -> Later:
         """An entry of an object is copied if other code than torch's own loads it."""
+        return (lambda: self._copies.of(name, restored(), owner)) if (owner := self._loader_of(name)) else restored
+
+    def _set_aside(self, name: str, held: Any) -> Any:
+        return self._originals.set_aside(name, held, self._loader_of)
+
+    def _loader_of(self, name: str) -> str:
+        """Return the name of the entry's object if other code than torch's own loads it, or else ""."""
         owner = next(filter(self.objects.__contains__, beginnings(name)), "")
         if module := self.held.modules.get(f"{owner}."):
             is_copied = "_extra_state" in name or module.loads_by_itself(name.removeprefix(f"{owner}."))
         else:
             is_copied = owner in self.objects and not is_torch_s(self.held.objects[owner].load_state_dict)
-        return (lambda: self._copies.of(name, restored(), owner)) if is_copied else restored
+        return owner if is_copied else ""
 
     def _fits(self, saved: Tensor, held: torch.Tensor, shape: Any) -> bool:
         return self.contents.fits(Tensor(saved.name, name_of(held.dtype), tuple(shape)), saved)
@@ -409,6 +468,10 @@ class TorchTemplate(Template):
     def _names(self) -> dict[object, str]:
         return {identity_of(tensor): name for name, tensor in self.held.tensors.items() if name in self.contents}
 
+    @cached_property
+    def _memory_of_modules(self) -> set[int | None]:
+        return memory_saved_by(torch.nn.Module)
+
     def _former_dtype(self, parameter: torch.Tensor) -> torch.dtype | None:
         """Return the dtype from which this restore has cast the parameter."""
         saved = self.contents.get(self._name_of(parameter)) if self.options.get("cast") else None
@@ -417,6 +480,10 @@ class TorchTemplate(Template):
 
 def _same(value: Any) -> Any:
     return value
+
+
+def _renumbered(state: Any, numbers: Mapping[int, int]) -> dict[str, Any]:
+    return {**state, "state": {numbers.get(key, key): each for key, each in state["state"].items()}}
 
 
 def _parameter_names(state: Any) -> list[str]:

@@ -54,6 +54,7 @@ from shardline.coordinator.records.rules.pins import (
 )
 from shardline.coordinator.records.rules.removal import (
     is_removed,
+    loaders,
     may_have_left_work,
     remove_checkpoints,
     remove_run,
@@ -109,6 +110,7 @@ __all__ = [
     "is_removed",
     "is_void",
     "live_serials",
+    "loaders",
     "may_have_left_work",
     "may_have_staged_work",
     "may_return_with_a_snapshot",
