@@ -2,10 +2,12 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping
+from typing import TypeVar
 
 import msgspec
 
 from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.keeping import why_not_kept
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.records import arrivals, rules
 from shardline.errors import DataLossError, RefusedError, UnavailableError
@@ -14,6 +16,8 @@ from shardline.format.records import Run, Unsaved, check_run_name
 from shardline.limits import RETRY_SECONDS
 from shardline.protocol.copy_api import CommitCopy, CopyState, NoteCopy, Offer, OpenCopy, ToTarget
 from shardline.runtime import clock
+
+T = TypeVar("T")
 
 _ENDING_SECONDS = 1.5
 """A job that has just closed is recorded as ended within this time."""
@@ -63,7 +67,30 @@ class Arrivals:
             self._require_no_later_snapshot(run, offer)
             return serial
 
-        return await self._records.update(name, open_copy, caller_repeats=True)
+        return await self._update(name, offer, open_copy)
+
+    async def _update(self, name: str, offer: Offer, change: Callable[[Run], T]) -> T:
+        """A copy brings its source's `keep`, which must bar no held snapshot, as launch/keeping.py explains."""
+        step = offer.checkpoint.step
+
+        def checked(run: Run) -> T:
+            may_bar = offer.purpose == "copy" and not (
+                arrivals.becomes_latest(run, offer) or rules.is_protected(run, step)
+            )
+            result = change(run)
+            if may_bar and rules.is_protected(run, step):
+                if reason := why_not_kept(lambda: self._launches(name), step):
+                    raise RefusedError(
+                        f"Step {step} of run {name!r} would be kept in the target too, but {reason} Copy it again once "
+                        "that job has gone on, or discard its snapshots with `shardline rewind`."
+                    )
+                self._context.steps_being_kept[checked] = name, step
+            return result
+
+        try:
+            return await self._records.update(name, checked, caller_repeats=True)
+        finally:
+            self._context.steps_being_kept.pop(checked, None)
 
     def _require_no_later_snapshot(self, run: Run, offer: Offer) -> None:
         """The record names a dead job's snapshot only once all its hosts are silent, and only if they told of it."""
@@ -107,6 +134,6 @@ class Arrivals:
             self._require_no_later_snapshot(run, request.offer)
             arrivals.commit(run, request.offer, checkpoint, self._write_off(run))
 
-        await self._records.update(save.run, commit, caller_repeats=True)
+        await self._update(save.run, request.offer, commit)
         if any(each.manifest == request.manifest for each in self._records.run(save.run).checkpoints):
             await context.keeper.drop_orphans(save, segments)

@@ -131,3 +131,50 @@ def test_nor_does_it_without_servers_if_the_leader_has_gone_with_the_job():
         assert story.restored(new) == [5]
 
     tell(script)
+
+
+def test_a_copy_of_a_kept_step_does_not_bar_a_held_snapshot_of_that_step():
+    async def script(story):
+        cluster, history = story.cluster, story.history
+        await story.begin()
+        await story.commit()
+        await story.commit()
+        await story.call(Keep(RUN, 2, True), Done)
+        await copy_step_2(cluster, bucket := FakeBucket(cluster.random, "s3://simulated/other"), is_back=False)
+        await story.call(Keep(RUN, 2, False), Done)
+        await story.call(Remove(RUN, [2], False), Done)
+        job = story.job(Action("restore older", step=1), Action("snapshot"), FOR_GOOD, ranks=3)
+        assert await outcomes(job, 1) == ["held"]
+        with pytest.raises(RefusedError, match="holds a snapshot of it"):
+            await copy_step_2(cluster, bucket, is_back=True)
+        job.kill()
+        assert await step_of(restart(cluster, history), history, 120) == 2
+
+    stories.tell(script, Shape(domains=3, hosts=3), is_audited=False)
+
+
+@beside_a_control("desk", NEAR_DESK, FAR_DESK, reason="A copy asks only the launches of its own coordinator.")
+def test_nor_does_it_from_a_machine_that_cannot_reach_the_job(desk):
+    async def script(story):
+        cluster, other = story.cluster, FakeBucket(story.cluster.random, "s3://simulated/other")
+
+        async def copy_out():
+            async with Storage(Patient(cluster.bucket.client()), 120).connect() as leader:
+                await copy(leader, Storage(Patient(other.client()), 120), RUN, 2, lambda *_: None)
+
+        async def keep_and_copy_back():
+            async with Storage(Patient(other.client()), 120).connect() as leader:
+                await leader.call(Keep(RUN, 2, True), Done)
+                await copy(leader, Storage(Patient(cluster.bucket.client()), 120), RUN, 2, lambda *_: None)
+
+        await story.commit(3, keep_last=5)
+        await cluster.new_process("copy out", NEAR_DESK).spawn(copy_out())
+        job = story.job(Action("restore older", step=1), Action("snapshot"), FOR_GOOD, ranks=2, keep_last=5)
+        assert await outcomes(job, 1) == ["held"]
+        with contextlib.suppress(RefusedError):
+            await cluster.new_process("copy back", desk).spawn(keep_and_copy_back())
+        job.kill()
+        await asyncio.sleep(20)
+        demand(story.history.commits[-1].attempt.is_snapshot, "the held snapshot has not been committed")
+
+    tell(script)

@@ -20,6 +20,18 @@ from shardline.runtime import clock
 Rule = Callable[[Run], None]
 
 
+def why_not_kept(launches: Launches, step: int) -> str:
+    """Say whose snapshot might never commit if the step were kept now."""
+    for token, saves in launches().items():
+        if saves.membership.may_overwrite():
+            continue
+        if saves.ledger.may_commit_a_snapshot_of(step):
+            return f"launch {token!r} has made that step again, and holds a snapshot of it."
+        if saves.ledger.record.takes_snapshots and saves.missing.may_hide_work(clock.now()):
+            return f"launch {token!r} may have made that step again, and its hosts have not said what they hold."
+    return ""
+
+
 class Keeping:
     """One request to keep a step."""
 
@@ -55,14 +67,7 @@ class Keeping:
         self._context.steps_being_kept[self] = run.name, self._step
 
     def _hindrance(self) -> str:
-        for token, saves in self._launches().items() if self._checkpoint else ():
-            if saves.membership.may_overwrite():
-                continue
-            if saves.ledger.may_commit_a_snapshot_of(self._step):
-                return f"launch {token!r} has made that step again, and holds a snapshot of it."
-            if saves.ledger.record.takes_snapshots and saves.missing.may_hide_work(clock.now()):
-                return f"launch {token!r} may have made that step again, and its hosts have not said what they hold."
-        return ""
+        return why_not_kept(self._launches, self._step) if self._checkpoint else ""
 
 
 def _is_meant(run: Run, checkpoint: Checkpoint, seen: ResumePoint) -> bool:
