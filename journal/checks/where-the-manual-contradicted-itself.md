@@ -19,7 +19,7 @@ The verdicts come from reading the present manual and the tests' expected failur
 | Three meanings of "held" | open | A rack with most of the hosts [now gives `staged`](../bugs/held-snapshot-dies-with-its-rack.md). An only or unnamed rack is not covered. |
 | Full disks cost only time, or a held snapshot | fixed | [They are an outage](../bugs/timers-cost-a-held-snapshot.md). The expired key is a known issue. |
 | Any old disk, or none for the recipe's etcd | fixed | [The recipe uses Shardline's members](../bugs/the-recipe-leaves-the-catalog-open.md). Two such disks at once can stop the store, which is a known issue. |
-| Every commit restores, or some pickles do not | fixed | [They are read](../bugs/sound-pickles-commit-and-are-refused.md). A class that is not listed must be allowed first. |
+| Every commit restores, or some pickles do not | open | [Most are read, or refused at the save](../bugs/sound-pickles-commit-and-are-refused.md). A few still make the restore raise. |
 | Any number of workers, or not in two recipes | fixed | [PyTorch's example resumes](../bugs/first-example-fails-on-another-size.md). torchtitan's loader has no position for another size, so the job stops with an error. |
 | Only commits, or also a held snapshot | by design | A restore gets one only if it asks for `"held"`. |
 | A fixed stall, or one that overruns | open | [Plain values obey the limit](../bugs/plain-values-overrun-the-stall-limit.md). An adapter's conversion is not interrupted. |
@@ -84,7 +84,7 @@ The verdicts come from reading the present manual and the tests' expected failur
 | `overwrite=True` and `load_step` do more than elsewhere | open | Retention still takes the steps that they leave behind. |
 | Three checkpoints, also under Transformers | fixed | [The trainer's steps are spared](../sparing-a-trainers-steps.md). A follower warns if it skips any. |
 | A folder has no parity | by design | The storage supplies it, and damage raises. |
-| `import` and `copy` end a snapshot | open | [An import](../bugs/import-ends-a-later-snapshot.md) or [a copy](../bugs/copy-ends-a-stranded-snapshot.md) of an earlier step is refused. One of the same step is not. |
+| `import` and `copy` end a snapshot | open | [An import](../bugs/import-ends-a-later-snapshot.md) or [a copy](../bugs/copy-ends-a-stranded-snapshot.md) of an earlier step is refused. A copy of the same step is not. |
 | Holders are given up after 10 s | fixed | [They get a minute](../bugs/timers-cost-a-held-snapshot.md) in which the store serves. |
 | Racks are unnamed | open | Such a rack is not covered. |
 | Snapshots die with their agents; no spill folder | open | The first takes `SHARDLINE_MEMORY_DIR`. The second has a default, which deployment.md now gives. |
