@@ -11,6 +11,7 @@ from shardline.admin.transfer.importing import Importer, Incoming
 from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch.imports import ImportGuard
 from shardline.errors import RefusedError
+from shardline.protocol.coordinator_api import GetUploadAssignment
 from shardline.rpc.agentless import AgentlessLaunch
 from shardline.rpc.client import Client, LeaderClient
 from shardline.worker.state import FlatState
@@ -19,6 +20,7 @@ from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
 from simulation.cluster import TOKEN, Shape
 from simulation.history import Launch, SaveCall
+from simulation.network import Pipe
 from simulation.programs import Action
 from simulation.serverless import story as on_a_bucket
 from simulation.serverless.cluster import FAR_DESK, NEAR_DESK
@@ -186,3 +188,32 @@ def test_the_checker_sees_an_import_end_a_later_snapshot(monkeypatch):
     monkeypatch.setattr(ImportGuard, "require_no_later_snapshot", lambda *_: None)
     with pytest.raises(AssertionError, match="fifth promise"):
         tell(script, SHAPE)
+
+
+def test_an_import_of_a_held_snapshot_s_own_step_is_refused():
+    async def script(story):
+        job = await hold(story, 2)
+        assert "has reached step 2 in a snapshot" in await begin_import(story, 2)
+        assert await resumed_step(story, job) == 2
+
+    tell(script, SHAPE)
+
+
+@pytest.mark.parametrize("step", [0, 1])
+def test_an_import_does_not_end_a_dead_job_s_save_that_is_being_uploaded(monkeypatch, step):
+    async def script(story):
+        async def slowly(pipe, into, on_arrival):
+            if pipe.there.startswith("host"):
+                await is_fast.wait()
+            await read_payload(pipe, into, on_arrival)
+
+        read_payload, is_fast = Pipe._read_payload, asyncio.Event()
+        monkeypatch.setattr(Pipe, "_read_payload", slowly)
+        story.start(*story.servers)
+        job = story.job(Action("save"), FOR_GOOD, ranks=3)
+        await story.until_sent(lambda _, message: isinstance(message, GetUploadAssignment), job.kill)
+        assert "has reached step 1 in a save" in await begin_import(story, step)
+        is_fast.set()
+        assert await resumed_step(story, job) == 1
+
+    tell(script, SHAPE)

@@ -51,12 +51,19 @@ class ImportGuard:
         return are_due and now - since < SILENT_HOLDER_SECONDS
 
     def require_no_later_snapshot(self, run: Run, intent: rules.Intent, step: int) -> None:
-        for token, newest in snapshots_beyond(run, self._watched(), step) if _is_guarded(intent) else ():
+        """Nor may it end a save in flight, or take the place of either."""
+        for token, what, reached in self._uncommitted(run, step) if _is_guarded(intent) else ():
+            raise rules.NotContinuingError(
+                f"Run {run.name!r} has reached step {reached} in a {what} of launch {token!r}, "
+                f"which an import of step {step} would end. Choose a higher --step, or add --overwrite."
+            )
+
+    def _uncommitted(self, run: Run, first_step: int) -> Iterator[tuple[str, str, int]]:
+        for token, newest in snapshots_beyond(run, watched := self._watched(), first_step - 1):
             if newest is not None:
-                raise rules.NotContinuingError(
-                    f"Run {run.name!r} has reached step {newest} in a snapshot of launch {token!r}, "
-                    f"which an import of step {step} would end. Choose a higher --step, or add --overwrite."
-                )
+                yield token, "snapshot", newest
+        for token, missing in watched.items():
+            yield from ((token, "save", step) for step in missing.staged_saves() if step >= first_step)
 
     def require_hosts_heard(self, run: Run, intent: rules.Intent, step: int) -> None:
         """The leader may have changed since the last `CheckImport`, which covers those of other coordinators."""

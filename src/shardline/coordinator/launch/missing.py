@@ -131,6 +131,14 @@ class Missing:
             steps.append(left.step)
         return max(steps, default=None)
 
+    def staged_saves(self) -> list[int]:
+        """The steps of a job's saves that all its ranks have staged, and that may still commit."""
+        saves = (each for each in self._ledger.live.values() if each.is_whole and each.is_sound)
+        steps = [each.attempt.step for each in saves if not each.is_snapshot]
+        if steps and (self._membership.intent(()).is_import or rules.is_void(self._ledger.run, self._ledger.record)):
+            return []
+        return steps
+
     def why_last_failed(self) -> str:
         failures = [each for each in self._ledger.outcomes() if each.status == "failed"]
         if lost := self.lost_snapshot():
