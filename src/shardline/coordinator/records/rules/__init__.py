@@ -58,6 +58,7 @@ from shardline.coordinator.records.rules.removal import (
     may_have_left_work,
     remove_checkpoints,
     remove_run,
+    require_no_snapshot_at_stake,
 )
 from shardline.coordinator.records.rules.rewinds import note_change, rewind, why_undone
 from shardline.coordinator.records.rules.saves import (
@@ -130,6 +131,7 @@ __all__ = [
     "replaced_by",
     "require_continuation",
     "require_may_keep",
+    "require_no_snapshot_at_stake",
     "require_replaceable",
     "require_step",
     "rewind",
