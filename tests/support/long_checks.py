@@ -17,6 +17,8 @@ from typing import NamedTuple
 _ROOT = Path(__file__).resolve().parents[2]
 _SUMMARY_CHARACTERS_MAX = 100
 _DIFFERENTIAL = ".venv-trainers/bin/pytest", "--numprocesses", "6", "tests/trainers", "-k", "differential"
+_RARE_BUGS = "-m", "simulation", "planted", "stale-surveys-trusted", "stranger-elected", "--no-cases", "--seeds=10000"
+_PROPERTIES = "-m", "pytest", "-m", "hypothesis", "--hypothesis-profile=random", "tests"
 
 
 class Check(NamedTuple):
@@ -51,9 +53,13 @@ def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[Lane]:
         return Check(name, [sys.executable, "-m", "benchmarks.failures.soak", "--saves", str(saves), *options])
 
     with_domains = ",".join(["domains-sqlite", "domains-etcd"] * 3)
-    simulate = ["chrt", "--idle", "0", "make", "--silent", "--no-print-directory", "simulate", f"FIRST={first}"]
+    idly = "chrt", "--idle", "0"
+    simulate = [*idly, "make", "--silent", "--no-print-directory", "simulate", f"FIRST={first}"]
     return [
-        [[Check("simulator", simulate)]],
+        [
+            [Check("simulator", simulate)],
+            [Check("planted-bugs", [*idly, sys.executable, *_RARE_BUGS, f"--first={first}"])],
+        ],
         [
             [history("history-seed-1", "--seed", str(first + 1))],
             [history("history-seed-3", "--seed", str(first + 3), "--outages", "3")],
@@ -61,6 +67,7 @@ def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[Lane]:
             [history("history-serverless", "--seed", str(first + 1), "--catalogs", ",".join(["folder", "bucket"] * 3))],
             [
                 Check("trainers", ["env", f"SHARDLINE_DIFFERENTIAL_SEEDS={first}:96", *_DIFFERENTIAL]),
+                Check("properties", [sys.executable, *_PROPERTIES, f"--hypothesis-seed={first}"]),
                 soak("soak-sqlite"),
                 soak("soak-warm", "--warm"),
                 soak("soak-etcd", "--etcd", "3"),
