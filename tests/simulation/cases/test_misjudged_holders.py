@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from open_bugs import beside_a_control, demand
 
 from shardline.errors import UnavailableError
@@ -32,7 +33,7 @@ def test_a_bucket_that_fails_all_uploads_costs_no_snapshot(takes_probes, monkeyp
     tell(script, hosts=3)
 
 
-@beside_a_control("is_lost", False, True, reason="Only a commit after the job's failure records that nothing is left.")
+@pytest.mark.parametrize("is_lost", [False, True])
 def test_one_lost_host_costs_no_minute_if_the_last_snapshot_was_committed_before(is_lost):
     async def script(cluster, history):
         job = await hold_step_2(cluster, history)
@@ -43,7 +44,7 @@ def test_one_lost_host_costs_no_minute_if_the_last_snapshot_was_committed_before
         await asyncio.sleep(15)
         change_leader(cluster)
         new = restart(cluster, history)
-        demand(await new.changed.until(lambda: new.is_over, 25), "the restart still waits")
+        assert await new.changed.until(lambda: new.is_over, 25), "the restart still waits"
 
     play(script, Shape(domains=3, hosts=2))
 
