@@ -22,7 +22,7 @@ import torch
 from shardline import InvalidInputError
 from shardline.adapter import outline_key
 from shardline.torch.dcp.nesting import Outline
-from shardline.torch.dcp.unpickling import ZIP_MAGIC, StateUnpickler
+from shardline.torch.dcp.unpickling import ZIP_MAGIC, StateUnpickler, pickle_again
 from shardline.torch.tensors import bytes_of
 
 _ENGINE = "transformer_engine"
@@ -143,7 +143,9 @@ def _read(value: object) -> None:
                 _EngineUnpickler(io.BytesIO(data)).load()
         except _HasNumPyError:
             # NumPy's own constructors do no harm with what it has itself written of sound objects.
-            if data[:2] not in _PICKLE_STARTS or pickle.dumps(_WithNumPy(io.BytesIO(data)).load(), data[1]) != data:
+            if data[:2] not in _PICKLE_STARTS:
+                raise
+            if pickle_again(_WithNumPy(io.BytesIO(data)).load(), len(data), data[1]) != data:
                 raise
     elif isinstance(value, io.BytesIO) and _may_be_saved_by_torch(data := value.getvalue()):
         _EngineUnpickler.load_saved(data)

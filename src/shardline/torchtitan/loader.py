@@ -10,7 +10,7 @@ from torchtitan.components.dataloader import ParallelAwareDataloader
 
 from shardline import InvalidInputError, Keyed, Pinned
 from shardline.torch.dcp.nesting import Outline
-from shardline.torch.dcp.unpickling import load_state, names_in
+from shardline.torch.dcp.unpickling import load_state, names_in, pickle_again
 
 
 def guard_unpickling(loader: Any) -> None:
@@ -25,7 +25,7 @@ def guard_unpickling(loader: Any) -> None:
     def load_checked(state: dict[str, Any]) -> None:
         if isinstance(state.get(key), bytes | bytearray | np.ndarray | np.generic):  # all that `pickle.loads` takes
             try:
-                state = state | {key: pickle.dumps(load_state(state[key]))}
+                state = state | {key: pickle_again(load_state(state[key]), memoryview(state[key]).nbytes)}
             except (pickle.UnpicklingError, RecursionError) as error:
                 raise InvalidInputError(f"'{DATALOADER}.{key}' is not loaded, since {error}.") from None
         load_state_dict(state)

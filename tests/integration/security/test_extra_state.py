@@ -23,6 +23,7 @@ from integration.security.test_forged_arrays import Call
 from shardline import InvalidInputError, NotFoundError, PerRank
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
 from shardline.torch.dcp.launches import job_of
+from shardline.torch.extra_state import require_safe_extra_state
 
 FORMS = pytest.mark.parametrize("form", ["bytes", "signed bytes", "archive", "older archive"])
 ROADS = pytest.mark.parametrize("road", ["module", "state dict", "per rank", "dcp"])
@@ -212,6 +213,19 @@ def test_an_array_that_numpy_would_not_have_written_is_refused(healthy: Cluster)
     forged = Call(np.ones(1).__reduce__()[0], (np.ndarray, (1 << 40,), b"b"))
     with pytest.raises(InvalidInputError, match="numpy"):
         carry(healthy, Linear(packed(forged)), Linear())
+
+
+def test_a_large_number_that_is_named_often_is_not_written_out_each_time() -> None:
+    """These 110 kB would become 500 MB if they were pickled again."""
+    data = b"\x80\2(cnumpy\ndtype\n" + pickle.dumps(1 << 800_000, 2)[2:-1] + b"q\0" + b"h\0" * 5000 + b"l."
+    with pytest.raises(InvalidInputError, match="far more memory"):
+        require_safe_extra_state("_extra_state", torch.frombuffer(bytearray(data), dtype=torch.uint8))
+
+
+@pytest.mark.parametrize("protocol", [2, 3, 4])
+def test_large_arrays_are_pickled_again_to_the_same_bytes(protocol: int) -> None:
+    data = pickle.dumps([np.ones(100_000), list(range(100_000)), np.ones(3)], protocol)
+    require_safe_extra_state("_extra_state", torch.frombuffer(bytearray(data), dtype=torch.uint8))
 
 
 IS_REFUSED = pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="It cannot be told from a hostile pickle.")

@@ -42,3 +42,10 @@ def test_a_circle_that_is_one_long_path_is_still_refused(ending: bytes) -> None:
     """The innermost of 3,000 lists holds the outermost, which may also be in a tuple."""
     with pytest.raises(pickle.UnpicklingError, match="nests more than"):
         load_state(b"]q\0" + b"]" * 3000 + b"h\0" + b"a" * 3001 + ending)
+
+
+def test_so_is_a_path_that_begins_in_one_circle_and_goes_on_in_another() -> None:
+    """Two nests of 1,900 lists lead back to the list that holds them both, and the pickle gives the second nest."""
+    nest = b"]q\1" + b"]" * 1899 + b"h\0" + b"a" * 1901
+    with pytest.raises(pickle.UnpicklingError, match="nests more than"):
+        load_state(b"]q\0" + nest * 2 + b"0h\1.")

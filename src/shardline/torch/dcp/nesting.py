@@ -148,15 +148,21 @@ class Outline:
 
 
 def _longest_path_among(circular: list[int], holders: list[list[int]]) -> int:
-    """Return a bound. Objects with one holder form trees, and a path can enter each tree only once, at its root."""
+    """Return a bound. Objects with one holder form trees, and a path can enter each tree only once, at its root.
+
+    It may also begin within one tree, and so take a second branch of that.
+    """
     children, roots = defaultdict[int, list[int]](list), list[int]()
     for number in circular:
         (children[holders[number][0]] if len(set(holders[number])) == 1 else roots).append(number)
-    length = len(circular)
-    for level in ([root] for root in roots):
+    length, second_branch = len(circular), 0
+    for root in roots:
+        level, wide_levels = [root], 0
         while level := [child for each in level for child in children[each]]:
             length -= len(level) - 1
-    return length
+            wide_levels += len(level) > 1
+        second_branch = max(second_branch, wide_levels)
+    return length + second_branch
 
 
 def _index(argument: bytes, size: int) -> int:

@@ -342,6 +342,19 @@ def load_state(data: bytes) -> Any:
     return StateUnpickler(io.BytesIO(data)).load()
 
 
+class _ChargedBuffer(io.BytesIO):
+    def write(self, data: Any, /) -> int:
+        charge(memoryview(data).nbytes)
+        return super().write(data)
+
+
+def pickle_again(value: Any, size: int, protocol: int = pickle.DEFAULT_PROTOCOL) -> bytes:
+    """For what was read from a pickle of that size. A number that it named often is written out each time."""
+    with allowance(size):  # Below protocol 4, the pickler writes nothing until it has all.
+        pickle.dump(value, buffer := _ChargedBuffer(), max(protocol, 4))
+    return buffer.getvalue() if protocol >= 4 else pickle.dumps(value, protocol)
+
+
 def names_in(data: bytes) -> set[tuple[str, str]]:
     """Return what a pickle asks for, quickly and without making any of it. It must be this process's own."""
     names = set()
