@@ -187,6 +187,8 @@ class SnapshotChecks:
         """Those snapshots by the launch and number of each later restore, as it was when that was last pinned."""
         self._unasked: list[Commit] = []
         """Commits of snapshots from before their launch's last restore, for which no fault or other caller accounts."""
+        self._first_opened: dict[Launch, float] = {}
+        """When the catalog first had a commit of each launch under way."""
         self._flushed: dict[str, float] = {}
         """By run, when an operator last asked for a flush."""
         self._unreachable = defaultdict[str, list[_Sample]](list)
@@ -217,6 +219,8 @@ class SnapshotChecks:
             if record.epoch == run.writer_epoch != before.writer_epoch:
                 self._took_over.setdefault(launch, now)
                 self._note_adoption(launch)
+            if record.open:
+                self._first_opened.setdefault(launch, now)
             for pin in record.pins:
                 self._history.lent.pop((launch, pin.number), None)
                 if pin.held and not (pin.checkpoint or pin.refusal):
@@ -340,9 +344,17 @@ class SnapshotChecks:
         versions = [each for each in history.versions.values() if each.launch.run == heir.run]
         own = [(each, call) for each in versions if each.launch is heir for call in each.calls]
         version = next(each for each, call in own if call.attempt == commit.attempt)
-        returned = [each for each in history.restores if each.launch is heir and each.ended < math.inf]
-        since = (each for each in returned if each.number >= commit.attempt.restores and each.began <= commit.time)
+        restores = [each for each in history.restores if each.launch is heir]
+        returned = [each for each in restores if each.ended < math.inf]
+        begun = {
+            each.number for each in restores if each.number >= commit.attempt.restores and each.began <= commit.time
+        }
+        since = [each for each in returned if each.number in begun]
         if any(each.launch is heir for each in earlier) or any(each.version is not version for each in since):
+            return False
+        # A restore that no rank has ended may have gone back, and a commit that begins after it may be a timer's.
+        opened = self._first_opened.get(heir, commit.time)
+        if {each.number for each in since} != begun or any(each.ended < opened for each in since):
             return False
 
         def is_committed(snapshot: Version, at: float) -> bool:

@@ -338,6 +338,12 @@ def test_a_stream_may_count_before_or_after_it_yields(job, loader):
     assert resumed == unbroken
 
 
+@pytest.mark.parametrize("loader", ["own that counts first", "stream that counts afterwards"])
+def test_it_also_goes_to_the_end_after_one_stop(job, loader):
+    resumed, unbroken = job(read_in_parts, loader, None, [2])
+    assert resumed == unbroken
+
+
 def test_a_state_without_the_place_costs_no_batch():
     """Such a loader may have found its place in another way."""
     loader = SimpleNamespace(state_dict=lambda: {"seed": torch.ones(2)})

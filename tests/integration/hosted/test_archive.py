@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from harness import eventually, tensor_of
 from hosted import Hosted
-from open_bugs import beside_a_control, demand
+from open_bugs import beside_a_control, demand, open_bug
 
 from integration.save.test_snapshots import snapshot
 from shardline import Admin
@@ -57,7 +57,10 @@ def test_a_restart_with_nothing_left_to_train_brings_the_archive_up_to_date(fold
     assert steps_in(archive) == [1, 2]
 
 
-@pytest.mark.parametrize("trouble", ["none", "no answer", "overwrite"])
+STAYS_SILENT = pytest.param("no answer to close either", marks=open_bug("`close` only warns if its check fails."))
+
+
+@pytest.mark.parametrize("trouble", ["none", "no answer", STAYS_SILENT, "overwrite"])
 def test_such_a_restart_does_so_whatever_its_constructor_has_found(folder, tmp_path, monkeypatch, trouble):
     def ask_in_vain(link, question, *arguments):
         if question is CheckArchive:
@@ -69,12 +72,13 @@ def test_such_a_restart_does_so_whatever_its_constructor_has_found(folder, tmp_p
     with folder.launch("run", 1, hosts=1) as job:
         job.commit(2)
     ask_for = AgentClient.ask_for
-    if trouble == "no answer":
+    if trouble.startswith("no answer"):
         monkeypatch.setattr(AgentClient, "ask_for", ask_in_vain)
     with folder.launch("run", 1, hosts=1, archive=archive, overwrite=trouble == "overwrite") as job:
-        monkeypatch.setattr(AgentClient, "ask_for", ask_for)
+        if trouble == "no answer":
+            monkeypatch.setattr(AgentClient, "ask_for", ask_for)
         assert job.restore_tensor(tensor_of(2))[0] == 2
-    assert steps_in(archive)[-1] == 2
+    demand(steps_in(archive)[-1] == 2, "the job has closed cleanly, and the archive lacks its last step")
 
 
 def test_such_a_restart_also_brings_a_step_that_was_committed_after_its_constructor(folder, tmp_path):

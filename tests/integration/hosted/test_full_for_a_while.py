@@ -35,6 +35,8 @@ def test_they_can_keep_a_step(folder, ranks):
             with pytest.raises(AuthenticationError, match="read-only"):
                 readers.ranks[0].keep(1)
         with readers:
+            readers.ranks[0].keep(1)
+            assert folder.entry("run").run.kept_steps == [1]
             readers.each(lambda ckpt: (ckpt.restore({}, 1), ckpt.keep(1)))
         assert folder.entry("run").run.kept_steps == [1]
 
