@@ -52,3 +52,8 @@ No order of requests closes the first. The last request that destroys a dead sav
 | Move dead saves aside, and delete them later | A bucket would have to copy them, and the space is needed at once on a full quota. |
 | Forget all serials, and list every save at each sweep | A commit would cost more with each checkpoint that is kept. Memory still says where to look, and decides nothing. |
 | Let the sweeper use the leader's own look | That waits its turn behind a change, which on full storage waits for the sweeper. |
+
+## The verdict of a second reader
+
+**The proof for the deletion holds.** A backup that is copied over the store may leave an equal file untouched, so not even a version or an inode need differ. A condition on those would help only where the backup replaces the file.
+No proof is given for the commit that follows a backup, which stays an open bug. It could be tried to look for the step's files again after its record is written, and before the outcome is told or an older step is retired.

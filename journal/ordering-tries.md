@@ -62,3 +62,7 @@ One thread that plays all ranks, as tests do, cannot read between two ranks' sav
 
 A second reader checked the argument against `worker/tries.py`, `choosing.py`, `flights.py` and `launch/barrier.py`, and found that it holds. The wait runs before the step is chosen and again at the end. A save that is withdrawn while it is still copying never reaches the agent, and any other stays joinable until the leader has answered.
 The argument needs the rollback to go through a Checkpointer of the same store and run, in the process that saves. Any other is a rollback from memory as far as the store can see, and needs `generation`.
+
+## The verdict of a second reader
+
+**Case 2 holds with its twin.** The two tests make the same calls in the same order up to the outcome, and differ only in bytes that either program might save. To hold the commit back until rank 0 has read would not help, since the sound program waits for the outcome first.

@@ -24,3 +24,8 @@ Take a restart whose folder is mistyped or not mounted, on hosts that have never
 | The scheduler counts a restart | The first try may have died before its constructor. |
 | This host has seen a store at that path | Deleting a store and beginning again is ordinary, and a requeued job has other hosts. |
 | `/etc/fstab` lists a mount that is absent | Automounters and containers list none, and an optional disk that is absent would bar a launch that works today. |
+
+## The verdict of a second reader
+
+**The proof holds for a mistyped path, and for hosts that have never seen the store.** Those cases are a limit.
+It does not cover a lost mount on a host that has seen it. A deleted store leaves its path on the same file system, and a lost mount does not. A host could note the mount that each store was on, and refuse to make a store at that path while the mount is absent.

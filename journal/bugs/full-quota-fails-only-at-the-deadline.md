@@ -11,3 +11,7 @@ This is open. Under a full quota, the `save` or `restore` of a job that takes sn
 **Why no earlier failure is right.** Until the quota is raised, a job whose quota is raised a second before its deadline sees just what one sees whose quota never is. The first is promised its commit, since full storage is an outage. So the second cannot be failed any sooner.
 
 **Test.** `test_a_call_under_a_full_quota_soon_fails` in `tests/simulation/cases/test_needless_waits.py`, as a strict expected failure.
+
+## The verdict of a second reader
+
+**The proof holds.** A running job's saves and restores are promised to wait while the storage is full, and nothing tells it whether room will come. This is a limit. The expected failure demands what that promise forbids, so it can never pass.

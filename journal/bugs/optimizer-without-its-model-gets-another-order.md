@@ -15,3 +15,8 @@ A fresh `state_dict()` leads to no optimizer. It is refused if the process has o
 **Tests.** `test_numbered_state_follows_the_names_that_a_module_outside_the_state_gives` in `tests/integration/torch/test_new_splits.py`. The test after it has no module, and is expected to fail.
 
 **Cost.** Such an optimizer's first save and each restore search the process, which takes about 0.1 s, and once took a tester 2 to 4 s in a large process. Each save walks the model.
+
+## The verdict of a second reader
+
+**The proof holds for parameters that are in no module, and for earlier checkpoints. It fails for several modules.** If an optimizer has an encoder's and a decoder's parameters, each has a name within its own module, and a change of order shows in those names.
+A save could note the class of each parameter's outermost module with its name there, and go by position only where two such pairs are equal.

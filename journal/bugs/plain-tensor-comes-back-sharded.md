@@ -15,3 +15,7 @@ The first form asked instead that the tensor's own list or dict have the shapes 
 **Cost.** There is none.
 
 **Why the last case stays.** One program keeps a running statistic under the key `bias`, and another keeps an average of just its model's `bias` there. Under DDP both save the same names, shapes and placements, and both fresh objects have `None`. The first needs a plain tensor and the second a sharded one. So either choice makes one of them raise at its next step, and a refusal would stop both.
+
+## The verdict of a second reader
+
+**The proof holds.** The two programs have the same checkpoint and the same fresh state, and first differ after the restore has returned. A replicated DTensor would not serve both, since it does not mix with plain tensors either.

@@ -16,3 +16,8 @@ An earlier checkpoint has no such note. Within a pass it is refused on another w
 **Test.** `test_a_resumed_job_reads_each_row_of_its_epoch_once` in `tests/trainers/test_resized_loaders.py`, and the test after it.
 
 **Cost.** The note has one more number, which earlier readers ignore.
+
+## The verdict of a second reader
+
+**The proof holds for a bare count. It fails for a loader's `state_dict()` within an object.** That dict has torchdata's own keys, so its counts are known to be a loader's.
+The loader could be sought among the object's attributes or in the process, as an optimizer's module is, and its counts converted. If none is found, a restore within a pass on another world size could be refused.

@@ -29,3 +29,8 @@ An optimizer whose state began as some module's weights gets new tensors.
 **Test.** `test_a_constant_that_a_fresh_object_starts_from_keeps_its_value` and those after it, in `tests/integration/torch/test_own_loading.py`. The last is expected to fail.
 
 **Cost.** A restore of such an object, or into an optimizer whose state shares memory, searches the process for modules. Nothing more is copied. An object can no longer count on a tensor being filled that it replaces, nor on its NumPy arrays being filled before it loads.
+
+## The verdict of a second reader
+
+**The proof holds only for the bytes at that read.** It does not show that the result must be wrong in silence. Once the object has loaded, the restore knows that it has filled a tensor which the object then replaced. It could name that entry in a warning, or raise if something else still refers to the tensor.
+Nor does it cover a tensor that requires a gradient or that NumPy has seen, since those are filled before any read. The same test after loading could be tried for them.

@@ -21,3 +21,12 @@ Two checks were later made more exact. A path can pass only once through each tr
 The older tests of hostile extra state saved it with the engine imported, which is now refused. They now hide the engine during that save, so they still test the restore, with the same assertions.
 
 **Cost.** A save of a `state_dict()`, or through `StorageWriter`, cannot see whose extra state a pickle is. It refuses what a restore of the same form would refuse, though a restore that got the module itself might accept it. In a process with Transformer Engine, each save unpickles each layer's extra state, which takes about 0.5 ms for the stand-in's. A loader's state takes 0.1 to 0.4 ms more for each thousand items.
+
+## The verdict of a second reader
+
+Both of the more exact checks had a gap, and both gaps are closed. By reading, neither let a pickle run code.
+
+- **Depth.** A path can also begin within a tree, leave it, and come back through its root into another branch. A path of 3,800 lists passed the limit of 2,000. The bound now adds a second branch of one tree.
+- **NumPy.** Equal bytes do show that NumPy gets only what it would write itself. But pickling again was outside the allowance, and Python writes a number out each time that it is named, so 110 kB became 500 MB. `pickle_again` now charges for what it writes. torchtitan's loader had the same gap, and uses it too.
+
+The tests are `test_so_is_a_path_that_begins_in_one_circle_and_goes_on_in_another` and `test_a_large_number_that_is_named_often_is_not_written_out_each_time`. Both fail without the fixes. A pickle of protocol 2 or 3 with NumPy's objects is now written twice.

@@ -11,3 +11,7 @@ torchtitan's page had this as a caveat.
 **Test.** `test_a_resized_job_goes_on_with_the_run_s_count_of_tokens` in `tests/trainers/test_torchtitan.py`.
 
 **Cost.** A checkpoint has one more entry, which exports leave out. The division may lose less than one token for each rank.
+
+## The verdict of a second reader
+
+**That is not proved.** The count alone does not tell the two apart, but the weights' saved boxes may. Tensor parallelism splits some weights along their second axis, and context parallelism does not. It could be tried to take its size from those boxes, or from the chunks in DCP's metadata at an import.

@@ -11,3 +11,7 @@ This is open. While the store is out, a save of the Transformers or the Lightnin
 **Why it is open.** A save can be skipped, kept or waited for. A skipped one leaves a path or a best step that names nothing, which is a loss. Each kept one takes a checkpoint's memory, so any bound only puts the wait off by a few saves. Neither was built.
 
 **Test.** `test_the_training_goes_on_while_the_store_is_out` in `tests/trainers/test_saving_in_an_outage.py`, as a strict expected failure.
+
+## The verdict of a second reader
+
+**This is a proof only for an outage without end.** The one that showed the bug lasted 5 s, and a rank has three arenas. An adapter could keep a second save in a free arena, and wait only when there is none. The bug stays open.

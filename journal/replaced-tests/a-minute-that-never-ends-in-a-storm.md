@@ -9,3 +9,12 @@
 **The change.** After each burst the checker already waits for the other runs to commit and restore, and fails if they do not. Once the planned faults are over, and a store goes on for a floor on snapshots, it now demands the like of that run: if no job has resumed in the last minute, one must do so before the next burst. The planned faults, the floors and every check of a record are as they were.
 
 In the same change each machine of a run got [its own share of the cores](../checks/flaky-tests.md#the-cause-measured), and the soaks of `make faults` moved from beside the history runs to beside the trainers.
+
+## The verdict of a second reader
+
+**Yes, so the wait must go.** A given record gets the same verdict as before. But the store that failed the old run passes the new one unchanged, because the faults now pause for it. That changes a fault test's timing.
+The store is to carry on without data that can be recomputed, and here a restart waits for a lost snapshot with no bound, while other runs commit. `test_a_restart_gives_lost_holders_up_though_the_leader_changes_often` in `test_misjudged_holders.py` shows nine minutes of that, as an expected failure. No narrower wait would do, since any wait that helps hides this very case.
+
+A fix could record the seconds of silence that each leader has counted, and clear them at a sign of life. A new leader would add to them, and give up only after 10 s of its own. A holder whose only sign of life went unrecorded would then lose its snapshot, which has to be weighed against the wait.
+
+**No** for the sessions and for the soaks' new place. No limit, floor, seed or check changes with them. The runs meet a starved machine less often, which mends none of the timeouts that it showed.

@@ -30,3 +30,14 @@ The warning is still demanded, since a loss in silence would otherwise pass. It 
 - `test_death_in_a_copy.py` has a real job die in the middle of a copy. The checker must pass the sound store, and must call `snapshot-overwrites-the-last` a loss.
 - `test_unsettled_stores.py` loses the leader or a domain for good while a seat moves, which found [a bug](../bugs/a-moving-seat-spares-no-voter.md). It also has launches join before a store's first start.
 - `python -m simulation planted --no-cases --first N` hunts a bug with fresh seeds though it has a scripted case.
+
+## The verdict of a second reader
+
+**No, for each of the rules.**
+
+- Both excuses of a reader need a fault of the old kinds within the old window, and at least the old wait. They still excuse a broken promise, as the old one did, and must go with that bug.
+- The error of `describe` keeps its old condition and gains one. `_is_left_out` can hold only of a save that lacks a rank.
+- A claim whose loss is excused used to end, and now goes on, so it can only add violations.
+- The silent reader's excuse has lost one of its two causes. The slow host's needs the same warning in a shorter window, of a smaller set of hosts.
+- A drill's healing ends the same slow links as before, since a drill makes them all with `slow_down`.
+- The histories that were made by hand keep their verdicts with a cause, and fail without one.
