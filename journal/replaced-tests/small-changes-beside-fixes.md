@@ -19,3 +19,4 @@ Can a history that breaks a promise pass the new check, and fail the old one?
 | DeepSpeed's model takes a width, and the scripted runs have more cases. | No. The default is the old model. |
 | `find` and `planted` take a first seed, and `planted` can skip scripted cases. | No. The defaults are as before. |
 | The long checks run in groups, and the simulator under `chrt --idle`. | No. The same commands run with the same seeds, and any failure fails the whole. |
+| The long checks also hunt two planted bugs and draw fresh examples. | No. They only add checks. |
