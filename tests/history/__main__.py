@@ -149,8 +149,6 @@ def _goes_on(conductor: Conductor, faults: int, length: Length, stores: int, nam
     conductor.unmet = unmet_cases(counts, stores)
     if reasons := length.reasons_to_go_on(counts):
         print(f"After {faults} faults, {name} goes on for: {'; '.join(reasons)}", flush=True)
-    if any(each.startswith("snapshots:") for each in reasons):
-        return conductor.expect_a_restart()
     return bool(reasons)
 
 

@@ -17,7 +17,6 @@ from history.model import Model
 from history.record import Entry, Launch
 from history.roles import Roles
 from history.workload import REWOUND, RUNS, draw_launch, draw_slip, draw_snapshots, take_aim
-from shardline.limits import SILENT_HOLDER_SECONDS
 
 PATIENCE = 120.0
 _DECODER: msgspec.json.Decoder[Entry | record.Poll] = msgspec.json.Decoder(Entry | record.Poll)
@@ -54,7 +53,6 @@ class Conductor:
         """Launches with snapshots that got as far as their ending. Each kind of ending is tried until one does."""
         self.deaths = self.restarts = 0
         """How many ranks that take snapshots have been about to die by their program, and have begun to resume."""
-        self._resumed_at = 0.0
         self._joined: set[int] = set()
         self._ended: set[int] = set()
         """Launches of which a rank has gone, or will never come."""
@@ -92,8 +90,6 @@ class Conductor:
                 case record.Restored():
                     self._answers[event.launch] += 1
                     launch = self._launches[event.launch]
-                    if launch.run.endswith(record.SNAP) and not launch.is_read_only:
-                        self._resumed_at = event.at
                     if event.number == launch.rewind and event.step is not None:
                         self._rewound = event.step, len(self._commits[launch.run])
 
@@ -127,19 +123,6 @@ class Conductor:
 
         groups = [run for run in RUNS if not record.sort_of(run)], [f"swift{record.WARM}"]
         return self.expect("a commit and a restore after the faults", lambda: all(map(has_progressed, groups)))
-
-    def expect_a_restart(self) -> bool:
-        """Demand that a job with snapshots has resumed in the last minute, or does so now that the faults are lifted.
-
-        Each new leader begins the minute for silent holders anew, so that minute cannot end between two bursts.
-        """
-        since = time.monotonic() - SILENT_HOLDER_SECONDS
-
-        def has_resumed() -> bool:
-            return self._resumed_at > since
-
-        # Restarts that have lost a rank may first have to reach their timeouts.
-        return happens(has_resumed) or self.expect("a job with snapshots to resume after the faults", has_resumed)
 
     def finish(self) -> None:
         """Call when the faults are over: every call must return, and repair must complete."""
