@@ -8,6 +8,7 @@ import gc
 import random
 import sys
 from pathlib import Path
+from unittest import mock
 
 import torch
 import torch.distributed as dist
@@ -175,6 +176,27 @@ def check_that_restored_masters_stay():
     assert all(map(torch.equal, saved, restored))
 
 
+def check_that_other_masters_stay_without_zero():
+    def flat_masters(engine):
+        return torch.cat([each.detach().flatten() for each in engine.optimizer.param_groups[0]["params"]])
+
+    fused = mock.patch.object(deepspeed.runtime.engine, "FusedAdam", torch.optim.AdamW)  # The real one is compiled.
+    of_pipelines = mock.patch.object(deepspeed.DeepSpeedEngine, "_do_optimizer_sanity_check", return_value="bf16")
+    ways = {"FP16_UnfusedOptimizer": contextlib.nullcontext(), "FP16_Optimizer": fused, "BF16_Optimizer": of_pipelines}
+    with shardline.torch.Checkpointer(STORE, "deepspeed-some-weights") as ckpt:
+        ckpt.commit(1, {"weight": torch.full((32, 8), 9.0, dtype=torch.bfloat16)})
+        for name, way in ways.items():
+            with way:
+                step(engine := build(1, {"stage": 0}, "bf16", width=8))
+            assert type(engine.optimizer).__name__ == name
+            before, weight = flat_masters(engine), engine.module.head.weight
+            is_restored = torch.cat([torch.full([each.numel()], each is weight) for each in engine.module.parameters()])
+            if name == "BF16_Optimizer":
+                is_restored = is_restored.chunk(dist.get_world_size())[dist.get_rank()]
+            ckpt.restore({"weight": weight.detach()})
+            assert torch.equal(flat_masters(engine), before.masked_fill(is_restored, 9.0)), name
+
+
 def check_a_restore_after_a_forward_pass():
     zero = {"stage": 3, "zero_hpz_partition_size": 2, "stage3_param_persistence_threshold": 0}
     first, second = (build(seed, zero, is_frozen=True) for seed in (0, 1))
@@ -211,6 +233,7 @@ elif SEEDS == "scripted":
     check_a_second_name_for_the_module()
     check_that_a_step_keeps_restored_weights()
     check_that_restored_masters_stay()
+    check_that_other_masters_stay_without_zero()
     check_a_restore_after_a_forward_pass()
     check_a_restore_of_only_the_weights()
     for each in (2, 3):

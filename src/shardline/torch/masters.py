@@ -29,15 +29,27 @@ def refresh_masters(restored: Collection[torch.Tensor]) -> None:
                 _refresh_partition(deepspeed, each)
         elif hasattr(optimizer, "round_robin_bit16_groups"):
             _refresh_flat_groups(optimizer, weights)
-        elif engine.zero_optimization():
+        elif hasattr(optimizer, "fp16_groups"):
+            _refresh_whole_groups(optimizer, weights)
+        else:
             for each in weights:
                 deepspeed.utils.safe_set_full_fp32_param(each, each.detach())
-        elif weights and optimizer:  # Without ZeRO, nothing leads from a weight to its master.
-            optimizer.refresh_fp32_params()
 
 
 def _is_weight(master: torch.Tensor, engine: Any) -> bool:
     return any(storage_id(each) == storage_id(master) for each in engine.module.parameters())
+
+
+def _refresh_whole_groups(optimizer: Any, weights: set[Any]) -> None:
+    """Without ZeRO, only their order leads from the weights to their masters. A fused optimizer's are one tensor."""
+    for number, group in enumerate(optimizer.fp16_groups):
+        if hasattr(optimizer, "fp32_groups_flat"):
+            masters = optimizer.fp32_groups_flat[number].detach().split([each.numel() for each in group])
+        else:
+            masters = optimizer.fp32_groups[number]
+        for weight, master in zip(group, masters, strict=True):
+            if weight in weights:
+                master.detach().copy_(weight.detach().reshape(master.shape))
 
 
 def _refresh_flat_groups(zero: Any, weights: set[Any]) -> None:
