@@ -308,7 +308,7 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
 
     `launches` are by their tokens. A leader that hears no host at all, of any run, is taken to be cut off itself.
     """
-    if not run.launches:
+    if not (run.launches or run.checkpoints):
         raise NotFoundError(f"There is no run {run.name!r}. `shardline ls` lists those that have checkpoints.")
     waits = {token: saves.timekeeper.flushing(request, now) for token, saves in launches.items()}
     for token, saves in launches.items():
