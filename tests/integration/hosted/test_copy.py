@@ -173,3 +173,11 @@ def test_an_interrupted_copy_resumes_and_rm_frees_one_that_does_not(folder, tmp_
     assert len(list(saved.iterdir())) == 11 + 1
     with Hosted(target, tmp_path / "logs") as copied:
         copied.assert_restores("run", 1, whole)
+
+
+def test_flush_finds_a_run_that_only_a_copy_has_made(folder, other):
+    save(folder, 1)
+    Admin(folder.store).copy("run", to=other.store)
+    assert Admin(other.store).flush("run").step == 1
+    with pytest.raises(NotFoundError, match="no run"):
+        Admin(other.store).flush("another")
