@@ -83,6 +83,8 @@ class Party(NamedTuple):
     """Whether its coordinator says that something waits."""
     new_address: str
     """This agent's, while it has a dead one's parts of which it has told no leader."""
+    timeout: float
+    """The shortest of its workers'."""
 
 
 class Follower(LeaderClient):
@@ -345,16 +347,24 @@ class Follower(LeaderClient):
             self._denial = None
             raise denial
         give_up = clock.now() + _TAKEOVER_SECONDS + self._spread()
+        room_is_due = clock.now() + (0 if self._has_lasting_trouble() else self._party().timeout / 2)
         while True:
             post = await self._readers.look()
             entry = None if post.term else await self._run_log.newest()
             known = unpack_seat(entry.seat) if entry else post.seat
-            if known and await self._reach(known):
-                return known
-            if entry and (refusal := await refusal_by_older_job(entry)):
-                raise refusal
-            if entry and self._party().read_only and _may_need_a_rescue(entry.run) and clock.now() < give_up:
-                await door.require_write_access(self._objects, self._launch.run)  # or no leader would let it in
+            needs_leader = entry and self._party().read_only and _may_need_a_rescue(entry.run)
+            try:
+                if known and await self._reach(known):
+                    return known
+                if entry and (refusal := await refusal_by_older_job(entry)):
+                    raise refusal
+                if waits := needs_leader and clock.now() < give_up:
+                    await door.require_write_access(self._objects, self._launch.run)  # or no leader would let it in
+            except StorageError as error:  # Full storage may have room in a moment, but a read-only mount stays so.
+                waits = needs_leader and not error.is_of_the_mount and clock.now() < min(give_up, room_is_due)
+                if not waits:
+                    raise
+            if waits:
                 await asyncio.sleep(_LOOK_SECONDS / 2 + self._spread())
                 continue
             if post.seat:

@@ -48,6 +48,8 @@ _LOOK_SECONDS = 2.0
 """Between looks at the records. No promise needs them: they bring the others' changes sooner than the next write."""
 _KEEPALIVE_SECONDS = 2.0
 _IDLE_LOOK_SECONDS = 0.02
+_CUT_SECONDS = 30.0
+"""How long a reader of "held" tries to reach a leader that lives. One behind a firewall waits that long in vain."""
 
 
 class _Keeper(ObjectKeeper):
@@ -83,6 +85,7 @@ class _Context(LeaderContext):
         super().__init__(records, keeper, ManifestStore(records, keeper), client, background)
         self._objects, self._give_way, self._silences = run_log.objects, give_way, silences
         self._is_private = isinstance(run_log, PrivateLog)
+        self._unreached_leader = 0
 
     async def addresses_left(self, launch: LaunchId) -> set[str]:
         return await cards.addresses_left(self._objects, launch)
@@ -95,6 +98,7 @@ class _Context(LeaderContext):
         """
         if (records := self.records).is_leader:
             return ""
+        give_up = clock.now() + min(_CUT_SECONDS, timeout / 2)
         await records.confirm()
         await self._give_way_if_reached()
         is_due = self._give_way and step is None and any(each.takes_snapshots or each.open for each in self._led())
@@ -105,6 +109,8 @@ class _Context(LeaderContext):
             await self._give_way_if_reached()
             is_due = any(each.open and each.open.is_rescue for each in self._led())
         is_known_to_live = self._give_way and not (is_silent or records.entry.leader in silent_in(records.entry))
+        if wants_held and is_known_to_live:
+            await self._try_leader_until(give_up)
         if wants_held or (step is None and not is_known_to_live):
             for launch in (each for each in reversed(records.unseen()) if each.takes_snapshots):
                 return (
@@ -120,6 +126,16 @@ class _Context(LeaderContext):
         if is_silent and (call := records.entry.called.get(leader, SILENT)) > SILENT:
             self._silences[leader, call] = seconds
         return is_silent
+
+    async def _try_leader_until(self, give_up: float) -> None:
+        """A break in the network may pass. If it does not, later restores do not wait for this leader again."""
+        while self.records.entry.leader != self._unreached_leader and any(each.takes_snapshots for each in self._led()):
+            if clock.now() + _LOOK_SECONDS >= give_up:
+                self._unreached_leader = self.records.entry.leader
+                return
+            await asyncio.sleep(_LOOK_SECONDS)
+            await self.records.confirm()
+            await self._give_way_if_reached()
 
     def _led(self) -> list[Launch]:
         return [each for each in self.records.unseen() if each.token not in self.records.entry.guests]
