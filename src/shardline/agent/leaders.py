@@ -156,6 +156,7 @@ def _party_of(launch: HostLaunch) -> Party:
         lowest_rank=min((each.rank for each in members), default=0),
         read_only=bool(members) and all(each.read_only for each in members),
         is_alone=any(each.is_alone for each in members),
+        timeout=min((each.timeout for each in members), default=0),
         is_joining=any(not (each.member.epoch or each.refusal) for each in launch.present()),
         is_fenced=bool(view and view.fenced),
         takes_snapshots=bool(view and (view.snapshots or view.snapshot_commit)),
