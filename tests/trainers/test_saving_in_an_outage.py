@@ -9,6 +9,7 @@ import transformers
 from lightning.pytorch.callbacks import LambdaCallback, ModelCheckpoint
 from open_bugs import demand, open_bug
 
+from shardline import NotSavedError
 from shardline.transformers import Trainer
 from trainers import lightning_parts
 from trainers.lightning_parts import BATCHES, Net, data, make_trainer
@@ -59,9 +60,20 @@ def with_transformers():
     return outage.steps_meanwhile, outage.steps
 
 
+def unless_a_save_fails(train):
+    """An upload that is under way as the folder goes fails at once, which is another open bug."""
+    try:
+        return train()
+    except NotSavedError as error:
+        if f"The folder {os.environ['STORE']} does not exist" not in str(error):
+            raise
+    return None
+
+
 @open_bug("Neither trainer can be told that a save was skipped.")
 @pytest.mark.parametrize("train", [with_lightning, with_transformers])
 def test_the_training_goes_on_while_the_store_is_out(job, train):
-    steps_meanwhile, steps = job(train)
+    demand(counts := job(unless_a_save_fails, train), "a save has failed in the outage")
+    steps_meanwhile, steps = counts
     assert steps == BATCHES and steps_meanwhile >= 2
     demand(steps_meanwhile == BATCHES, f"the training stood still in step {steps_meanwhile}")
