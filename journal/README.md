@@ -132,6 +132,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Adapters for Lightning, DeepSpeed and Transformers](three-more-trainers.md)
 - [Sparing a trainer's steps](sparing-a-trainers-steps.md)
 - [Keeping Lightning's contract](keeping-lightning-s-contract.md)
+- [Guessing a stream's place in Lightning](guessing-a-stream-s-place.md)
 
 ## Speed
 

@@ -1,15 +1,15 @@
-# A stream that counts after it yields repeated an item
+# A loader that counts after it yields repeated a batch
 
 An independent tester found this.
 
-**How it showed.** A stream that counts an item after its `yield` trained it twice at a resume. 2221d449 did not, if each item was a whole batch. A loader of the program's own that counts first, or that wraps a `StatefulDataLoader`, lost a batch.
+**How it showed.** A loader without a length that counts a batch after its `yield` trained one batch twice at a resume. No release had this.
 
-**Cause.** The first kind's state lags by one item, which Lightning's fetch ahead makes up for. The second kind's does not. So no moment for taking the state suits both.
+**Cause.** Its state lags by one batch, which Lightning's fetch ahead makes up for. The checkpoint had the state from before that fetch.
 
-**Fix.** Every loader's state is the one from just after the last trained batch. At the resume, a stream whose state stays as it was loaded for one item, and changes with the next, has given the trained item again, and that is dropped. In a `StatefulDataLoader` this happens before the items are batched, and so in its workers. A state that never changes drops nothing, nor does one from an earlier release or from plain Lightning.
+**Fix.** Only torchdata's loaders get the earlier state. Such a stream inside a `StatefulDataLoader` still repeats its last item, which stays open. Its state looks like that of a stream that counts first, and the later state would cost that one a batch.
 
-**What failed.** Giving only torchdata's loaders the earlier state was wrong for one kind on each side.
+**Test.** `test_a_loader_s_own_state_is_saved_as_lightning_takes_it` in `tests/trainers/test_lightning_differential.py`.
 
-**Test.** `test_a_stream_may_count_before_or_after_it_yields` and the test after it in `tests/trainers/test_lightning_differential.py`.
+**Cost.** A loader of the program's own that has no length and counts first loses a batch at a resume, as it does with Lightning's files.
 
-**Cost.** Every stateful loader without a length is asked for its state at each batch, and that is copied. This was not timed. A stream that counts afterwards still repeats its item if something else in its state changes with each item, such as a random generator.
+An attempt to suit both kinds [failed](../guessing-a-stream-s-place.md).

@@ -6,8 +6,8 @@ An independent tester found this.
 
 **Cause.** The state was loaded after Lightning had given the sampler its epoch.
 
-**Fix.** The saved pass is ended when training starts, before any hook of the new epoch. A `StatefulDataLoader` used to hand its dataset the state after `on_train_epoch_start`. It makes two iterators from a finished state anyway, so making the first one early takes no extra pass.
+**Fix.** A state that is not torchdata's is loaded when training starts, as it used to be. A `StatefulDataLoader` still hands its dataset the state after `on_train_epoch_start`, which stays open. To make it do so earlier takes an extra pass, which a stream may count.
 
-**Test.** `test_a_loader_s_own_state_does_not_undo_the_new_epoch` and `test_a_dataset_keeps_the_epoch_that_a_hook_gave_it` in `tests/trainers/test_lightning_differential.py`.
+**Test.** `test_a_loader_s_own_state_does_not_undo_the_new_epoch` in `tests/trainers/test_lightning_differential.py`.
 
 **Cost.** None is known.

@@ -1,15 +1,11 @@
-# A stream began the next epoch at the wrong place
+# A stream begins the next epoch at the wrong place
 
-An independent tester and a developer found this.
+An independent tester and a developer found this. It is open.
 
-**How it showed.** After a resume from the end of an epoch, a stream that goes on across epochs under `limit_train_batches` began again. A stream that keeps a loaded position for its next `iter` went on where it should have begun again, or gave a whole epoch no batch.
+**How it shows.** After a resume from a `ModelCheckpoint` at an epoch's end, a stream that goes on across epochs under `limit_train_batches` begins again. After a resume from a snapshot or a last batch, a stream that keeps a loaded position for its next `iter` goes on where it should begin again, or gives a whole epoch no batch.
 
-**Cause.** A state does not say what a stream does at its next pass. To load it was wrong for one kind, and to drop it was wrong for the other.
+**Cause.** A state does not say what a stream does at its next pass. To load it is wrong for one kind, and to drop it is wrong for the other.
 
-**Fix.** Such a checkpoint also has each stream's state from before its last batch. The resume loads that and reads the batch again, so the stream ends its pass as the saved one did. If that does not lead to the saved state, the saved one is loaded wherever it used to be.
+**What failed.** Reading the last batch again [broke programs that had worked](../guessing-a-stream-s-place.md).
 
-**Left as Lightning has it.** Without `limit_train_batches` or `max_steps`, a `ModelCheckpoint` from an epoch's end gives no loader its state, so a stream that counts its own epochs counts from the start. Programs change their data at that point, and an old position would skip rows of the new data.
-
-**Test.** `test_a_stream_that_outlasts_an_epoch_goes_on`, the test after it, and `test_a_stream_may_count_before_or_after_it_yields` in `tests/trainers/test_lightning_differential.py`.
-
-**Cost.** One batch is read twice, and such a step has two states of each stream.
+**Test.** `test_a_stream_that_outlasts_an_epoch_goes_on` in `tests/trainers/test_lightning_differential.py` is expected to fail.

@@ -12,4 +12,4 @@ An independent tester found this.
 
 **Cost.** Such a loader is asked for its state at each batch, and that is copied if it has no workers. This was not timed.
 
-A stream that counts after its `yield` [needed more](lightning-own-loader-repeats-a-batch.md).
+This holds [only for torchdata's loaders](lightning-own-loader-repeats-a-batch.md).

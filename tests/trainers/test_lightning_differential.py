@@ -14,14 +14,14 @@ import pytest
 import torch
 from lightning.pytorch.callbacks import EMAWeightAveraging, LambdaCallback, ModelCheckpoint
 from lightning.pytorch.utilities.exceptions import SIGTERMException
+from open_bugs import demand, open_bug
 from torch.optim import lr_scheduler
-from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, WeightedRandomSampler, get_worker_info
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, WeightedRandomSampler
 from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
 from shardline.lightning import LATEST
 from shardline.lightning.files import pointer_at
-from shardline.lightning.streams import without_repeat
 from shardline.torch import Checkpointer
 from trainers import lightning_parts
 from trainers.lightning_parts import Death, Net, data, loaded, make_trainer, weights_of
@@ -214,29 +214,6 @@ class CountsFirst(CountsAfterwards):
         return {"number": self.number + 1}
 
 
-class RowsCountedAfterwards(StreamWithState):
-    def __iter__(self):
-        rows = ROWS[worker.id :: worker.num_workers] if (worker := get_worker_info()) else ROWS
-        for row in rows[self.state["given"] :]:
-            yield row
-            self.state["given"] += 1
-        self.state["given"] = 0
-
-
-class Wrapper:
-    def __init__(self, loader):
-        self.loader = loader
-
-    def __iter__(self):
-        yield from self.loader
-
-    def state_dict(self):
-        return self.loader.state_dict()
-
-    def load_state_dict(self, state):
-        self.loader.load_state_dict(state)
-
-
 def weighted(kind, **options):
     return kind(ROWS, 6, sampler=WeightedRandomSampler([1.0] * len(ROWS), len(ROWS), False), **options)
 
@@ -253,17 +230,10 @@ LOADERS = {
     "weighted and stateful": lambda: weighted(StatefulDataLoader),
     "weighted with a worker": lambda: weighted(DataLoader, num_workers=1, persistent_workers=True),
 }
-STREAMS = {
+OTHERS = {
     "own that counts first": CountsFirst,
     "own that counts afterwards": CountsAfterwards,
     "stream that counts afterwards": lambda: StatefulDataLoader(CountsAfterwards(), None),
-    "rows counted afterwards": lambda: StatefulDataLoader(RowsCountedAfterwards(), 6),
-    "rows counted by workers": lambda: StatefulDataLoader(RowsCountedAfterwards(), 6, num_workers=2),
-    "wrapped": lambda: Wrapper(StatefulDataLoader(StreamWithState(), 6)),
-    "wrapped and counted afterwards": lambda: Wrapper(StatefulDataLoader(RowsCountedAfterwards(), 6)),
-    "wrapped with no state": lambda: Wrapper(StatefulDataLoader(Stream(), 6)),
-}
-OTHERS = STREAMS | {
     "own with its epoch": lambda: LoaderWithEpoch(ROWS, 6, sampler=DistributedSampler(ROWS, 1, 0)),
 }
 
@@ -332,16 +302,11 @@ def test_a_loader_s_own_state_is_saved_as_lightning_takes_it(job):
     assert resumed == unbroken
 
 
-@pytest.mark.parametrize("loader", STREAMS)
+@open_bug("A state does not say whether it counts the batch that was given last.")
+@pytest.mark.parametrize("loader", ["own that counts first", "stream that counts afterwards"])
 def test_a_stream_may_count_before_or_after_it_yields(job, loader):
-    resumed, unbroken = job(read_in_parts, loader, None, [2, 1, 1, 1])
-    assert resumed == unbroken
-
-
-def test_a_state_without_the_place_costs_no_batch():
-    """Such a loader may have found its place in another way."""
-    loader = SimpleNamespace(state_dict=lambda: {"seed": torch.ones(2)})
-    assert list(without_repeat(loader, iter(ROWS), loader.state_dict())) == list(ROWS)
+    resumed, unbroken = job(read_in_parts, loader, None, [2])
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
 
 
 class StreamOfAnEpoch(StreamWithState):
@@ -363,27 +328,13 @@ def read_with_a_stop_after_an_epoch(kind, options):
     return batches(1, LATEST) + batches(2, LATEST), batches(2, None)
 
 
+@open_bug("The dataset gets its state after on_train_epoch_start.")
 def test_a_dataset_keeps_the_epoch_that_a_hook_gave_it(job):
     resumed, unbroken = job(read_with_a_stop_after_an_epoch, StreamOfAnEpoch, {"ours": {"snapshot_every": 99}})
-    assert resumed == unbroken
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
 
 
+@open_bug("The state in a save at an epoch's end is not loaded.")
 def test_a_stream_that_outlasts_an_epoch_goes_on(job):
     resumed, unbroken = job(read_with_a_stop_after_an_epoch, StreamWithState, {"limit_train_batches": 4})
-    assert resumed == unbroken
-
-
-class BeginsAnew(StreamWithState):
-    first = 0
-
-    def __iter__(self):
-        self.state["given"], self.first = self.first, 0
-        yield from super().__iter__()
-
-    def load_state_dict(self, state):
-        self.first = state["given"]
-
-
-def test_a_stream_that_begins_each_epoch_anew_does_so(job):
-    resumed, unbroken = job(read_with_a_stop_after_an_epoch, BeginsAnew, {"limit_train_batches": 4})
-    assert resumed == unbroken
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")

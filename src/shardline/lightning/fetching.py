@@ -10,7 +10,6 @@ from lightning.pytorch.utilities.combined_loader import _SUPPORTED_MODES, _MaxSi
 from torch.utils.data import IterableDataset
 
 from shardline.lightning.draws import Draws, Generators
-from shardline.lightning.streams import is_torchdata_s, reads_a_stream, repeat_nothing_within, without_repeat
 
 
 class Order(TypedDict, total=False):
@@ -25,16 +24,13 @@ class Order(TypedDict, total=False):
 
 
 class Fetcher(_PrefetchDataFetcher):
-    def __init__(self, waits: bool, loaded: list[Any]) -> None:
+    def __init__(self, waits: bool) -> None:
         super().__init__()
         self.waits = waits
         """Whether `iter` begins no pass. Lightning calls it before the samplers of a resumed job know their epoch."""
         self._order = Order()
-        self.loaded = loaded
-        """Copies of the states from which the next pass begins, if those were taken just after a trained batch."""
-        self._states: list[Any] = []
-        """The loaders' states before the next batch, if that has been fetched ahead or they were just loaded."""
-        self._before_last: list[Any] = []
+        self._states: dict[int, Any] = {}
+        """The states of torchdata's loaders before they gave the batch that has been fetched ahead."""
 
     @property
     def generators(self) -> Generators:
@@ -47,7 +43,7 @@ class Fetcher(_PrefetchDataFetcher):
         else:
             had_workers = [_keeps_workers(each) and each._iterator is not None for each in combined.flattened]
             with self.generators.watched() as drawn:
-                self._begin()
+                self.iterator = iter(combined)
             self._order = Order(at_iter=drawn, had_workers=had_workers)
         self.reset()
         if not self.waits:
@@ -55,12 +51,8 @@ class Fetcher(_PrefetchDataFetcher):
         return self
 
     def __next__(self) -> Any:
-        if self.batches:  # A stream may have no state before its first batch.
-            self._before_last, self._states = self._states, [_state_of(each) for each in self._stateful()]
-        elif self.length is not None:
-            if self.fetched and self.fetched + 1 == self.length:
-                self._before_last = self._states or [_state_of(each) for each in self._stateful()]
-            self._states = []
+        asked = self._stateful() if self.batches else []  # A stream may have no state before its first batch.
+        self._states = {number: _state_of(each) for number, each in enumerate(asked) if _is_torchdata_s(each)}
         if "at_first_batch" in self._order:
             return super().__next__()
         with self.generators.watched() as self._order["at_first_batch"]:
@@ -70,14 +62,11 @@ class Fetcher(_PrefetchDataFetcher):
         generators = self.generators
         return self._order | Order(at_save=generators.states(generators.own))
 
-    def trained_states(self) -> list[Any] | None:
-        """Return the states just after the last batch handed out: [] if the loaders are there, None if unknown."""
-        return (self._states or None) if self.batches else []
-
-    def states_before_last(self) -> list[Any]:
-        """Return the states before the pass's last batch, once that is handed out. Only a stream needs its own."""
-        pairs = zip(self._stateful(), self._before_last if self.done else [], strict=False)
-        return [state if reads_a_stream(each) or not is_torchdata_s(each) else None for each, state in pairs]
+    def states(self) -> list[Any]:
+        """Return the loaders' states, with torchdata's as after the last batch handed out, if those have gone on."""
+        if not (self.batches and (kept := self._states)):
+            return []
+        return [kept[number] if number in kept else each.state_dict() for number, each in enumerate(self._stateful())]
 
     def begin_again(self, order: Order, trained: int, has_states: bool) -> None:
         """Begin the pass that had this order, and leave out the trained batches of loaders that loaded no state."""
@@ -85,7 +74,7 @@ class Fetcher(_PrefetchDataFetcher):
         self.start_workers(order.get("had_workers", []) if skipped else [])
         if not (self.batches and skipped):  # A stream that has begun may not give its first batch twice.
             generators.set(first | order.get("at_iter", {}))
-            self._begin()
+            self.iterator = iter(self.combined_loader)
             self.reset()
             generators.set({name: first[name] for name in first if skipped or name not in generators.own})
             self._skip_in_plain_loaders(trained - skipped)
@@ -100,18 +89,6 @@ class Fetcher(_PrefetchDataFetcher):
             is_cold = is_wanted and _keeps_workers(loader) and loader._iterator is None
             if is_cold and not isinstance(loader.dataset, IterableDataset):
                 iter(loader)
-
-    def _begin(self) -> None:
-        combined = self.combined_loader
-        self._states, self.loaded, self._before_last = self.loaded, [], []
-        numbered = ((number, each) for number, each in enumerate(combined.flattened) if isinstance(each, _Stateful))
-        resumed = list(zip(numbered, self._states, strict=False))
-        for (_, loader), _ in resumed:
-            repeat_nothing_within(loader)
-        self.iterator = iter(combined)
-        passes = combined._iterator.iterators
-        for (number, loader), state in resumed:
-            passes[number] = without_repeat(loader, passes[number], state)
 
     def _stateful(self) -> list[Any]:
         return [each for each in self.combined_loader.flattened if isinstance(each, _Stateful)]
@@ -134,7 +111,11 @@ def _keeps_workers(loader: Any) -> bool:
     return bool(getattr(loader, "persistent_workers", False)) and hasattr(loader, "_iterator")
 
 
+def _is_torchdata_s(loader: Any) -> bool:
+    """Any other loader may itself allow for the batch that Lightning fetches ahead."""
+    return any(each.__module__.startswith("torchdata.") for each in type(loader).__mro__)
+
+
 def _state_of(loader: Any) -> Any:
     """A dataset in this process may go on changing what it has returned."""
-    state = loader.state_dict()
-    return state if is_torchdata_s(loader) and loader.num_workers else copy.deepcopy(state)
+    return loader.state_dict() if getattr(loader, "num_workers", 0) else copy.deepcopy(loader.state_dict())

@@ -132,7 +132,7 @@ class SavesToShardline(Strategy):
         is_own = path == LATEST or is_emergency(trainer, path) or (self.is_fitting and path in named_paths(trainer))
         path, is_own = self.broadcast((path, is_own))  # As in the base class, rank 0 says where a path leads.
         if "optimizer_states" in checkpoint:
-            note_place(trainer, checkpoint, is_file=not is_own)
+            note_place(trainer, checkpoint)
         if is_own and "optimizer_states" in checkpoint:  # No job can resume from `save_weights_only`.
             with self._opened() as run:
                 run.save(path, state_of(checkpoint, self.lightning_module, self.optimizers, self.loads_in_place))
@@ -238,8 +238,8 @@ class SavesToShardline(Strategy):
 
     def _prepare_to_go_on(self, checkpoint: dict[str, Any]) -> None:
         trainer = self.lightning_module.trainer
-        find_place(trainer, checkpoint, self.skip_batches)
         if self.skip_batches or BETWEEN_EPOCHS in checkpoint:
+            find_place(trainer, checkpoint)
             self._go_on = partial(go_on, trainer, BETWEEN_EPOCHS in checkpoint)
         else:
             self._go_on = partial(accumulate_as_before, trainer)

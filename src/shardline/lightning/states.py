@@ -21,7 +21,7 @@ from torch.nn.parameter import is_lazy
 from torchmetrics import Metric
 
 from shardline import InvalidInputError, PerRank, Pinned, State, UnavailableError
-from shardline.lightning.batches import BEFORE_LAST, ORDER, common_order, on_another_world_size
+from shardline.lightning.batches import ORDER, common_order, on_another_world_size
 from shardline.lightning.keys import KEYS, Keys
 from shardline.torch import Checkpointer, modules
 from shardline.torch.modules import parameter_names, unwrapped_state
@@ -72,7 +72,6 @@ def state_of(checkpoint: dict[str, Any], module: torch.nn.Module, optimizers: li
         state["optimizers"] = list(optimizers)
     if loaders := checkpoint["loops"]["fit_loop"]["state_dict"].pop("combined_loader", None):
         rest["has_loaders"], state["loaders"] = True, PerRank(loaders)
-        state["before_last"] = PerRank(rest.pop(BEFORE_LAST, []))
     if ORDER in rest:
         state["order"] = PerRank(rest.pop(ORDER))
     return state
@@ -130,20 +129,16 @@ class Step:
         """Return Lightning's checkpoint without the weights and the optimizers."""
         state: dict[str, Any] = {"rest": ({},)}
         loaders, order = PerRank(None, merge=on_another_world_size), PerRank(None, merge=common_order)
-        before_last = PerRank(None, merge=lambda ranks: ranks[0])
 
         def fill(pinned: Pinned) -> None:
             state.update({"loaders": loaders} if "loaders" in pinned.values else {})
             state.update({"order": order} if "order" in pinned.values else {})
-            state.update({"before_last": before_last} if "before_last" in pinned.values else {})
             self.ckpt.fill(pinned, state)
 
         self._restore_with(fill)
         (checkpoint,) = state["rest"]
         if loaders.value:
             checkpoint["loops"]["fit_loop"]["state_dict"]["combined_loader"] = loaders.value
-        if before_last.value:
-            checkpoint[BEFORE_LAST] = before_last.value
         if order.value:
             checkpoint[ORDER] = order.value
         self.keys = Keys(**checkpoint.pop(KEYS, {}))
