@@ -8,4 +8,4 @@ An independent tester and a developer found this. It is open.
 
 **What failed.** Reading the last batch again [broke programs that had worked](../guessing-a-stream-s-place.md).
 
-**Test.** `test_a_stream_that_outlasts_an_epoch_goes_on` in `tests/trainers/test_lightning_differential.py` is expected to fail.
+**Test.** `test_a_stream_that_outlasts_an_epoch_goes_on` in `tests/trainers/test_lightning_differential.py` is expected to fail, and so is the last test in `tests/trainers/test_lightning_loaders.py`.

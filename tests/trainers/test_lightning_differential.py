@@ -328,9 +328,37 @@ def read_with_a_stop_after_an_epoch(kind, options):
     return batches(1, LATEST) + batches(2, LATEST), batches(2, None)
 
 
-@open_bug("The dataset gets its state after on_train_epoch_start.")
-def test_a_dataset_keeps_the_epoch_that_a_hook_gave_it(job):
-    resumed, unbroken = job(read_with_a_stop_after_an_epoch, StreamOfAnEpoch, {"ours": {"snapshot_every": 99}})
+class SizedStreamOfAnEpoch(StreamOfAnEpoch):
+    def __len__(self):
+        return len(ROWS)
+
+    def __iter__(self):
+        for row in ROWS:
+            yield row + self.state["epoch"]
+
+
+class RowsOfAnEpoch:
+    def __init__(self):
+        self.state = {}
+
+    def __len__(self):
+        return len(ROWS)
+
+    def __getitem__(self, row):
+        return row + self.state["epoch"]
+
+    state_dict, load_state_dict = StreamWithState.state_dict, StreamWithState.load_state_dict
+
+
+@pytest.mark.parametrize("kind", [StreamOfAnEpoch, RowsOfAnEpoch])
+def test_a_dataset_keeps_the_epoch_that_a_hook_gave_it(job, kind):
+    resumed, unbroken = job(read_with_a_stop_after_an_epoch, kind, {"ours": {"snapshot_every": 99}})
+    assert resumed == unbroken
+
+
+@open_bug("Such a stream gets its state after on_train_epoch_start.")
+def test_a_stream_with_a_length_keeps_the_epoch_that_a_hook_gave_it(job):
+    resumed, unbroken = job(read_with_a_stop_after_an_epoch, SizedStreamOfAnEpoch, {"ours": {"snapshot_every": 99}})
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")
 
 

@@ -7,12 +7,13 @@ import datasets
 import pytest
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint
+from open_bugs import demand, open_bug
 from torch.utils.data import DataLoader, Dataset, IterableDataset
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 from shardline.lightning import LATEST
 from trainers import lightning_parts
-from trainers.lightning_parts import Death, Net, make_trainer
+from trainers.lightning_parts import Death, Net, data, make_trainer
 
 job, parent_of_jobs = lightning_parts.job, lightning_parts.parent_of_jobs
 
@@ -72,6 +73,22 @@ class Queued(KeepsAttributes, IterableDataset):
             yield self.queue[0]
 
 
+class StaysAtItsEnd:
+    first = given = 0
+
+    def __iter__(self):
+        self.given, self.first = self.first, 0
+        while self.given < 4:
+            yield torch.tensor([self.given])
+            self.given += 1
+
+    def state_dict(self):
+        return {"given": self.given}
+
+    def load_state_dict(self, state):
+        self.first = state["given"]
+
+
 class ToldItsEpoch(Dataset):
     epoch = None
 
@@ -101,6 +118,8 @@ class Telling(Net):
     def on_train_epoch_start(self):
         if isinstance(dataset := getattr(self.trainer.train_dataloader, "dataset", None), ToldItsEpoch):
             dataset.epoch = self.current_epoch
+        elif isinstance(self.trainer.train_dataloader, WithEpochs):
+            dataset.set_epoch(self.current_epoch)
 
     def training_step(self, tokens):
         if isinstance(loader := self.trainer.train_dataloader, Acknowledged):
@@ -108,8 +127,20 @@ class Telling(Net):
         return super().training_step(tokens["row"] if isinstance(tokens, dict) else tokens)
 
 
-def hugging_face(**options):
-    return StatefulDataLoader(datasets.Dataset.from_dict({"row": range(8)}).to_iterable_dataset(2), 2, **options)
+class Forwarding(DataLoader):
+    def state_dict(self):
+        return self.dataset.state_dict()
+
+    def load_state_dict(self, state):
+        self.dataset.load_state_dict(state)
+
+
+class WithEpochs(StatefulDataLoader):
+    """The model calls `set_epoch` on this loader's stream."""
+
+
+def hugging_face(kind=StatefulDataLoader, **options):
+    return kind(datasets.Dataset.from_dict({"row": range(8)}).to_iterable_dataset(2), 2, **options)
 
 
 LOADERS = {
@@ -120,6 +151,12 @@ LOADERS = {
     "deque": lambda: StatefulDataLoader(Queued(), None),
     "set up by a hook": lambda: LoaderWithState(ToldItsEpoch(), 2),
     "Hugging Face": hugging_face,
+    "Hugging Face with a worker": lambda: hugging_face(num_workers=1, persistent_workers=True),
+    "Hugging Face in an own loader": lambda: hugging_face(Forwarding),
+    "Hugging Face with epochs": lambda: hugging_face(WithEpochs),
+    "plain": data,
+    "stays at its end": StaysAtItsEnd,
+    "sized": lambda: data(LoaderWithState),
 }
 
 
@@ -158,3 +195,40 @@ def test_a_limited_stream_of_hugging_face_begins_each_epoch_anew(job):
 def test_new_data_begins_at_its_first_row(job):
     job(read, "records", "epoch", {"limit_train_batches": 3, "max_epochs": 1})
     assert job(read, "other records", "epoch", {"limit_train_batches": 3})[0] == (1, [10, 11])
+
+
+@pytest.mark.parametrize("loader", ["plain", "records", "packer", "stays at its end"])
+def test_max_steps_costs_no_epoch(job, loader):
+    resumed, unbroken = job(read_in_parts, loader, "epoch", [4, 4], {"max_steps": 99})
+    assert resumed == unbroken
+
+
+def test_an_epoch_that_max_steps_has_cut_goes_on_in_its_order(job):
+    parts = [batch for steps in (6, 99) for batch in job(read, "plain", "epoch", {"max_steps": steps})]
+    assert parts == job(read, "plain", "epoch", {}, None, None)
+
+
+@pytest.mark.parametrize("loader", ["Hugging Face", "Hugging Face with a worker"])
+@pytest.mark.parametrize(("saves", "count"), [("batch", 2), ("snapshot", 4)])
+def test_later_epochs_of_hugging_face_are_whole(job, loader, saves, count):
+    resumed, unbroken = job(read_in_parts, loader, saves, [count], {})
+    assert resumed == unbroken
+
+
+def test_a_reloaded_stream_of_hugging_face_is_whole(job):
+    resumed, unbroken = job(read_in_parts, "Hugging Face", "batch", [2], {"reload_dataloaders_every_n_epochs": 1})
+    assert resumed == unbroken
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        pytest.param(("Hugging Face in an own loader", "snapshot", [4], {}), marks=open_bug("The state lasts.")),
+        pytest.param(("Hugging Face with epochs", "batch", [6], {}), marks=open_bug("The stream is at epoch 0.")),
+        pytest.param(("stays at its end", "snapshot", [4], {}), marks=open_bug("The next pass begins at its end.")),
+        pytest.param(("sized", "epoch", [4], {"max_steps": 99}), marks=open_bug("The ended epoch gets a batch.")),
+    ],
+)
+def test_other_loaders_train_on_the_batches_of_an_unbroken_job(job, case):
+    resumed, unbroken = job(read_in_parts, *case)
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")

@@ -4,7 +4,7 @@ A resumed job begins its pass once, when the samplers know their epoch, and as t
 is loaded if it tells the place. Otherwise the trained batches are skipped.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from lightning.fabric.utilities.data import _set_sampler_epoch, sized_len
@@ -15,7 +15,7 @@ from lightning.pytorch.loops.fetchers import _PrefetchDataFetcher
 from torch.utils.data import IterableDataset
 
 from shardline.lightning.draws import Generators
-from shardline.lightning.fetching import Fetcher, Order
+from shardline.lightning.fetching import Fetcher, Order, is_torchdata_s
 
 BETWEEN_EPOCHS = "shardline_between_epochs"
 """The key that marks the checkpoint of a snapshot after an epoch."""
@@ -29,6 +29,8 @@ def fetch_for(strategy: type) -> None:
     select = fit_loop._select_data_fetcher
 
     def select_ours(trainer: Any, stage: Any) -> Any:
+        if isinstance(last := trainer.fit_loop._data_fetcher, Fetcher):  # New loaders may have the same datasets.
+            last.end_resumed_pass()
         fetcher, resume = select(trainer, stage), _pending(trainer)
         is_replaced = isinstance(trainer.strategy, strategy) and type(fetcher) is _PrefetchDataFetcher
         return Fetcher(waits=bool(resume and not resume.is_left_to_data)) if is_replaced else fetcher
@@ -91,9 +93,15 @@ def go_on(trainer: Any, is_between_epochs: bool) -> None:
     After a last batch they would neither count it nor call its hooks, and with `max_steps` take it for half done.
     """
     loop, batches = trainer.fit_loop, trainer.fit_loop.epoch_loop
+    is_counted = loop.restarted_on_epoch_end and isinstance(loop._data_fetcher, Fetcher)
     if loop.restarted_mid_epoch and batches.restarted_on_train_batch_end and batches.batch_progress.is_last_batch:
         batches.reset()  # This counts that batch as completed.
+    elif is_counted and batches.batch_progress.is_last_batch and loop._data_fetcher.batches:
+        loop.epoch_progress.increment_completed()  # What comes after a last batch belongs to the next epoch.
     elif not is_between_epochs:
+        if is_counted:  # With `max_steps`, Lightning enters the saved epoch again, and counts it again at its end.
+            loop.epoch_progress.total.processed -= 1
+            loop.epoch_progress.current.processed -= 1
         accumulate_as_before(trainer)
         return
     if resume := _pending(trainer):
@@ -101,6 +109,8 @@ def go_on(trainer: Any, is_between_epochs: bool) -> None:
         if resume.is_left_to_data:  # Such a state may have the last epoch's number, so it goes before the new one.
             ended = [each | {_FINISHED: True} if _FINISHED in each else each for each in resume.states]
             loop._combined_loader._load_state_dicts(ended)
+        else:
+            resume.load_datasets(loop._combined_loader)
     for each in loop, batches, batches.val_loop:
         each.on_iteration_done()
     loop._resuming_from_checkpoint = True  # Lightning then begins no second pass.
@@ -122,6 +132,8 @@ class _Resume:
     order: Order
     is_between_epochs: bool
     is_left_to_data: bool
+    _saved_passes: list[tuple[Any, Any]] = field(default_factory=list)
+    """The loaders whose datasets already have their states, each with the iterator that loaded it."""
 
     def __call__(self, fetcher: Any) -> None:
         loop = self.trainer.fit_loop.epoch_loop
@@ -147,11 +159,30 @@ class _Resume:
             iter(fetcher)
         loop.on_run_start(fetcher)
 
+    def load_datasets(self, combined: Any) -> None:
+        """Give the datasets in this process their states, before the new epoch's hooks tell them something.
+
+        A stream with a length is left out. It has yet to be read to its end, and a hook may reset its position.
+        """
+        if self._has_new_loaders():
+            return
+        loaders = (each for each in combined.flattened if isinstance(each, _Stateful))
+        for loader, state in zip(loaders, self.states, strict=False):
+            is_here = is_torchdata_s(loader) and not loader.num_workers and isinstance(loader.dataset, _Stateful)
+            if is_here and not (isinstance(loader.dataset, IterableDataset) and sized_len(loader)):
+                loader.load_state_dict(state)
+                with Generators(combined.flattened).borrowed():
+                    self._saved_passes.append((loader, loader._get_iterator()))
+
     def _load(self, combined: Any) -> bool:
         """Load the states and return True, if any of them tells the place."""
         pairs = zip((each for each in combined.flattened if isinstance(each, _Stateful)), self.states, strict=False)
         if is_told := any(_tells_place(*pair) for pair in pairs):
             combined._load_state_dicts(self.states)
+            for loader, batches in self._saved_passes:
+                loader._iterator, loader._initial_iter_for_state_dict, loader.next_iter_state = batches, True, None
+            if isinstance(fetcher := self.trainer.fit_loop._data_fetcher, Fetcher):
+                fetcher.has_loaded_states = True
         return is_told
 
     def _end_pass(self, combined: Any) -> None:

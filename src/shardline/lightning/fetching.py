@@ -28,6 +28,8 @@ class Fetcher(_PrefetchDataFetcher):
         super().__init__()
         self.waits = waits
         """Whether `iter` begins no pass. Lightning calls it before the samplers of a resumed job know their epoch."""
+        self.has_loaded_states = False
+        """Whether a resume has loaded the loaders' states since `iter` last began a pass."""
         self._order = Order()
         self._states: dict[int, Any] = {}
         """The states of torchdata's loaders before they gave the batch that has been fetched ahead."""
@@ -41,6 +43,7 @@ class Fetcher(_PrefetchDataFetcher):
         if self.waits:  # The length is asked of this iterator.
             combined._iterator = _SUPPORTED_MODES[combined._mode]["iterator"](combined.flattened, combined.limits)
         else:
+            self.end_resumed_pass()
             had_workers = [_keeps_workers(each) and each._iterator is not None for each in combined.flattened]
             with self.generators.watched() as drawn:
                 self.iterator = iter(combined)
@@ -52,7 +55,7 @@ class Fetcher(_PrefetchDataFetcher):
 
     def __next__(self) -> Any:
         asked = self._stateful() if self.batches else []  # A stream may have no state before its first batch.
-        self._states = {number: _state_of(each) for number, each in enumerate(asked) if _is_torchdata_s(each)}
+        self._states = {number: _state_of(each) for number, each in enumerate(asked) if is_torchdata_s(each)}
         if "at_first_batch" in self._order:
             return super().__next__()
         with self.generators.watched() as self._order["at_first_batch"]:
@@ -83,6 +86,11 @@ class Fetcher(_PrefetchDataFetcher):
         self.fetched -= count  # Lightning adds them by itself.
         self._order |= order
 
+    def end_resumed_pass(self) -> None:
+        for loader in self._stateful() if self.has_loaded_states else []:
+            _forget_lasting_state(loader)
+        self.has_loaded_states = False
+
     def start_workers(self, which: list[bool]) -> None:
         """Start those that loaders keep between passes, so that their seed is not drawn before the samplers' order."""
         for loader, is_wanted in zip(self.combined_loader.flattened, which, strict=False):
@@ -111,9 +119,16 @@ def _keeps_workers(loader: Any) -> bool:
     return bool(getattr(loader, "persistent_workers", False)) and hasattr(loader, "_iterator")
 
 
-def _is_torchdata_s(loader: Any) -> bool:
+def is_torchdata_s(loader: Any) -> bool:
     """Any other loader may itself allow for the batch that Lightning fetches ahead."""
     return any(each.__module__.startswith("torchdata.") for each in type(loader).__mro__)
+
+
+def _forget_lasting_state(loader: Any) -> None:
+    """A Hugging Face stream begins every pass at the state that it once loaded, as do its copies in kept workers."""
+    if is_torchdata_s(loader) and type(loader.dataset).__module__ == "datasets.iterable_dataset":
+        loader.dataset.load_state_dict(None)
+        loader._iterator, loader._initial_iter_for_state_dict, loader.next_iter_state = None, False, None
 
 
 def _state_of(loader: Any) -> Any:
