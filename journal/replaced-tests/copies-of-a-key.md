@@ -6,3 +6,7 @@ Its launch now has `may_differ=["loader"]`, and all its checks are as they were.
 ## The verdict of a second reader
 
 **No.** The old assertions all hold with the option. Without it, the only new outcome is a failed save of copies that differ, which is what is promised of copies. The last test also requires that equal values commit from boxes of different sizes.
+
+## The history checker's jobs
+
+Their state also has copies of one key that differ in size, so every save of five or more ranks failed. They now take the upgrade step, and name that entry in `may_differ`. The state and the checks are as they were.

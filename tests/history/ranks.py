@@ -77,7 +77,7 @@ class Rank:
                 keep_last=launch.keep_last if launch.names_retention else None,
                 commit_every=launch.commit_every,
                 mirror=launch.mirror,
-                may_differ=RUNS[launch.run].may_differ,
+                may_differ=(*RUNS[launch.run].may_differ, "keyed"),
                 stall_limit=STALL_LIMIT,
                 save_deadline=SAVE_DEADLINE,
                 timeout=launch.timeout,
