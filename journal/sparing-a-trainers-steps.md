@@ -33,4 +33,4 @@ Two cases would still have lost a best step.
 - The trainer may release it between the pin of the step that names it and the reading of the list. So the archivist also reads the list before it pins.
 - A store that was lost is begun again from a copy of the archive's latest, and lacks the best step. `Run.inherited` has the lines that came with a copy, and the archive releases none of their steps. So each copy back may leave as many steps as were spared at that time.
 
-An archive [also gets a best step that falls between two copies](bugs/an-archive-lacks-the-best-step.md). A plain `rm` counts as a release, and [`rm --lost` does not](bugs/absence-was-taken-for-a-release.md).
+An archive [still lacks a best step that falls between two copies](bugs/an-archive-lacks-the-best-step.md). A plain `rm` counts as a release, and [`rm --lost` does not](bugs/absence-was-taken-for-a-release.md).

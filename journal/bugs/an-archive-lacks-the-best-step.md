@@ -1,4 +1,6 @@
-# An archive lacked a best step that fell between two copies
+# An archive lacks a best step that fell between two copies
+
+This is open. The attempt below [cost an archive its latest commit](earlier-steps-fill-the-archive.md), so it now applies only to steps of which the archive has some try. A late `keep` does reach those.
 
 **Who found it.** The author of [an earlier fix](an-archive-retires-the-best-step.md), by reading.
 
@@ -6,7 +8,7 @@
 
 **Cause.** An archive took only the latest commit.
 
-**Fix.** After each copy of the latest, after a `keep`, and at the job's end, the leader asks the archivist for the kept and spared steps that the archive has gone past and lacks. Each is a copy of its own, which is added below the archive's latest and retires nothing. It replaces only an earlier try at its step that the store is known to have had.
+**The attempt.** After each copy of the latest, after a `keep`, and at the job's end, the leader asks the archivist for the kept and spared steps that the archive has gone past and lacks. Each is a copy of its own, which is added below the archive's latest and retires nothing. It replaces only an earlier try at its step that the store is known to have had.
 
 | Option | Why not |
 |---|---|
@@ -15,8 +17,8 @@
 | Let the archivist remember what it owes | It was built first. A new archivist did not know, and nothing noticed a late `keep`. |
 | Raise in `close` if they are not done | A job that spares all its saves, and so far ended well, could fail. |
 
-**What is left.** A trainer may release a best step between the copy of a latest that names it and its own copy. The next copy then brings the new best step.
+**What it left.** A trainer may release a best step between the copy of a latest that names it and its own copy. The next copy then brings the new best step.
 
-**Tests.** `test_an_archive_gets_a_best_step_that_fell_between_two_copies` in `tests/integration/hosted/test_archive.py`, and three of "earlier" copies in `tests/unit/test_ancestry.py`.
+**Tests.** `test_an_archive_gets_a_best_step_that_fell_between_two_copies` in `tests/integration/hosted/test_archive.py` is expected to fail unless the archive has an older try. There are also tests of "earlier" copies in `tests/unit/test_ancestry.py`.
 
-**Cost.** The archive takes the room and the traffic of every step that is kept or spared when a copy is made, and `close` waits for them.
+**A cure to try.** Let the user say how much room such steps may take. That needs a new option.

@@ -130,6 +130,7 @@ def test_an_archive_spares_a_kept_step_for_as_long_as_its_store_keeps_it(store, 
 
 
 def test_a_kept_step_that_comes_late_stays_until_its_store_releases_it(store, archive):
+    job(store, 11, archive=archive)
     rules.set_kept(job(store, 11), 11, True)
     assert not History.of(store).lacking_in(History.of(archive))
     job(store, 12, archive=archive)
@@ -164,6 +165,34 @@ def test_a_store_that_has_missed_the_archive_s_work_adds_no_earlier_step(store, 
     rules.set_kept(job(backup, 11, 30), 11, True)
     with pytest.raises(RefusedError, match="no place"):
         send(backup, archive, "earlier", 11)
+
+
+def test_an_earlier_step_takes_no_room_that_the_archive_has_not_given_it(store, archive):
+    rules.set_kept(job(store, 11), 11, True)
+    job(store, 12, archive=archive)
+    assert not History.of(store).lacking_in(History.of(archive))
+    with pytest.raises(RefusedError, match="no place"):
+        send(store, archive, "earlier", 11)
+
+
+def test_an_older_try_holds_the_place_of_a_kept_step(store, archive):
+    store.retention = Retention(keep_last=1)
+    job(store, 20, archive=archive)
+    rules.set_kept(job(store, 20), 20, True)
+    send(job(store, 30, archive=archive), archive, "earlier", 20)
+    assert History.of(archive).kept == History.of(store).kept
+    rules.set_kept(store, 20, False)
+    job(store, 40, archive=archive)
+    assert 20 not in steps_of(archive)
+
+
+def test_a_moved_run_releases_the_kept_step_that_it_came_with(store):
+    rules.set_kept(store, 10, True)
+    archive = send(moved := send(store, Run("run"), "copy"), Run("run"))
+    assert archive.kept_steps == [10]
+    rules.set_kept(moved, 10, False)
+    job(moved, 10, archive=archive)
+    assert archive.checkpoints[-1].identity == moved.checkpoints[-1].identity and not archive.kept_steps
 
 
 def with_step_10_kept(store, archive, launches=1):

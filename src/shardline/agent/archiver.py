@@ -3,8 +3,8 @@
 The agent that the leader names as the archivist decides when to copy, pins the checkpoint, and speaks to the archive's
 catalog. Every agent takes pieces from the leader, and copies them itself.
 
-After a copy of the latest commit come the earlier steps that the store keeps or spares and the archive lacks. They go
-one at a time, so that the next latest waits for only one of them.
+After a copy of the latest commit come the earlier steps that the store keeps or spares, if the archive has them
+unmarked or as an older try. No others are copied, since they would take the room of later commits.
 """
 
 import asyncio
@@ -66,9 +66,8 @@ class Archiver:
         self._is_fenced = self._is_prepared = self._has_overwritten = False
         self._archived = self._settled = self._helped_round = 0
         self._due_at = self._busy_at = self._failed_at = -math.inf
-        self._wish = 0
         self._tried_earlier: set[int] = set()
-        """The identities of the steps that have had their try for that `ArchiveView.earlier`."""
+        """The identities of the steps that have had their try since the last pass over them ended."""
         self._earlier_news = ""
         self._job: CheckpointCopy | None = None
         self._trying: asyncio.Task[int] | None = None
@@ -88,14 +87,6 @@ class Archiver:
     def lacks_earlier(self) -> bool:
         """The latest commit goes first, so the other steps wait while that fails."""
         return bool(self._archived and not self._is_fenced and self._view and self._view.earlier and not self.trouble)
-
-    @property
-    def earlier_trouble(self) -> str:
-        return self._view.earlier_trouble if self._view and not self._is_fenced else ""
-
-    @property
-    def is_known_to_be_awaited(self) -> bool:
-        return self._is_fenced or (self._view is not None and self._view.is_awaited)
 
     @property
     def is_settled(self) -> bool:
@@ -118,6 +109,20 @@ class Archiver:
         if not self._checking or self._checking.done():
             self._checking = asyncio.create_task(self._check())
         return await asyncio.shield(self._checking)
+
+    async def await_earlier(self) -> str:
+        """Return what went wrong. This asks the leader, since this host's view may be from before a `keep`."""
+
+        def is_news(wish: int) -> bool:
+            return not self._view or self._view.earlier != wish
+
+        while self._view and self._archived and not self._is_fenced:
+            wish = self._view.earlier
+            news = await self._leader.call(api.AskEarlier(self._launch), api.EarlierNews)
+            if not news.is_owed:
+                return news.trouble
+            await self._changed.until(partial(is_news, wish), _LOOK_SECONDS)
+        return ""
 
     def follow(self, view: ArchiveView | None, is_fenced: bool) -> None:
         if view and (view.round or not self._view or view.latest != self._view.latest):
@@ -192,26 +197,29 @@ class Archiver:
                     before, news = self._view, f"fails, and is tried again. {cause}" if cause else ""
                     await self._report(serial, news, isinstance(cause, RefusedError))
                     await self._changed.until(partial(self._has_moved_on, before), _LOOK_SECONDS)
-            elif self._owes_earlier():
+            if self._owes_earlier() and not self._is_urgent():  # one turn, even if the next latest is due already
                 assert self._view
                 await self._try_earlier(self._view.earlier)
+
+    def _is_urgent(self) -> bool:
+        return self._is_due() and self._view is not None and self._view.is_awaited
 
     def _owes_earlier(self) -> bool:
         return self.lacks_earlier and self._view is not None and self._view.archivist == self._agent
 
     async def _try_earlier(self, wish: int) -> None:
-        if wish != self._wish:
-            self._wish, self._tried_earlier, self._earlier_news = wish, set(), ""
         tried = len(self._tried_earlier)
         _, cause = await self._try(self._copy_earlier, 0)
         if cause:
             self._earlier_news = f"The archive at {self.settings.store} has not taken a kept or spared step. {cause}"
             log.warning("Run %r: %s", self._launch.run, self._earlier_news)
-        # One step that is refused or damaged must not bar the others. In an outage, they would all fail.
-        is_finished = len(self._tried_earlier) == tried or isinstance(cause, UnavailableError | StorageError)
+        # One step that fails must not bar the others. If the archive is down, the next try fails before it picks one.
+        is_finished = not self._is_urgent() and (len(self._tried_earlier) == tried or isinstance(cause, StorageError))
         report = api.ReportEarlier(self._launch, self._agent, wish if is_finished else 0, self._earlier_news)
         with contextlib.suppress(ShardlineError):  # the wish then stays
             await self._leader.call(report, Done)
+        if is_finished or self._is_urgent():
+            self._tried_earlier, self._earlier_news = set(), ""
         if is_finished:
             await self._changed.until(lambda: not self._view or self._view.earlier != wish, _LOOK_SECONDS)
 
@@ -233,6 +241,10 @@ class Archiver:
             if not self._is_archivist() or clock.now() - (job.answered_at if job else began) > patience:
                 trying.cancel()
                 return latest, silent
+            if not latest and self._is_urgent():  # `close` must not wait for two copies
+                trying.cancel()
+                await asyncio.wait([trying], timeout=_NOTE_SECONDS)
+                return 0, None
             if (
                 latest
                 and not is_slow
@@ -258,8 +270,8 @@ class Archiver:
 
         async def copy(checkpoint: Checkpoint) -> int:
             async with self._target() as target:
-                await self._copy(target, self._purpose(), before, checkpoint)
-                self._has_overwritten = self.settings.overwrite
+                await self._copy(target, purpose := self._purpose(), before, checkpoint)
+                self._has_overwritten |= purpose == "overwrite"
             return checkpoint.serial
 
         before = await self._leader.call(GetHistory(self._launch.run), History)
@@ -267,19 +279,18 @@ class Archiver:
 
     async def _copy_earlier(self) -> int:
         async with self._target() as target:
-            if lacking := await self._untried_earlier(target):
-                identity, step = lacking.popitem()
+            ours = await self._leader.call(request := GetHistory(self._launch.run), History)
+            lacking = ours.lacking_in(theirs := await target.leader.call(request, History))
+            if untried := [each for each in lacking.items() if each[0] not in self._tried_earlier]:
+                identity, step = untried[-1]
                 self._tried_earlier.add(identity)
                 with contextlib.suppress(NotFoundError):  # it has been released meanwhile
                     await while_pinned(
                         self._leader, self._launch.run, step, partial(self._copy, target, "earlier", None)
                     )
+            elif missed := ours.missed_by(theirs):
+                self._earlier_news = f"{self._earlier_news} It has gone past kept steps {missed} without them.".lstrip()
         return 0
-
-    async def _untried_earlier(self, target: End) -> dict[int, int]:
-        ours = await self._leader.call(request := GetHistory(self._launch.run), History)
-        lacking = ours.lacking_in(await target.leader.call(request, History))
-        return {identity: step for identity, step in lacking.items() if identity not in self._tried_earlier}
 
     @contextlib.asynccontextmanager
     async def _target(self) -> AsyncIterator[End]:
@@ -294,7 +305,8 @@ class Archiver:
         log.info("Run %r has step %d in its archive", self._launch.run, checkpoint.step)
 
     def _purpose(self) -> Purpose:
-        if not self.settings.overwrite:
+        """A job that has saved nothing replaces nothing."""
+        if not (self.settings.overwrite and self._view and self._view.is_writer):
             return "archive"
         return "overwrite_steps" if self._has_overwritten else "overwrite"
 

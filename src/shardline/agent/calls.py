@@ -203,14 +203,10 @@ def _answer_with(launch: HostLaunch, call: Call, pin: Pin) -> None:
 
 
 async def await_earlier_steps(launch: HostLaunch, call: Call) -> None:
-    archiver = launch.archiver
-    assert archiver
-    await launch.changed.until(lambda: archiver.is_known_to_be_awaited, _ARCHIVE_NEWS_SECONDS)
-    while archiver.lacks_earlier:
-        call.still_waiting(UnavailableError("The hosts go on copying them for as long as their agents live."))
-        await launch.changed.until(lambda: not archiver.lacks_earlier, _ARCHIVE_NEWS_SECONDS)
-    if archiver.earlier_trouble:
-        raise UnavailableError(archiver.earlier_trouble)
+    assert launch.archiver
+    call.still_waiting(UnavailableError("The hosts go on copying them for as long as their agents live."))
+    if trouble := await launch.archiver.await_earlier():
+        raise UnavailableError(trouble)
     call.answer(Done())
 
 

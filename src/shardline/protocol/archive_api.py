@@ -84,4 +84,16 @@ class ReportEarlier(Message):
     trouble: str
 
 
-Request = BeginRound | FollowRound | TakeShare | ReportArchive | ReportEarlier
+class AskEarlier(Message):
+    """From a host whose worker closes. Answered by `EarlierNews`."""
+
+    launch: LaunchId
+
+
+class EarlierNews(Message):
+    is_owed: bool
+    """Whether the archivist still has kept or spared steps to try."""
+    trouble: str
+
+
+Request = BeginRound | FollowRound | TakeShare | ReportArchive | ReportEarlier | AskEarlier

@@ -374,6 +374,8 @@ class ArchiveView(msgspec.Struct, frozen=True):
     earlier_trouble: str = ""
     is_inherited: bool = False
     """Whether `archived` is of an earlier launch. This one's first commit is then still copied at once."""
+    is_writer: bool = False
+    """Whether this launch has begun a save or rewound the run."""
 
 
 class LaunchView(msgspec.Struct):

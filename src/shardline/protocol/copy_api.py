@@ -15,7 +15,7 @@ Copied = dict[Natural, tuple[Segment, ...]]
 Piece = tuple[Natural, Natural]
 """The unit of a copy: these sections of the save, from the first to before the second. They lie in one segment."""
 Purpose = Literal["copy", "archive", "earlier", "overwrite", "overwrite_steps"]
-"""With "earlier", an archive takes a kept or spared step from before its latest.
+"""With "earlier", an archive marks a kept or spared step that it has, or replaces its older try at that step.
 
 The last two are for the archive of a job that was started with `overwrite`: its first copy, and its later ones.
 """
@@ -49,9 +49,10 @@ class History(Message):
     """The identities of the checkpoints that a trainer spares, that somebody has kept, and that `keep_every` has."""
     inherited: ancestry.Lines
     lost: list[int]
+    released: list[int]
     highest_step: int | None
-    marked_steps: dict[int, int]
-    """By identity, the steps of `spared` and `kept`."""
+    steps: dict[int, int]
+    """Those of all its checkpoints, by identity."""
 
     @classmethod
     def of(cls, run: Run) -> Self:
@@ -62,20 +63,25 @@ class History(Message):
         )
         is_archive = run.is_archive or bool(latest and latest.original and not run.lines)
         descent = latest, ancestry.lines_of(run), run.retention, run.history, is_archive
-        marked = {*run.spared_steps} | ({*run.kept_steps} - {*run.periodic_steps})
-        steps = {each.identity: each.step for each in run.checkpoints if each.step in marked}
-        return cls(*descent, spared, kept, periodic, run.inherited, run.lost, run.highest_step, steps)
+        steps = {each.identity: each.step for each in run.checkpoints}
+        return cls(*descent, spared, kept, periodic, run.inherited, run.lost, run.released, run.highest_step, steps)
 
     def lacking_in(self, archive: Self) -> dict[int, int]:
-        """Those of `marked_steps` that the archive has reached or gone past, and does not keep or spare."""
+        """The kept and spared `steps` that the archive has without that mark, or as another try."""
         if not (archive.latest and self.continues(archive)):
             return {}
         unmarked = ({*self.spared} - {*archive.spared}) | ({*self.kept} - {*archive.kept})
+        earlier = {step for step in archive.steps.values() if step < archive.latest.step}
         return {
             identity: step
-            for identity, step in self.marked_steps.items()
-            if identity in unmarked and (step < archive.latest.step or identity == archive.latest.identity)
+            for identity, step in self.steps.items()
+            if identity in unmarked and (step in earlier or identity == archive.latest.identity)
         }
+
+    def missed_by(self, archive: Self) -> list[int]:
+        """The kept steps that the archive has gone past without a copy."""
+        absent = {self.steps[identity] for identity in self.kept}.difference(archive.steps.values())
+        return sorted(step for step in absent if archive.latest and step < archive.latest.step)
 
     def up_to(self, checkpoint: Checkpoint) -> Self:
         """The latest also stands for the steps that a rewind to it went past."""

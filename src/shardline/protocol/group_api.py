@@ -7,7 +7,7 @@ import msgspec
 from shardline.limits import BATCH_REQUESTS_MAX, GROUP_RANKS, WORLD_SIZE_MAX
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import query_api, restore_api
-from shardline.protocol.archive_api import TakeShare
+from shardline.protocol.archive_api import AskEarlier, TakeShare
 from shardline.protocol.messages import Failure, Message
 
 Carried = (
@@ -25,6 +25,7 @@ Carried = (
     | api.KeepStep
     | api.StartFrom
     | TakeShare
+    | AskEarlier
 )
 """What every host asks. The rest goes straight to the coordinator."""
 

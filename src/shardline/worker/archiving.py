@@ -75,5 +75,5 @@ def await_archive(link: AgentClient, settings: api.ArchiveSettings, seconds: flo
         link.ask_for(api.AwaitEarlierSteps, Done, max(deadline - clock.now(), CONTROL_SECONDS))
     except ShardlineError as error:
         advice = f"`shardline copy {link.run} --step STEP --to {settings.store}` copies one."
-        log.warning("The archive has the last commit, but not yet all kept and spared steps. %s %s", error, advice)
+        log.warning("The archive has the last commit, but not all kept and spared steps. %s %s", error, advice)
     return None

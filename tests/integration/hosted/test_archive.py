@@ -81,6 +81,32 @@ def test_such_a_restart_does_so_whatever_its_constructor_has_found(folder, tmp_p
     demand(steps_in(archive)[-1] == 2, "the job has closed cleanly, and the archive lacks its last step")
 
 
+def test_such_a_restart_replaces_no_kept_step_even_with_overwrite(folder, tmp_path):
+    with folder.launch("run", 1, hosts=1, archive=(archive := tmp_path / "archive")) as job:
+        job.commit(1)
+    Admin(archive).keep("run", 1)
+    with folder.launch("run", 1, hosts=1) as job:
+        job.restore_tensor(tensor_of(1))
+        job.ranks[0].commit(1, {"w": tensor_of(9)})
+    with folder.launch("run", 1, hosts=1, archive=archive, overwrite=True) as job:
+        job.restore_tensor(tensor_of(1))
+        with pytest.raises(NotSavedError, match="keep --undo"):
+            job.ranks[0].close()
+    with Hosted(archive, tmp_path / "logs") as second, second.launch("run", 1, hosts=1, read_only=True) as reader:
+        reader.ranks[0].restore({"w": (restored := np.zeros_like(tensor_of(1)))})
+    assert np.array_equal(restored, tensor_of(1))
+
+
+def test_close_names_the_kept_steps_that_the_archive_has_missed(folder, tmp_path, caplog):
+    with folder.launch("run", 1, hosts=1) as job:
+        job.commit(1)
+        job.ranks[0].keep(1)
+        job.commit(2)
+    with folder.launch("run", 1, hosts=1, archive=tmp_path / "archive") as job:
+        job.commit(3)
+    assert "gone past kept steps [1]" in caplog.text
+
+
 def test_such_a_restart_also_brings_a_step_that_was_committed_after_its_constructor(folder, tmp_path):
     with folder.launch("run", 1, hosts=1, archive=(archive := tmp_path / "archive")) as job:
         job.commit(1)
@@ -198,12 +224,13 @@ def test_an_archive_spares_what_the_trainer_spares_until_that_is_released(folder
         assert commit(6, 7) == [3, 4, 7]  # The new store never had step 3, so nobody has released it.
 
 
+@beside_a_control("has_older_try", True, False, reason="Its copy could take the room that a later commit needs.")
 @pytest.mark.parametrize("mark", ["spared", "kept", "kept after the last copy"])
-def test_an_archive_gets_a_best_step_that_fell_between_two_copies(folder, tmp_path, mark):
+def test_an_archive_gets_a_best_step_that_fell_between_two_copies(folder, tmp_path, mark, has_older_try):
     with Hosted(tmp_path / "archive", tmp_path / "archive-logs") as archive:
         with folder.launch("run", 2, archive=archive.store, keep_last=3) as job:
-            job.commit(1)
-            eventually(lambda: steps_in(archive.store) == [1])
+            job.commit(first := 2 if has_older_try else 1)
+            eventually(lambda: steps_in(archive.store) == [first])
             for step in 2, 3, 4:
                 job.each(lambda ckpt, step=step: ckpt.spare_saves(mark == "spared" and step == 2))
                 job.commit(step)
@@ -213,7 +240,8 @@ def test_an_archive_gets_a_best_step_that_fell_between_two_copies(folder, tmp_pa
             Admin(folder.store).keep("run", 2)
             with folder.launch("run", 2, archive=archive.store) as job:
                 assert job.restore_tensor(tensor_of(4))[0] == 4
-        assert steps_in(archive.store) == [1, 2, 4]
+        demand(2 in steps_in(archive.store), "the archive lacks the best step")
+        assert steps_in(archive.store) == sorted({first, 2, 4})
         for step in 5, 6:
             with folder.launch("run", 1, hosts=1, archive=archive.store) as job:
                 job.commit(step)

@@ -1,5 +1,6 @@
 """All nodes' disks go back to a backup of the leader's own term, and the catalog stays as it is."""
 
+import re
 import shutil
 
 import pytest
@@ -8,6 +9,7 @@ from harness import PATIENCE, Cluster, eventually
 from hosted import Hosted
 
 from shardline import Admin
+from shardline.coordinator.status.problems import disks_from_a_backup
 from shardline.errors import CatalogLostError, UnavailableError
 from shardline.protocol.operator_api import Deletion
 
@@ -81,6 +83,22 @@ def test_a_backup_s_steps_stay_beside_one_current_disk(tmp_path):
         cluster.restart(current, emptied=True)
         shardline(cluster, "recover", "--force", "--timeout", PATIENCE)
         cluster.assert_restores("run", 1)
+
+
+def test_the_advised_command_gives_a_backup_up(tmp_path):
+    with Cluster(tmp_path / "store") as cluster:
+        with cluster.launch("run", 1, keep_last=1) as job:
+            job.commit(1)
+            *nodes, current = back_up(cluster, tmp_path)
+            job.commit(2)
+        cluster.local.kill(current)
+        put_back(cluster, tmp_path, nodes)
+        eventually(lambda: f"{', '.join(nodes)} knows the last leader" in why_it_waits(cluster))
+        cluster.local.start(current)
+        eventually(lambda: "may come from a backup" in why_it_waits(cluster))
+        advice = re.findall("`shardline (.*?)`", str(disks_from_a_backup("run")))[-1]
+        shardline(cluster, *advice.split(), "--timeout", PATIENCE)
+        assert cluster.steps("run") == [2]
 
 
 def why_it_waits(cluster):

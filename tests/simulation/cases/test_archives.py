@@ -11,19 +11,24 @@ from shardline.admin.access import Storage
 from shardline.admin.archive import StoreAsArchive
 from shardline.admin.transfer.copying import copy
 from shardline.admin.verification import reading_from, verify
+from shardline.agent.archiver import Archiver
 from shardline.agent.server import Agent
 from shardline.catalog.run_log import RunLog
 from shardline.coordinator.records import rules
 from shardline.coordinator.records.interface import copy_of
 from shardline.coordinator.status import copies
+from shardline.errors import UnavailableError
 from shardline.format.records import Checkpoint
 from shardline.format.segments import Segment
 from shardline.objects.opening import make_store
 from shardline.objects.patient import Patient
 from shardline.protocol.agent_api import ArchiveSettings
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Keep
 from shardline.runtime import clock
 from shardline.worker.link.protocol import WorkerProtocol
 from simulation import stories
+from simulation.cases.test_kept import call
 from simulation.cluster import Shape
 from simulation.loop import Loop
 from simulation.objects import STORM, FakeBucket, FakeObjects, Weather
@@ -282,3 +287,81 @@ def test_a_commit_during_the_copy_of_a_rewind_s_target_causes_no_refusal(monkeyp
         assert (await archive.run()).checkpoints[-1].identity == story.entry.run.checkpoints[-1].identity
 
     on_a_bucket.tell(script)
+
+
+async def with_older_tries(story, monkeypatch, kept, every):
+    """The archive has steps 1 to 3. The store has saved 2 and 3 again, and is at step 4."""
+    archive = Archive(story, monkeypatch).make(every=1)
+    story.start(*story.servers)
+    await story.finish(story.job(*saves(3, 20), keep_last=99), 100)
+    assert await archive.until_has(3, 60) == [1, 2, 3]
+    monkeypatch.setattr("simulation.worker.WorkerProtocol", WorkerProtocol)
+    await story.finish(story.job(Action("rewind", step=1), *saves(3, 1)[1:], keep_last=99))
+    for step in kept:
+        await call(story.cluster, Keep(RUN, step, True), Done)
+    return archive.make(every)
+
+
+def test_the_last_commit_does_not_wait_for_the_copy_of_an_earlier_step(monkeypatch):
+    async def script(story):
+        archive = await with_older_tries(story, monkeypatch, [2], every=3600)
+        archive.before_put = lambda host: asyncio.sleep(1000 if copies_begun[-1] == 2 else 0)
+        await story.finish(story.job(*saves(2, 20), keep_last=99), 100)
+        await archive.until_has(6, 20)
+        assert copies_begun[3:6] == [5, 2, 6]
+
+    async def noted(archiver, target, purpose, before, checkpoint, copy=Archiver._copy):
+        copies_begun.append(checkpoint.step)
+        await copy(archiver, target, purpose, before, checkpoint)
+
+    copies_begun = []
+    monkeypatch.setattr(Archiver, "_copy", noted)
+    stories.tell(script, Shape(domains=3))
+
+
+def test_an_earlier_step_gets_its_turn_while_commits_outpace_copies(monkeypatch):
+    async def script(story):
+        archive = await with_older_tries(story, monkeypatch, [2], every=0)
+        archive.before_put = lambda host: asyncio.sleep(2)
+        story.job(*saves(60, 1), keep_last=99)
+        await asyncio.sleep(40)
+        assert (await archive.run()).kept_steps == [2]
+
+    stories.tell(script, Shape(domains=3))
+
+
+def test_an_earlier_step_that_is_out_of_reach_does_not_bar_a_lower_one(monkeypatch):
+    async def script(story):
+        archive = await with_older_tries(story, monkeypatch, [2, 3], every=3600)
+        await story.finish(story.job(*saves(1, 1), keep_last=99))
+        await asyncio.sleep(40)
+        assert (await archive.run()).kept_steps == [2]
+
+    async def unless_third(archiver, target, purpose, before, checkpoint, copy=Archiver._copy):
+        if purpose == "earlier" and checkpoint.step == 3:
+            raise UnavailableError("A node that has a fragment is down.")
+        await copy(archiver, target, purpose, before, checkpoint)
+
+    monkeypatch.setattr(Archiver, "_copy", unless_third)
+    stories.tell(script, Shape(domains=3))
+
+
+def test_a_closing_host_waits_for_a_keep_that_its_view_does_not_show_yet(monkeypatch):
+    async def script(story):
+        archive = await with_older_tries(story, monkeypatch, [], every=3600)
+        story.job(*saves(1, 1), Action("save", 900), keep_last=99)
+        await archive.until_has(5, 60)
+        await asyncio.sleep(20)
+        archiver, process = followed[-1]
+        await call(story.cluster, Keep(RUN, 2, True), Done)
+        assert not archiver.lacks_earlier
+        assert await process.spawn(archiver.await_earlier()) == ""
+        assert (await archive.run()).kept_steps == [2]
+
+    def follow_late(archiver, view, is_fenced, follow=Archiver.follow):
+        followed.append((archiver, clock.CURRENT.get()))
+        asyncio.get_running_loop().call_later(3, follow, archiver, view, is_fenced)
+
+    followed = []
+    monkeypatch.setattr(Archiver, "follow", follow_late)
+    stories.tell(script, Shape(domains=3))

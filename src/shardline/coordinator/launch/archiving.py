@@ -98,6 +98,7 @@ class Archiving:
             earlier=self._earlier,
             earlier_trouble=self._earlier_trouble,
             is_inherited=self._is_inherited,
+            is_writer=self._is_writer,
         )
 
     async def serve(self, request: api.Request) -> Message:
@@ -129,6 +130,13 @@ class Archiving:
                 self._dealing, self._earlier_trouble = None, request.trouble
                 if request.finished == self._earlier:
                     self._earlier = 0
+            case api.AskEarlier():
+                wish = self._earlier
+                self._wish_for_earlier()
+                if self._earlier != wish:
+                    self._wake()
+                is_owed = bool(self._earlier) and not self._ledger.record.archive_trouble
+                return api.EarlierNews(is_owed, self._earlier_trouble)
         self._wake()
         return Done()
 
@@ -138,12 +146,17 @@ class Archiving:
         kept = set(run.kept_steps).difference(run.periodic_steps)
         if self._latest and (occasion := (self._archived, kept, self._is_awaited)) != self._occasion:
             self._occasion, self._earlier = occasion, clock.new_id() | 1 if kept or run.spared_steps else 0
+            self._earlier_trouble = ""
+
+    @property
+    def _is_writer(self) -> bool:
+        return self._ledger.run.writer_epoch == self._ledger.record.epoch
 
     @property
     def _latest(self) -> int:
         """A launch that has saved nothing makes one copy as it closes, if it has found the archive behind."""
         latest = run.checkpoints[-1].serial if (run := self._ledger.run).checkpoints else 0
-        if run.writer_epoch == self._ledger.record.epoch:
+        if self._is_writer:
             return latest
         return (self._archived or latest) if self._is_closing else 0
 

@@ -134,7 +134,8 @@ def require_not_ended_by(run: Run, token: str, left: int | None, step: int) -> N
 def _require_welcome(run: Run, offer: Offer, vanished: Collection[str]) -> None:
     step, theirs, ours = offer.checkpoint.step, offer.history, History.of(run)
     old = rules.find_step(run, step)
-    if offer.purpose == "earlier" and not (ours.latest and step < ours.latest.step and theirs.continues(ours)):
+    # An earlier step only takes the place of its older try. Any more room could be what a later commit needs.
+    if offer.purpose == "earlier" and not (old and ours.latest and step < ours.latest.step and theirs.continues(ours)):
         raise RefusedError(f"Run {run.name!r} has changed in the archive, which has no place for step {step} now.")
     if old and (offer.purpose == "copy" or (offer.purpose == "earlier" and not marks.is_superseded(run, offer, old))):
         raise RefusedError(

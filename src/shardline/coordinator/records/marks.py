@@ -21,6 +21,7 @@ def bring(run: Run, offer: Offer) -> None:
 def follow(run: Run, offer: Offer) -> None:
     """An archive keeps and spares what its source does now, so no release can miss it."""
     run.spared_steps = _marked_after(run, offer, run.spared_steps, offer.history.spared)
+    run.spared_steps += [step for step in _awaiting_their_new_try(run, offer) if step not in run.spared_steps]
     kept = set(_marked_after(run, offer, run.kept_for_source, offer.history.kept))
     own = set(run.kept_steps).difference(run.kept_for_source, kept.intersection(run.periodic_steps))
     run.periodic_steps = [step for step in run.periodic_steps if step in own]
@@ -51,6 +52,14 @@ def is_released(run: Run, offer: Offer, checkpoint: Checkpoint) -> bool:
     return checkpoint.step in run.kept_for_source and not is_kept
 
 
+def _awaiting_their_new_try(run: Run, offer: Offer) -> list[int]:
+    """The source has saved these again and kept them. Each holds the place for the "earlier" copy that follows."""
+    source = offer.history
+    kept = {source.steps[identity] for identity in source.kept}
+    older = (each for each in run.checkpoints if each.step in kept and each.identity not in source.steps)
+    return [each.step for each in older if each.step < offer.checkpoint.step and is_superseded(run, offer, each)]
+
+
 def _marked_after(run: Run, offer: Offer, so_far: Collection[int], identities: Collection[int]) -> list[int]:
     others, ours = [each for each in run.checkpoints if each.step != offer.checkpoint.step], History.of(run)
     steps, marked = set(so_far), set(identities)
@@ -63,6 +72,7 @@ def _cannot_release(source: History, archive: History, checkpoint: Checkpoint) -
 
     Only one that overwrites the archive's run ends what it does not know.
     """
-    if checkpoint.identity in source.lost or ancestry.includes(source.inherited, checkpoint):
+    is_inherited = ancestry.includes(source.inherited, checkpoint) and checkpoint.identity not in source.released
+    if checkpoint.identity in source.lost or is_inherited:
         return True
     return source.continues(archive) and not ancestry.includes(source.lines, checkpoint)

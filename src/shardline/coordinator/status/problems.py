@@ -117,7 +117,7 @@ def disks_from_a_backup(run: str) -> Problem:
         "backup. Nothing is served or deleted meanwhile.",
         "Start any node that is down. To go back to the backup, stop the store, replace the newer disks with empty "
         "ones, start it on an empty catalog, and run `shardline recover --force`. To give the backup up, run "
-        "`shardline recover` now.",
+        "`shardline recover`, read which steps it would delete, and agree with `shardline recover --yes`.",
     )
 
 
