@@ -63,7 +63,7 @@ class History(Message):
         )
         is_archive = run.is_archive or bool(latest and latest.original and not run.lines)
         descent = latest, ancestry.lines_of(run), run.retention, run.history, is_archive
-        steps = {each.identity: each.step for each in run.checkpoints}
+        steps = {each.identity: each.step for each in run.checkpoints if each.manifest}
         return cls(*descent, spared, kept, periodic, run.inherited, run.lost, run.released, run.highest_step, steps)
 
     def lacking_in(self, archive: Self) -> dict[int, int]:
