@@ -37,6 +37,26 @@ def test_nobody_waits_again_for_unheard_hosts_that_a_restart_has_given_up_in_the
     play(script, Shape(domains=3, hosts=3))
 
 
+@pytest.mark.parametrize("seconds", [0, 1])
+def test_nor_if_it_gave_them_up_while_the_leader_was_recording_that_they_had_vanished(seconds):
+    async def script(cluster, history):
+        job, holders = await hold_beside_a_spare(cluster, history)
+        for host in holders:
+            cluster.power_off(host)
+        job.kill()
+        change_leader(cluster)
+        await asyncio.sleep(seconds)
+        first = restart(cluster, history)
+        await asyncio.sleep(55)
+        reader = restart(cluster, history, read_only=True)
+        cluster.etcd.write_seconds = 2
+        assert await reader.changed.until(lambda: reader.is_over, 30) and await step_of(first, history, 30) == 1
+        cluster.etcd.write_seconds = 0
+        assert await step_of(restart(cluster, history, read_only=True), history, 9) == 1
+
+    play(script, Shape(domains=3, hosts=3))
+
+
 def test_a_crash_loop_s_last_restart_may_wait_for_both_holders_of_a_part():
     async def script(cluster, history):
         await lose_both_holders(cluster, history)

@@ -238,7 +238,8 @@ class LaunchState:
     async def run(self) -> None:
         """Return when nobody needs this launch any more."""
         is_end_recorded = False
-        while not (self._is_idle() and is_end_recorded):
+        # While the end is being written, a restart may give the hosts up. The record must say that too.
+        while not (self._is_idle() and is_end_recorded and not self._is_record_behind(has_ended=True)):
             await wait_for_event(self._has_news, _TICK_SECONDS)
             self._has_news.clear()
             self._membership.stalled_seconds(clock.now())
@@ -292,17 +293,20 @@ class LaunchState:
         Hosts that are silent may only be cut off, so the record also says whether they have a snapshot to wait for.
         A reader has ended only once all its workers have left, and the record may then forget it.
         """
-        launch, token = self._launch, self._id.token
-        unsaved = self.saves.missing.unsaved() if has_ended else None
+        if self._is_record_behind(has_ended):
+            token, unsaved = self._id.token, self.saves.missing.unsaved() if has_ended else None
+            await self.saves.ledger.update(lambda run: rules.set_ended(run, token, has_ended, unsaved))
+
+    def _is_record_behind(self, has_ended: bool) -> bool:
+        launch, unsaved = self._launch, self.saves.missing.unsaved() if has_ended else None
         is_writer = launch is not None and not launch.read_only and bool(launch.adopted or not self._why_fenced())
         is_certain = launch and (not has_ended or self._membership.have_all_left_for_good(launch.world_size))
-        if (
+        return bool(
             launch
             and (is_writer or (launch.read_only and is_certain))
             and (launch.has_ended, launch.unsaved) != (has_ended, unsaved)
             and launch.roster is not None
-        ):
-            await self.saves.ledger.update(lambda run: rules.set_ended(run, token, has_ended, unsaved))
+        )
 
     async def _finish_joining(self) -> None:
         launch, roster = self._launch, self._membership.digest
