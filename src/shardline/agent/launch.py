@@ -100,7 +100,7 @@ class HostLaunch:
         self._abridger = Abridger()
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
-        self._is_reporting = self._has_finished = self._is_end_recorded = self._has_had_partners = False
+        self._is_reporting = self._has_finished = self._is_end_recorded = self._is_sought = False
         self._untold_since: float | None = None
         self._last_worker_left = clock.now()
         self._seconds_refused = 0.0
@@ -299,8 +299,7 @@ class HostLaunch:
                 watched = await self.context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partners, self.trouble = watched.view or old, watched.partners, None
                 answered_at, received_at, self._seconds_refused = watched.answered_at, clock.now(), 0.0
-                self._is_end_recorded = watched.is_over
-                self._has_had_partners |= bool(watched.partners)
+                self._is_end_recorded, self._is_sought = watched.is_over, watched.is_sought
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()
@@ -397,7 +396,7 @@ class HostLaunch:
 
     def _awaits_end(self) -> bool:
         """Until the record has the launch's end, only its hosts can tell a new leader that the workers have left."""
-        is_awaited = self._has_had_partners or any(each.has_closed or each.read_only for each in self._admitted())
+        is_awaited = self._is_sought or any(each.has_closed or each.read_only for each in self._admitted())
         if self._is_end_recorded or not is_awaited:
             return False
         is_reading = self.view is not None and bool(self.view.pins)

@@ -440,6 +440,8 @@ class Watched(Message):
     """By the leader's clock."""
     is_over: bool = False
     """The record has the launch's end, so no later leader needs to hear that its workers have left."""
+    is_sought: bool = False
+    """The record says that the launch may have a snapshot, so under a later leader a restart waits for its hosts."""
 
 
 class GetUploadAssignment(Message):

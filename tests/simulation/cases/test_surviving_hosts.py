@@ -30,3 +30,25 @@ def test_the_leader_that_has_heard_of_the_job_s_death_is_lost(can_record):
         assert not any(each.id.run == MODEL.run for host in cluster.hosts for each in launches_on(cluster, host))
 
     play(script, Shape(domains=3, hosts=3))
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+@pytest.mark.parametrize("are_replaced", [False, True])
+def test_nor_does_a_job_that_has_lost_no_host_cost_a_minute(hosts, are_replaced):
+    """With memory folders, an agent that no longer knows the launch does not show that nothing is left of it."""
+
+    async def script(cluster, history):
+        actions = [Action("snapshot"), Action("save"), Action("save", 10), FOR_GOOD]
+        await outcomes(job := start(cluster, history, actions), 2)
+        for host in cluster.hosts if are_replaced else ():
+            cluster.stop_agent(host)
+        assert (await outcomes(job, 3))[-1] == "committed"
+        await asyncio.sleep(1)
+        cluster.etcd.down.update(MEMBERS)
+        job.kill()
+        await asyncio.sleep(2)
+        change_leader(cluster)
+        cluster.etcd.down.clear()
+        assert await step_of(new := restart(cluster, history), history, 25) == 3 and not warnings_of(cluster, new)
+
+    play(script, Shape(domains=3, hosts=hosts, keeps_files=True))

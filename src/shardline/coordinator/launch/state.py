@@ -199,7 +199,8 @@ class LaunchState:
         view, now = self._view if has_changed() else None, clock.now()
         self._membership.note_answers(watches, now)
         is_over = rules.is_over(self.saves.ledger.run, self._id.token)
-        return [Watched(view, self._partners.get(each.agent, []), now, is_over) for each in watches]
+        is_sought = self.saves.ledger.record.may_have_a_snapshot
+        return [Watched(view, self._partners.get(each.agent, []), now, is_over, is_sought) for each in watches]
 
     def may_have_let_go(self, before: float) -> bool:
         """Whether its workers may have finished a restore or have left by then, which the record will soon show."""
