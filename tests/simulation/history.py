@@ -177,6 +177,8 @@ class History:
         self.commits: list[Commit] = []
         self.pinned_until: dict[tuple[Launch, int], float] = {}
         """By the launch and number of a restore. The store cannot tell a lost host from one that still reads."""
+        self.decided_at: dict[tuple[Launch, int], float] = {}
+        """When the catalog got the final pin of each of those restores."""
         self.lent: dict[tuple[Launch, int], Held] = {}
         """The snapshot that each of those restores has pinned, unless it can read a commit."""
         self.last_election = 0.0

@@ -66,7 +66,10 @@ def seconds_for_lost_holders(
     commits = [each.launch.seniority for each in history.commits if each.launch.run == run]
     # Such a restart has had the snapshot committed, or has given it up, and this leader knows that.
     plain = (each for each in history.restores if each.launch.run == run and not (each.is_held or each.asked_step))
-    restarts = [each for each in plain if not each.launch.read_only and history.last_election < each.ended < math.inf]
+    ended = (each for each in plain if not each.launch.read_only and each.ended < math.inf)
+    restarts = [
+        each for each in ended if history.last_election < history.decided_at.get((each.launch, each.number), each.ended)
+    ]
     for launch in {each.launch for each in snapshots if each.launch.seniority >= max(commits, default=(0, 0))}:
         if any(launch.failed < each.began and each.launch is not launch for each in restarts):
             continue
@@ -212,6 +215,10 @@ class SnapshotChecks:
         for record in run.launches:
             if (launch := launches.get(record.token)) is None:
                 continue
+            earlier = (pin for each in before.launches if each.token == record.token for pin in each.pins)
+            final = {pin.number for pin in record.pins if not pin.is_tentative}
+            for number in final - {pin.number for pin in earlier if not pin.is_tentative}:
+                self._history.decided_at[launch, number] = now
             if before.writer_epoch == record.epoch != run.writer_epoch:
                 self._fenced.setdefault(launch, now)
             if record.epoch == run.writer_epoch != before.writer_epoch:

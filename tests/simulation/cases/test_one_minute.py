@@ -57,6 +57,24 @@ def test_nor_if_it_gave_them_up_while_the_leader_was_recording_that_they_had_van
     play(script, Shape(domains=3, hosts=3))
 
 
+@pytest.mark.parametrize("election", ["before the pin", "before the return", "after the return"])
+def test_the_checks_allow_another_minute_only_under_a_leader_that_has_not_given_the_holders_up(election):
+    async def script(cluster, history):
+        await lose_both_holders(cluster, history)
+        first = restart(cluster, history)
+        if election == "before the return":
+            await asyncio.sleep(50)
+            assert await next_message(cluster, "GetManifestHeader", 30)
+        elif election == "after the return":
+            await step_of(first, history, 90)
+        change_leader(cluster)
+        assert await step_of(first, history, 90) == 1
+        await asyncio.sleep(2)
+        assert bool(seconds_for_lost_holders(cluster, history, MODEL.run)) == (election != "before the pin")
+
+    play(script, Shape(domains=3, hosts=3))
+
+
 def test_a_crash_loop_s_last_restart_may_wait_for_both_holders_of_a_part():
     async def script(cluster, history):
         await lose_both_holders(cluster, history)
