@@ -468,8 +468,8 @@ class Conversation:
                     await calls.check_archive(launch, call)
                 case api.AwaitArchive():
                     await calls.await_archive(launch, call)
-                case api.AwaitRestored(step=step):
-                    await calls.await_restored(self._context, launch.id.run, step, call)
+                case api.AwaitRestored(snapshot=snapshot):
+                    await calls.await_restored(self._context, launch.id.run, snapshot, call)
                 case api.MakeRoom():
                     call.still_waiting(StagingError(self._context.room.describe_spilling()))
                     obstacle = await self._context.room.make()

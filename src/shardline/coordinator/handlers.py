@@ -21,6 +21,7 @@ from shardline.coordinator.launch.keeping import Keeping
 from shardline.coordinator.launch.lending import Loan
 from shardline.coordinator.launch.rescue import Readers, flush
 from shardline.coordinator.launch.saves import Saves
+from shardline.coordinator.launch.snapshots import is_committed_or_passed
 from shardline.coordinator.launch.state import IDLE_SECONDS, LaunchState
 from shardline.coordinator.records import rules
 from shardline.coordinator.records.interface import copy_of
@@ -112,7 +113,7 @@ class Handlers(abc.ABC):
         self._tickets = Tickets()
         self._turns = Turns()
         self._branches = branches.Branches(context.records)
-        self._arrivals = Arrivals(context, self._write_off, self._call_roll, self._launches)
+        self._arrivals = Arrivals(context, self._write_off, self._call_roll, self._launches, self._require_not_remade)
 
     @abc.abstractmethod
     async def _describe_all(self) -> list[query_api.CheckpointInfo]:
@@ -258,7 +259,9 @@ class Handlers(abc.ABC):
 
     async def _list(self, request: _Listing) -> Message:
         match request:
-            case operator_api.AwaitRescue(run, step):
+            case operator_api.AwaitRescue(run, step, snapshot):
+                if snapshot and is_committed_or_passed(self._records.run(run), snapshot):
+                    return operator_api.Flushed(True)
                 return await self._readers.await_rescue(run, step, partial(self._launches, run))
             case operator_api.CheckImport(run, step):
                 guard = ImportGuard(lambda: {token: each.missing for token, each in self._launches(run).items()})
@@ -401,6 +404,9 @@ class Handlers(abc.ABC):
 
     async def _call_roll(self) -> None:  # noqa: B027
         """Find out which of the launches that other coordinators serve are gone."""
+
+    async def _require_not_remade(self, run: Run, step: int, what: str) -> None:  # noqa: B027
+        """Refuse to keep a step of which a launch of another coordinator may hold a snapshot."""
 
     def _write_off(self, run: Run) -> set[str]:
         """Return the tokens of the launches whose jobs have long been gone, so that they do not hold up a removal."""

@@ -3,7 +3,7 @@
 import msgspec
 
 from shardline.format.following import Cursor
-from shardline.format.records import Attempt, Natural, Parent, Pin, ResumePoint, SaveOutcome, Seen, Want
+from shardline.format.records import Attempt, Held, Natural, Parent, Pin, ResumePoint, SaveOutcome, Seen, Want
 from shardline.format.segments import Segment
 from shardline.plan.boxes import Tensor
 from shardline.protocol.coordinator_api import (
@@ -211,9 +211,9 @@ class AwaitArchive(Ask):
 
 
 class AwaitRestored(Ask):
-    """Answered by `Done` once the snapshot of this step is committed, or is known to be that of a running job."""
+    """Answered by `Done` once this snapshot or later work is committed, or it is known to be a running job's."""
 
-    step: int
+    snapshot: Held
 
 
 class MakeRoom(Ask):

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from shardline.format.records import Maintenance, SaveId, Seen
+from shardline.format.records import Held, Maintenance, SaveId, Seen
 from shardline.protocol.coordinator_api import SlowHost
 from shardline.protocol.messages import Message
 from shardline.protocol.node_api import DiskFault
@@ -253,6 +253,8 @@ class AwaitRescue(Message):
 
     run: str
     step: int | None
+    snapshot: Held | None = None
+    """The only one that the caller cares about, if any. The wait is over once a commit has taken its place."""
 
 
 class CheckImport(Message):

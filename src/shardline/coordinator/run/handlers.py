@@ -114,16 +114,19 @@ class RunHandlers(handlers.Handlers):
 
     async def _keep(self, request: operator_api.Keep) -> None:
         """As launch/keeping.py explains, a step must not be kept while a job may hold a snapshot of it."""
-        run = self._records.run(request.run)
-        is_apart = rules.find_step(run, request.step) and not self._records.is_leader
-        if is_apart and any(remaking.may_make_again(run, each, request.step) for each in self._records.unseen()):
-            await roll_call.call_roll(self._records, [self._records.entry.leader])
-            if self._records.entry.leader not in roll_call.silent_in(self._records.entry):
+        if rules.find_step(run := self._records.run(request.run), request.step):
+            await self._require_not_remade(run, request.step, "is not kept")
+        await super()._keep(request)
+
+    async def _require_not_remade(self, run: Run, step: int, what: str) -> None:
+        records = self._records
+        if not records.is_leader and any(remaking.may_make_again(run, each, step) for each in records.unseen()):
+            await roll_call.call_roll(records, [records.entry.leader])
+            if records.entry.leader not in roll_call.silent_in(records.entry):
                 raise RefusedError(
-                    f"Step {request.step} of run {run.name!r} is not kept: a job that has gone back may be making it "
+                    f"Step {step} of run {run.name!r} {what}: a job that has gone back may be making it "
                     "again. Ask from a machine that reaches that job's hosts, or once the job has gone past the step."
                 )
-        await super()._keep(request)
 
     async def _remove(self, request: operator_api.Remove) -> None:
         records, entry = self._records, self._records.entry

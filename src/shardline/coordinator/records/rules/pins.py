@@ -39,6 +39,7 @@ def pin_restore(
     want: Want = "commit",
     held: Held | None = None,
     cursor: Cursor | None = None,
+    is_commit_needed: bool = False,
 ) -> None:
     """Choose and pin the checkpoint for a launch's n-th restore. This happens once, even if the pin has since gone.
 
@@ -59,7 +60,8 @@ def pin_restore(
     unasked = [*launch.unasked, *range(launch.restores, number)[-_UNASKED_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_UNASKED_MAX:]
     launch.restores = max(launch.restores, number + 1)
-    if launch.open and launch.open.attempt.is_snapshot and launch.open.attempt.restores <= number:
+    ends_commit = rewinds or not is_commit_needed
+    if ends_commit and launch.open and launch.open.attempt.is_snapshot and launch.open.attempt.restores <= number:
         launch.open = None  # The snapshot stays, and is opened again unless it was a timer that began this commit.
 
 
