@@ -25,7 +25,7 @@ Commits have always behaved so, and `rewind=True` already made a rollback last.
 
 `Schedule` hides the snapshots from before the launch's last restore from its two timers. Four details took thought.
 
-- **A commit that a timer has begun.** The pin's write closes the open snapshot in the same transaction. If somebody else has asked for that commit, the request still stands, and the upload begins again.
+- **A commit that a timer has begun.** The pin's write closes the open snapshot in the same transaction. If somebody else has asked for that commit, [it goes on](bugs/restores-defeat-a-notice.md).
 - **A lost mirror still causes a commit.** It is no timer, and without the commit the loss of one host would lose a held snapshot.
 - **Such a commit counts as a rescue,** even at `close`. As an ordinary commit it would, with `keep_last=1`, retire the very step that the job had gone back to.
 - **It does not move the process's resume point.** The process has the restored state, so another Checkpointer in it may go on from that step.

@@ -6,8 +6,8 @@ An independent tester found this, on real processes.
 
 **Cause.** A copy [brings its `keep`](a-copy-loses-its-marks.md), but did not make [the check that `keep` makes](../keep-and-snapshots.md).
 
-**Fix.** A copy that would make a step kept asks the same question of the coordinator's launches, and is refused if one holds a snapshot of that step, or may. **This stays open** in a folder or a bucket for a copy from a machine that cannot reach the job, whose coordinator has none of its launches.
+**Fix.** A copy that would make a step kept asks the same question of the coordinator's launches, and is refused if one holds a snapshot of that step, or may. A second tester showed that this missed a copy into a folder from a machine that cannot reach the job, whose coordinator has none of its launches. Such a copy now follows [the rule of `keep` from afar](keep-from-afar-costs-a-snapshot.md), and shares the gap that is left there.
 
-**Test.** `test_a_copy_of_a_kept_step_does_not_bar_a_held_snapshot_of_that_step` in `tests/simulation/cases/test_verbs_that_cost_a_snapshot.py`. The test after it is an expected failure for the open case.
+**Test.** `test_a_copy_of_a_kept_step_does_not_bar_a_held_snapshot_of_that_step` in `tests/simulation/cases/test_verbs_that_cost_a_snapshot.py`. The test after it shows the copy from afar.
 
 **Cost.** Such a copy must be run again once the job has gone on.

@@ -6,8 +6,8 @@ The simulator found it, in seed 96000610 of 700421af.
 
 **Cause.** A commit recorded that nothing was left only if some worker had gone. These agents exited first, so no leader heard of that.
 
-**Fix.** The commit records it too if the agents of all parts are stopping. If the job goes on with new agents, its next snapshot takes that back before it has an outcome.
+**Fix.** The commit records it too if the agents of all parts are stopping. If the job goes on with new agents, the leader [takes that back](a-drained-job-holds-nothing-in-an-outage.md) before its next snapshot has an outcome.
 
 **Test.** `tests/simulation/cases/test_reclaimed_hosts.py`.
 
-**Cost.** That next snapshot needs one write to the catalog. If the agents are told to stop when all is committed already, no commit follows, and the minute remains.
+**Cost.** That needs one write to the catalog. If the agents are told to stop when all is committed already, no commit follows, and the minute remains.

@@ -92,7 +92,7 @@ The verdicts come from reading the present manual and the tests' expected failur
 | A save overwrites a snapshot; full disks end a rescue | fixed | [The save is skipped](../bugs/save-overwrites-a-kept-snapshot.md), and [the rescue waits](../bugs/timers-cost-a-held-snapshot.md). |
 | Ranks that drift hold few snapshots | open | It takes a barrier. |
 | A job trains on with only warnings | by design | A save is never queued, and nothing is called saved that is not. |
-| No timer commits a snapshot from before a restore | fixed | [Restores put the commit off only once](../bugs/restores-stop-the-commits.md), and [a fence ends no snapshot](../bugs/fence-ends-the-held-snapshot.md). |
+| No timer commits a snapshot from before a restore | open in part | [Frequent restores stop the commits](../bugs/restores-stop-the-commits.md), but [a fence ends no snapshot](../bugs/fence-ends-the-held-snapshot.md). |
 | `close` only warns of the archive | open | [It raises](../bugs/close-only-warns-of-the-archive.md), and [kept steps are copied](../bugs/an-archive-lacks-the-best-step.md). There is still no metric. |
 | A current catalog deletes a backup | open | [It refuses](../bugs/current-catalog-deletes-a-backup.md), but for [one case](../bugs/a-backup-beside-one-current-disk.md). |
 | A lost domain is not rebuilt, and rot lies unseen | by design | Parity covers both, and `tolerates` shows the loss. |

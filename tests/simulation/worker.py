@@ -145,9 +145,9 @@ class Worker:
         """Do what `close` does once no save is in flight."""
         if closing := self.protocol.begin_closing():
             await self._news.until(lambda: closing._is_over.is_set, seconds)
-        if (step := self.protocol.borrowed_step) is not None:
+        if snapshot := self.protocol.borrowed_snapshot:
             with contextlib.suppress(ShardlineError, TimeoutError):
-                await asyncio.wait_for(self._ask(partial(api.AwaitRestored, step=step), Done), seconds)
+                await asyncio.wait_for(self._ask(partial(api.AwaitRestored, snapshot=snapshot), Done), seconds)
 
     async def restore(self, state: State, step: int | None, rewind: bool, want: Want = "early") -> int | None:
         number, member, restored = self.protocol.begin_restore(), self.protocol.member, None

@@ -21,7 +21,7 @@ from shardline.errors import (
     ShardlineError,
     UnavailableError,
 )
-from shardline.format.records import Pin, SaveId
+from shardline.format.records import Held, Pin, SaveId
 from shardline.limits import CONTROL_SECONDS, LEAVING_SECONDS, RETRY_SECONDS, SILENT_PEER_SECONDS_MIN
 from shardline.protocol.agent_api import (
     Admitted,
@@ -233,8 +233,9 @@ async def await_archive(launch: HostLaunch, call: Call) -> None:
     call.answer(Done())
 
 
-async def await_restored(context: AgentContext, run: str, step: int, call: Call) -> None:
-    ask, reply = partial(context.leader.call, AwaitRescue(run, step), Flushed, RESCUE_HOLD_SECONDS), Flushed(False)
+async def await_restored(context: AgentContext, run: str, snapshot: Held, call: Call) -> None:
+    step, reply = snapshot.step, Flushed(False)
+    ask = partial(context.leader.call, AwaitRescue(run, step, snapshot), Flushed, RESCUE_HOLD_SECONDS)
     while not reply.is_done:
         call.still_waiting(UnavailableError(reply.reason or "The hosts go on committing it while their agents live."))
         reply = await _persist(call, ask)

@@ -10,7 +10,8 @@ from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.imports import snapshots_beyond
 from shardline.coordinator.launch.keeping import why_not_kept
 from shardline.coordinator.launch.saves import Saves
-from shardline.coordinator.records import arrivals, rules
+from shardline.coordinator.records import arrivals, marks, rules
+from shardline.coordinator.records.interface import copy_of
 from shardline.errors import DataLossError, RefusedError, UnavailableError
 from shardline.format.manifest import head_size
 from shardline.format.records import Run, check_run_name
@@ -31,11 +32,12 @@ class Arrivals:
         write_off: Callable[[Run], set[str]],
         call_roll: Callable[[], Awaitable[None]],
         launches: Callable[[str], Mapping[str, Saves]],
+        require_not_remade: Callable[[Run, int, str], Awaitable[None]],
     ) -> None:
         """`write_off` names the launches whose jobs are known to be gone, and `call_roll` looks for more."""
         self._context, self._records = context, context.records
         self._write_off, self._call_roll = write_off, call_roll
-        self._launches = launches
+        self._launches, self._require_not_remade = launches, require_not_remade
 
     async def serve(self, request: ToTarget) -> CopyState:
         match request:
@@ -73,11 +75,11 @@ class Arrivals:
     async def _update(self, name: str, offer: Offer, change: Callable[[Run], T]) -> T:
         """A copy brings its source's `keep`, which must bar no held snapshot, as launch/keeping.py explains."""
         step = offer.checkpoint.step
+        if _brings_a_keep(known := self._records.run(name), offer):
+            await self._require_not_remade(known, step, "is not copied, since it would be kept in the target too")
 
         def checked(run: Run) -> T:
-            may_bar = offer.purpose == "copy" and not (
-                arrivals.becomes_latest(run, offer) or rules.is_protected(run, step)
-            )
+            may_bar = _brings_a_keep(run, offer)
             result = change(run)
             if may_bar and rules.is_protected(run, step):
                 if reason := why_not_kept(lambda: self._launches(name), step):
@@ -132,3 +134,11 @@ class Arrivals:
         await self._update(save.run, request.offer, commit)
         if any(each.manifest == request.manifest for each in self._records.run(save.run).checkpoints):
             await context.keeper.drop_orphans(save, segments)
+
+
+def _brings_a_keep(run: Run, offer: Offer) -> bool:
+    """Whether the copy would protect a step that a job may be making again."""
+    if offer.purpose != "copy" or arrivals.becomes_latest(run, offer) or rules.is_protected(run, offer.checkpoint.step):
+        return False
+    marks.bring(trial := copy_of(run), offer)
+    return rules.is_protected(trial, offer.checkpoint.step)

@@ -8,6 +8,7 @@ from functools import partial
 from typing import NamedTuple
 
 from shardline.errors import InvalidInputError, NotSavedError, ShardlineError
+from shardline.format.records import Held
 from shardline.limits import LEAVING_SECONDS
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
@@ -102,19 +103,21 @@ class Closer:
         if closing := self._link.locked(lambda: None if self._ending else self._protocol.begin_closing()):
             closing._until_over(self._save_deadline + OUTCOME_SECONDS)
         is_owed = self._protocol.last_commit or (self.found_archive_behind and self._protocol.member.restores_done)
-        if (step := self._protocol.borrowed_step) is not None and not self._ending:
-            self._unsaved = self._await_restored(step)
+        if (snapshot := self._protocol.borrowed_snapshot) and not self._ending:
+            self._unsaved = self._await_restored(snapshot)
         if self._archive and is_owed and not self._ending:
             self._unarchived = await_archive(self._link, self._archive, self._save_deadline)
         elif self._archive and self._protocol.member.restores_done and not self._ending:
             self._unarchived = await_archive_if_behind(self._link, self._archive, self._save_deadline)
 
-    def _await_restored(self, step: int) -> NotSavedError | None:
+    def _await_restored(self, snapshot: Held) -> NotSavedError | None:
         """The scheduler may take the hosts away as soon as the job has ended."""
         try:
-            self._link.ask_for(partial(api.AwaitRestored, step=step), Done, self._save_deadline)
+            self._link.ask_for(partial(api.AwaitRestored, snapshot=snapshot), Done, self._save_deadline)
         except ShardlineError as error:
-            return NotSavedError(f"The job ends before step {step}, which it has restored, is committed. {error}")
+            return NotSavedError(
+                f"The job ends before step {snapshot.step}, which it has restored, is committed. {error}"
+            )
         return None
 
     def _end_unless_saved_since(self, called_at: float) -> None:

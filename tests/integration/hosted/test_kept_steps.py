@@ -5,7 +5,7 @@ import contextlib
 import pytest
 from harness import eventually, tensor_of
 
-from shardline import Admin
+from shardline import Admin, LaunchError, NotSavedError
 from shardline.errors import InvalidInputError, RefusedError
 from shardline.protocol.agent_api import Decided
 
@@ -70,6 +70,20 @@ def test_a_reader_of_a_snapshot_keeps_only_a_commit_of_that_try(folder, committe
         with contextlib.nullcontext() if committed == "the same try" else pytest.raises(RefusedError, match="another"):
             reader.keep(2)
     assert folder.entry("run").run.kept_steps == [2] * (committed == "the same try")
+
+
+def test_a_restart_keeps_its_own_commit_of_the_step_that_it_has_restored_from_memory(folder):
+    state = {"w": tensor_of(1)}
+    with contextlib.suppress(LaunchError, NotSavedError), folder.launch("run", 1, hosts=1) as job:
+        assert job.ranks[0].snapshot(2, state, generation=1).wait().status == "held"
+        for _ in range(2):
+            job.ranks[0].restore(state, "held")
+        assert job.ranks[0].snapshot(3, state, generation=1).wait().status == "held"
+        with folder.join("run", 0, 1, "restart", "restart") as restart:
+            assert restart.restore(state, "held") == 3
+            restart.commit(3, state)
+            restart.keep(3)
+    assert folder.entry("run").run.kept_steps == [3]
 
 
 def test_a_skipped_second_try_does_not_keep_the_first_that_commits_after_it(folder, monkeypatch):

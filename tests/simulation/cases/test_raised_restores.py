@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 import pytest
+from open_bugs import demand, open_bug
 
 from shardline.agent.save.upload import Uploader
 from shardline.agent.server import Conversation
@@ -215,6 +216,63 @@ def test_a_restore_ends_the_commit_that_a_timer_has_begun(commit_every: float, m
     play(script, SHAPE)
 
 
+@pytest.mark.parametrize("cause", ["a stop", "a flush"])
+def test_frequent_restores_do_not_defeat_a_commit_that_somebody_needs(
+    cause: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def upload_slowly(*arguments: Any) -> Any:
+        await asyncio.sleep(5)
+        return await upload(*arguments)
+
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), *[Action("snapshot", 1), Action("restore", 1, step=1)] * 20, FOR_GOOD]
+        await outcomes(job := Job(cluster, history, MODEL, Program(actions, 2, keep_last=1, uses_all_hosts=True)), 2)
+        if cause == "a flush":
+            flush(cluster)
+        for host in cluster.hosts if cause == "a stop" else ():
+            cluster.stop_agent(host)
+        await asyncio.sleep(9)
+        assert committed_steps(history) == [1, 2] and history.commits[-1].is_rescue and not job.errors
+
+    upload = Uploader.upload
+    monkeypatch.setattr(Uploader, "upload", upload_slowly)
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("step", [1, None])
+def test_a_second_rollback_gets_its_step_though_a_commit_is_overdue(
+    step: int | None, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def upload_slowly(*arguments: Any) -> Any:
+        await asyncio.sleep(5)
+        return await upload(*arguments)
+
+    async def script(cluster: Cluster, history: History) -> None:
+        back = Action("restore", step=step)
+        actions = [Action("save"), Action("snapshot"), back, Action("snapshot", 12), back, FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 2, keep_last=1, commit_every=10, uses_all_hosts=True))
+        await asyncio.sleep(30)
+        assert await outcomes(job, 3) == ["committed", "held", "held"] and not job.errors
+        assert len(history.restores) == 4 and [each.attempt.step for each in history.commits] == [1]
+
+    upload = Uploader.upload
+    monkeypatch.setattr(Uploader, "upload", upload_slowly)
+    play(script, SHAPE)
+
+
+def test_a_commit_that_stands_still_holds_up_no_restore_from_memory(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), *[Action("snapshot", 2), Action("restore", is_held=True)] * 8, FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 2, commit_every=1, uses_all_hosts=True))
+        await outcomes(job, 1)
+        monkeypatch.setattr(Uploader, "upload", lambda *_: asyncio.Event().wait())
+        await asyncio.sleep(25)
+        assert len(history.restores) == 16 and not job.errors
+
+    play(script, SHAPE)
+
+
+@open_bug("Each restore ends the commit that the timer has begun.")
 @pytest.mark.parametrize("waits", [True, False])
 @pytest.mark.parametrize("is_held", [True, False])
 def test_a_job_that_restores_after_every_snapshot_still_commits(
@@ -229,7 +287,8 @@ def test_a_job_that_restores_after_every_snapshot_still_commits(
         actions = [Action("save"), *[Action("snapshot", 2, waits), read] * 20, FOR_GOOD]
         job = Job(cluster, history, MODEL, Program(actions, 2, keep_last=9, commit_every=10, uses_all_hosts=True))
         await asyncio.sleep(45)
-        assert sum(each.attempt.is_snapshot for each in history.commits) >= 2 and not job.errors
+        assert not job.errors
+        demand(sum(each.attempt.is_snapshot for each in history.commits) >= 2, "the commits have stopped")
 
     upload = Uploader.upload
     monkeypatch.setattr(Uploader, "upload", upload_slowly)

@@ -6,11 +6,12 @@ import pytest
 from open_bugs import beside_a_control, demand
 
 from shardline.agent.save.upload import Uploader
-from simulation.cases.test_outages import restart, step_of
+from simulation.cases.test_outages import change_leader, restart, step_of
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
 from simulation.cluster import Shape
 from simulation.programs import Action
 from simulation.stories import tell
+from simulation.worker import Worker
 
 SHAPE = Shape(domains=3, hosts=2)
 
@@ -56,6 +57,38 @@ def test_a_restart_that_has_closed_cleanly_has_its_step_committed(monkeypatch, i
 
     upload = Uploader.upload
     tell(script, SHAPE)
+
+
+@pytest.mark.parametrize("by", ["the same job", "its restart"])
+def test_close_does_not_wait_for_a_restored_snapshot_that_a_commit_has_passed(by, monkeypatch):
+    async def close_late(*arguments):
+        await asyncio.sleep(20)
+        await close(*arguments)
+
+    async def script(story):
+        cluster, later = story.cluster, [Action("snapshot", 5), Action("save"), FOR_GOOD]
+        await story.begin()
+        cluster.hosts = ["host1"]
+        job = story.job(Action("restore"), Action("snapshot"), *(later if by == "the same job" else [FOR_GOOD]))
+        assert await outcomes(job, 1) == ["held"]
+        heir = story.job(Action("restore", 4), *later) if by == "its restart" else None
+        await asyncio.sleep(0.5)
+        cluster.hosts = ["host0"]
+        monkeypatch.setattr(Worker, "commit_last_snapshot", close_late)
+        reader = story.job(Action("restore", is_held=True))
+        await asyncio.sleep(3)
+        if by == "its restart":
+            job.kill()
+            job = heir
+        await asyncio.sleep(12)
+        assert story.restored(reader) == [2] and (await story.steps())[-1] == 4
+        cluster.power_off("host1")
+        job.kill()
+        change_leader(cluster)
+        await story.finish(reader, 15)
+
+    close = Worker.commit_last_snapshot
+    tell(script, SHAPE, is_audited=False)
 
 
 @beside_a_control("seconds", 3, 20, reason="Until some agent tells of a death, the job may only be paused.")

@@ -160,7 +160,7 @@ def test_a_copy_of_a_kept_step_does_not_bar_a_held_snapshot_of_that_step():
     stories.tell(script, Shape(domains=3, hosts=3), is_audited=False)
 
 
-@beside_a_control("desk", NEAR_DESK, FAR_DESK, reason="A copy asks only the launches of its own coordinator.")
+@pytest.mark.parametrize("desk", [NEAR_DESK, FAR_DESK])
 def test_nor_does_it_from_a_machine_that_cannot_reach_the_job(desk):
     async def script(story):
         cluster, other = story.cluster, FakeBucket(story.cluster.random, "s3://simulated/other")
@@ -182,6 +182,6 @@ def test_nor_does_it_from_a_machine_that_cannot_reach_the_job(desk):
             await cluster.new_process("copy back", desk).spawn(keep_and_copy_back())
         job.kill()
         await asyncio.sleep(20)
-        demand(story.history.commits[-1].attempt.is_snapshot, "the held snapshot has not been committed")
+        assert story.history.commits[-1].attempt.is_snapshot, "the held snapshot has not been committed"
 
     tell(script)

@@ -111,16 +111,23 @@ class Restores:
         is_next = asked.cursor is not None and asked.cursor.commit is not None
         if is_known or is_late or is_next or asked.rewinds or (first and not first.awaits_rescue):
             found: Offer | Otherwise = Otherwise.COMMIT
-        elif self._saves.has_an_overdue_commit(clock.now()):
-            self._awaited[number] = self._saves
-            return False
         elif (found := await self._look(number, asked.want, asked.step)) is Otherwise.WAIT:
             return False
         token, overwrite = self._ledger.launch.token, self._membership.may_overwrite()
 
         def pin(held: Held | None, warning: str, refusal: str, run: Run) -> None:
             rules.pin_restore(
-                run, token, number, asked.step, asked.rewinds, overwrite, refusal, asked.want, held, asked.cursor
+                run,
+                token,
+                number,
+                asked.step,
+                asked.rewinds,
+                overwrite,
+                refusal,
+                asked.want,
+                held,
+                asked.cursor,
+                self._saves.schedule.is_needed,
             )
             rules.warn_restore(run, token, number, warning)
 

@@ -24,7 +24,6 @@ from shardline.coordinator.launch.uploads import Uploads
 from shardline.coordinator.records import hosts, remaking, rules
 from shardline.errors import UnavailableError
 from shardline.format.records import Run, SaveOutcome
-from shardline.limits import LOST_HOST_SECONDS
 from shardline.protocol.coordinator_api import (
     CommitFailure,
     LaunchId,
@@ -104,23 +103,6 @@ class Saves:
         is_decided = any(each.outcome for each in self.ledger.uncommitted_snapshots())
         return not (is_decided or self.missing.may_hide_work(clock.now()))
 
-    def has_an_overdue_commit(self, now: float) -> bool:
-        """Whether the launch's next restore would end a commit that has been put off before, and that goes well."""
-        record = self.ledger.record
-        if not self.schedule.goes_before_restores or rules.why_fenced(self.ledger.run, record):
-            return False
-        uncommitted = self.ledger.uncommitted_snapshots()
-
-        def goes_well(snapshot: LeaderSave) -> bool:
-            if snapshot.state is StateOnLeader.COLLECTING:
-                return now - snapshot.barrier.began < LOST_HOST_SECONDS
-            return snapshot in uncommitted and snapshots.is_at_hand(snapshot, now) and not snapshot.stands_still(now)
-
-        taken = (each for each in self.ledger.live.values() if each.is_snapshot)
-        recent = [each for each in taken if each.attempt.restores >= record.restores]
-        chosen = [each for each in recent if self.ledger.is_open(each)] if record.open else recent
-        return any(map(goes_well, chosen)) and self.timekeeper.is_readable()
-
     def why_too_slow(self, wanted: Sequence[LeaderSave], hosts: Collection[str]) -> str:
         """Say why a restart on these hosts should not wait for those snapshots, if so.
 
@@ -151,6 +133,7 @@ class Saves:
             await self.uploads.record_if_drained()
         if not fenced:
             await self._record_going_back()
+            await self.uploads.record_if_going_on()
         self.uploads.note_stalled()
 
     async def hold_snapshots(self) -> None:

@@ -8,6 +8,8 @@ from collections.abc import Sequence
 
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
+from shardline.coordinator.records import rules
+from shardline.format.records import Held, Run
 from shardline.limits import FALLBACK_SECONDS
 
 _HUNG_SECONDS_MIN, _HUNG_GAPS = 30.0, 4
@@ -33,8 +35,6 @@ class Schedule:
         """Whether a restore or a flush has asked for the requested commit."""
         self.restores = 0
         """How many the launch has made."""
-        self._is_put_off = False
-        """Whether a commit has been due since the last one, and a restore has hidden a snapshot from it."""
         self._membership = membership
         self._requested = 0
         self._is_only_hung = False
@@ -49,9 +49,9 @@ class Schedule:
         return self._requested > 0
 
     @property
-    def goes_before_restores(self) -> bool:
-        """A job that restores more often than a commit takes would otherwise never have one."""
-        return self._is_put_off and not self._failures_in_a_row
+    def is_needed(self) -> bool:
+        """Whether more than a timer has requested a commit. No restore ends that one, or it might never finish."""
+        return self.is_requested and not self._is_only_hung
 
     def note_snapshot(self, now: float) -> None:
         if self._last_snapshot is not None:
@@ -63,7 +63,7 @@ class Schedule:
         self._last_snapshot = now
 
     def note_commit(self, sequence: int, began: float) -> None:
-        self.last_commit, self._failures_in_a_row, self._is_put_off = began, 0, False
+        self.last_commit, self._failures_in_a_row = began, 0
         if sequence >= self._requested:
             self._requested, self.is_rescue, self.is_demanded = 0, False, False
 
@@ -95,11 +95,8 @@ class Schedule:
         self._notice_trouble(uncommitted, now)
         held = [each for each in uncommitted if each.outcome == "held"]
         is_exposed = bool(held) and has_lost_a_mirror(held[-1])
-        is_time = now >= self.last_commit + self._membership.commit_every
         if not is_exposed and (self._is_only_hung or not self._requested):
-            recent = [each for each in uncommitted if each.attempt.restores >= self.restores]
-            self._is_put_off |= is_time and len(recent) < len(uncommitted)
-            uncommitted = recent
+            uncommitted = [each for each in uncommitted if each.attempt.restores >= self.restores]
         if opened:
             is_awaited = self._requested and opened.state is StateOnLeader.UPLOADING
             if not is_awaited:
@@ -107,7 +104,7 @@ class Schedule:
             # Until it has an outcome, its upload is no older than its mirror, so little is lost by dropping that.
             first = None if opened.outcome else _threatened_before(opened, held, now)
             return first or self._surer_than(opened, uncommitted, now)
-        is_due = self._requested or is_time
+        is_due = self._requested or now >= self.last_commit + self._membership.commit_every
         if now < self._retry_at or not (is_due or is_exposed):
             return None
         # When they are the last, they take turns, so that one which cannot commit does not cost the one before it.
@@ -207,6 +204,21 @@ def is_held_for_want_of_files(uncommitted: Sequence[LeaderSave]) -> bool:
     decided = [each for each in uncommitted if each.outcome]
     parts = (part for each in decided[-1:] if each.outcome == "staged" for part in each.barrier.parts.values())
     return any(each.outcome == "held" for each in decided) and any(part.lacks_files for part in parts)
+
+
+def is_committed_or_passed(run: Run, snapshot: Held) -> bool:
+    """Whether its launch has committed it or something later, or a later launch has. Step numbers cannot tell."""
+    launches = {each.epoch: each for each in run.launches}
+    if snapshot.epoch in launches and launches[snapshot.epoch].committed_sequence >= snapshot.sequence:
+        return True
+
+    def seniority(epoch: int) -> tuple[int, int]:
+        return rules.seniority(launches[epoch]) if epoch in launches else (epoch, epoch)
+
+    # The record may have forgotten the last commit's launch, so the run's writer must be a later one too.
+    return bool(run.checkpoints) and seniority(snapshot.epoch) < min(
+        seniority(run.checkpoints[-1].epoch), (run.writer_job or run.writer_epoch, run.writer_epoch)
+    )
 
 
 def is_lost(snapshot: LeaderSave, now: float) -> bool:

@@ -61,6 +61,8 @@ class Uploads:
         self._stalled: set[SaveId] = set()
         self._may_be_drained = False
         """A commit that sets the record's `is_drained` may still be on its way."""
+        self._stopped_agents: set[int] = set()
+        """Those that were stopping when a commit last set it."""
 
     def upload_assignment(self, request: GetUploadAssignment) -> UploadAssignmentReply:
         plan = {each.plan.digest: each.plan for each in self._ledger.live.values() if each.plan}.get(
@@ -81,6 +83,14 @@ class Uploads:
         if self._may_be_drained or self._ledger.record.is_drained:
             await self._ledger.update(lambda run: hosts.set_drained(run, self._ledger.launch.token, False))
             self._may_be_drained = False
+
+    async def record_if_going_on(self) -> None:
+        """A job that has outlived its agents must not need a write for its next snapshot: an outage may come."""
+        record, membership = self._ledger.record, self._membership
+        if not record.is_drained or membership.departed or membership.digest != record.roster:
+            return
+        if all(map(membership.is_replaced, self._stopped_agents)) and not self._context.records.fence.hindrance():
+            await self.admit_snapshot()
 
     async def record_if_drained(self) -> None:
         """Later leaders would otherwise wait a minute for a lost host, and warn of a snapshot that does not exist."""
@@ -201,17 +211,18 @@ class Uploads:
     def _begin_commit(self, save: LeaderSave, reports: list[UploadResult]) -> None:
         ledger = self._ledger
         token, intent = ledger.launch.token, self._membership.intent(save.barrier.resumed)
-        # A snapshot that the job may have gone back from must not retire the checkpoint that it went back to.
-        is_rescue = save.is_snapshot and (
-            self._schedule.is_rescue or save.attempt.restores < self._ledger.record.restores
-        )
+        follows_a_failure = self._schedule.is_rescue
 
         def rule(run: Run, checkpoint: Checkpoint, warnings: tuple[str, ...], plan_digest: bytes) -> None:
+            # A snapshot that the job may have gone back from must not retire the checkpoint that it went back to.
+            has_restored_since = save.attempt.restores < (rules.find_launch(run, token) or ledger.record).restores
+            is_rescue = save.is_snapshot and (follows_a_failure or has_restored_since)
             marked = msgspec.structs.replace(checkpoint, is_rescue=is_rescue)
             self._imports.require_no_later_snapshot(run, intent, checkpoint.step)
             self._imports.require_hosts_heard(run, intent, checkpoint.step)
             rules.commit_save(run, token, marked, warnings, intent, plan_digest)
             if ledger.record.takes_snapshots and self._timekeeper.is_the_last(save.sequence, save.do_all_owners_stop):
+                self._stopped_agents = set(save.stopping_agents)
                 self._set_drained(run)
 
         def is_rushed() -> bool:

@@ -10,7 +10,7 @@ from collections.abc import Callable
 import msgspec
 
 from shardline.errors import InvalidInputError, LaunchError, NotSavedError, StagingError
-from shardline.format.records import Attempt, Pin, SaveOutcome
+from shardline.format.records import Attempt, Held, Pin, SaveOutcome
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus, Withdrawal
 from shardline.protocol.messages import Message
@@ -71,8 +71,8 @@ class WorkerProtocol:
         """The newest save or snapshot that has an outcome other than "skipped"."""
         self._last_whole: Flight | None = None
         """The newest snapshot that was held or staged, since the last rewind."""
-        self._restored_snapshot: int | None = None
-        """The step that the rank has last restored from the hosts' memory, unless it has saved or rewound since."""
+        self._restored_snapshot: Held | None = None
+        """What the rank has last restored from the hosts' memory, unless it has saved or rewound since."""
         self._closing: Save | None = None
         self._news = api.LaunchNews()
         self._faults: deque[Flight] = deque(maxlen=_FAULTS_MAX)
@@ -99,8 +99,8 @@ class WorkerProtocol:
         return flight.attempt.step if flight.sequence > self._committed_sequence else None
 
     @property
-    def borrowed_step(self) -> int | None:
-        """The step at which a job would end that has none of its own, if that may be only in the hosts' memory."""
+    def borrowed_snapshot(self) -> Held | None:
+        """The one at which a job would end that has none of its own, if that may be only in the hosts' memory."""
         return None if self.member.read_only or self.fenced or self._last_whole else self._restored_snapshot
 
     @property
@@ -235,7 +235,7 @@ class WorkerProtocol:
             if pin.is_rewind:
                 self._rewound, self._last_whole, self._restored_snapshot = self._restored, None, None
             elif pin.held:
-                self._restored_snapshot = None if pin.checkpoint else pin.held.step
+                self._restored_snapshot = None if pin.checkpoint else pin.held
         self.end_description()
 
     def end_description(self) -> None:

@@ -56,7 +56,7 @@ class Continuity:
         """What this rank resumed from, by `_name_of`. While it is None, the process's last point is used."""
         self.seen: dict[int, Seen] = {}
         """By step, what this rank has last restored or tried to save, oldest first. `keep` means that checkpoint."""
-        self._highest_serial = self._generation = 0
+        self._highest_serial = self._generation = self._epoch = 0
         self._run_has_checkpoints = False
         self._may_be_accepted = False
         self._refusal: tuple[tuple[ResumePoint, ...], str] | None = None
@@ -100,7 +100,7 @@ class Continuity:
         step, generation, serial = attempt.step, attempt.generation, self._highest_serial + 1
         if next(reversed(self.seen), None) != step or generation != self._generation:
             self._see(Seen(step, serial, epoch=epoch, tried=(attempt.restores, generation)))
-        self._generation = generation
+        self._generation, self._epoch = generation, epoch
 
     def note_save(self) -> None:
         self._may_be_accepted = True
@@ -113,7 +113,7 @@ class Continuity:
             self._own = {_name_of(outcome.point): outcome.point}
             attempt, meant = outcome.attempt, self.seen.get(outcome.point.step)
             self._remember(outcome.point)
-            if meant and meant.tried > (attempt.restores, attempt.generation):
+            if meant and meant.epoch == self._epoch and meant.tried > (attempt.restores, attempt.generation):
                 self._see(meant)  # the rank has tried the step again while this save was in flight
 
     def _remember(self, point: ResumePoint, tried: tuple[int, int] = (0, 0)) -> None:
