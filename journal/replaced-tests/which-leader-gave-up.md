@@ -9,3 +9,7 @@ The check allows that minute unless the present leader has given the hosts up al
 The store could spare the second wait by recording at once that hosts were given up. It records that only when the launch has been silent for a minute under one leader.
 
 `test_the_checks_allow_another_minute_only_under_a_leader_that_has_not_given_the_holders_up` has the election before the pin, between the two, and after the return.
+
+## The verdict of a second reader
+
+**No.** The only new history has one bounded wait after a leader was killed, which may cost time. No check of what a restore returns has changed.

@@ -73,7 +73,7 @@ class Majorities:
 
     def needs_force(self, is_catalog_lost: bool) -> bool:
         """Whether so many voters have lost their records that the store cannot go on, even if all nodes answer."""
-        is_unconfirmed = is_catalog_lost or self._is_the_last_term_forgotten() or self._is_a_run_s_change_forgotten()
+        is_unconfirmed = is_catalog_lost or self._is_the_last_term_forgotten()
         suffice = meets_every_majority_twice if is_unconfirmed else is_majority
         for note in (each[STORE_KEY] for each in (self.catalog, self.stored) if STORE_KEY in each):
             able = [name for name in self._cluster.nodes if self._has_vote(name, note.store_id)]
@@ -147,22 +147,10 @@ class Majorities:
         served = max((each.term.number for each in self.catalog.values() if each.is_term_known), default=0)
         if not (served and (note := self.catalog.get(STORE_KEY))):
             return False
-        return not any(each.term.number >= served for each in self._copies_on_voters(note, STORE_KEY))
-
-    def _is_a_run_s_change_forgotten(self) -> bool:
-        """Whether a whole majority has lost one that it had stored. Disks from a backup would look the same."""
-        store, kept = self.catalog.get(STORE_KEY), self.stored.keys() & self.catalog.keys() - {STORE_KEY}
-        changes = (self.stored[key] for key in kept if self.stored[key].version <= self.catalog[key].version)
-        return store is not None and any(
-            all(each.version < change.version for each in self._copies_on_voters(store, change.key))
-            for change in changes
-        )
-
-    def _copies_on_voters(self, store: RecordCopy, key: str) -> list[RecordCopy]:
-        voters = self._cluster.nodes.keys() & _store_in(store).voters
-        able = (name for name in voters if self._has_vote(name, store.store_id))
-        files = (durable_note(self._cluster.drives[name].root, key) for name in able)
-        return [note_in(file.data) for file in files if file]
+        voters = self._cluster.nodes.keys() & _store_in(note).voters
+        able = (name for name in voters if self._has_vote(name, note.store_id))
+        files = (durable_note(self._cluster.drives[name].root, STORE_KEY) for name in able)
+        return not any(file and note_in(file.data).term.number >= served for file in files)
 
     def _yet_to_store(self, note: RecordCopy) -> list[list[str]]:
         """Of the lists before and after its term's last change of the store, those whose majority lacks this copy."""

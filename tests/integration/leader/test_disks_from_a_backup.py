@@ -83,6 +83,18 @@ def test_a_backup_s_steps_stay_beside_one_current_disk(tmp_path):
         cluster.assert_restores("run", 1)
 
 
+def test_an_old_and_an_empty_disk_stop_nothing_if_no_step_is_at_stake(tmp_path):
+    with Cluster(tmp_path / "store") as cluster:
+        with cluster.launch("run", 1) as job:
+            job.commit(1)
+        *nodes, emptied = back_up(cluster, tmp_path)
+        cluster.assert_restores("run", 1)  # this changes the run's record
+        shutil.rmtree(tmp_path / emptied)
+        (tmp_path / emptied).mkdir()
+        put_back(cluster, tmp_path, [*nodes, emptied])
+        cluster.assert_restores("run", 1)
+
+
 def why_it_waits(cluster):
     with pytest.raises(UnavailableError) as caught:
         Admin(cluster.store, cluster.token, 1).checkpoints("run")

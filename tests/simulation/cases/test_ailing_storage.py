@@ -8,6 +8,8 @@ import pytest
 from open_bugs import demand, open_bug
 
 from shardline.catalog.gateway import encode
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Remove
 from simulation import etcd
 from simulation.cluster import Shape
 from simulation.faults import commits_serial
@@ -85,6 +87,28 @@ def test_an_empty_disk_is_no_witness_against_disks_from_a_backup(empty):
         story.start(*images)
         await asyncio.sleep(120)
         assert [story.serials_on(name) for name in images].count({1}) == 2
+
+    tell(script, Shape(domains=3), is_audited=False)
+
+
+@pytest.mark.parametrize("removal", [Remove("main", [1], False), Remove("main", [1, 2], False, gives_up="run")])
+def test_nor_does_it_let_a_new_leader_delete_the_backup_of_removed_steps(removal):
+    async def script(story):
+        await story.begin()
+        await story.commit()
+        await asyncio.sleep(5)
+        images = {name: story.image(name) for name in story.cluster.nodes}
+        await story.call(removal, Done)
+        await asyncio.sleep(5)
+        story.kill("coordinator0")
+        for name, image in (images | {"node1": None}).items():
+            story.replace_disk(name, image)
+        story.start(*story.servers)
+        await asyncio.sleep(60)
+        assert story.serials_on("node0") == story.serials_on("node2") == {1, 2}
+        story.put_back({})
+        story.start("coordinator0")
+        assert (await story.recover(force=True)).is_done and await story.restore(1) == 1
 
     tell(script, Shape(domains=3), is_audited=False)
 

@@ -173,30 +173,6 @@ def test_if_the_third_has_lost_its_disk_the_store_says_why_it_waits_and_force_en
     tell(script, Shape(domains=3))
 
 
-def test_the_same_holds_if_two_voters_have_lost_a_commit_of_a_term_that_all_know() -> None:
-    async def script(story: Story) -> None:
-        assert story.auditor
-        await story.begin()
-        old = story.image("node0")
-        story.kill("node2")
-        await story.commit()
-        await asyncio.sleep(2)
-        story.kill("coordinator0", "node1")
-        story.replace_disk("node0", old)
-        story.start("coordinator0", "node0", "node2")
-        await asyncio.sleep(5)
-        assert not story.auditor.majorities.needs_force(False)
-        story.replace_disk("node1")
-        story.start("node1")
-        await asyncio.sleep(5)
-        assert story.auditor.majorities.needs_force(False) and await story.steps() is None
-        assert "--force" in (await story.problems())["waiting_for_nodes"]
-        assert (await story.recover(force=True)).is_done
-        assert await story.steps() == [1, 2] and await story.restore(1) == 1 and await story.commits(3)
-
-    tell(script, Shape(domains=3))
-
-
 def test_an_operator_gives_up_such_a_catalog_by_recovering_into_an_empty_one() -> None:
     async def script(story: Story) -> None:
         await leave_step_2_with_node1(story)

@@ -60,6 +60,32 @@ def test_three_voters_serve_again_after_one_gets_an_old_disk_and_another_an_empt
     stories.tell(script, Shape(domains=3), is_audited=False)
 
 
+@pytest.mark.parametrize("commits", [0, 1, 5])
+def test_they_do_if_the_old_disk_knows_the_last_leader_and_lacks_only_a_run_s_change(commits):
+    async def script(story):
+        await story.begin(keep_last=2, keep_hourly=0)
+        old = story.image("node0")
+        story.kill("node2")
+        await story.restore()
+        for _ in range(commits):
+            await story.commit(keep_last=2, keep_hourly=0)
+        await asyncio.sleep(2)
+        steps = await story.steps()
+        story.kill("coordinator0")
+        story.replace_disk("node0", old)
+        story.replace_disk("node1")
+        story.start(*story.servers)
+        await asyncio.sleep(30)
+        if commits == 5:  # the later steps went with the two disks, so the retired one is all that is left
+            assert 1 not in steps and story.serials_on("node0") == story.serials_on("node2") == {1}
+            assert "may come from a backup" in (await story.problems())["waiting_for_nodes"]
+        else:
+            assert await story.steps() == steps and await story.restore(1) == 1
+            assert await story.commits(3)
+
+    stories.tell(script, Shape(domains=3), is_audited=not commits)
+
+
 @pytest.mark.parametrize("old_disks", [1, 2])
 def test_four_voters_serve_again_after_some_get_old_disks_and_another_has_missed_a_commit(old_disks):
     async def script(story):

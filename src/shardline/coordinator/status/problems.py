@@ -113,8 +113,8 @@ def outdated_voters(names: Sequence[str], lacking: Sequence[NodeState], refused:
 def disks_from_a_backup(run: str) -> Problem:
     return Problem(
         "waiting_for_nodes",
-        f"Most voters lack a change of run {run!r}, and its latest step cannot be read, so their disks may come from a "
-        "backup. Nothing is served or deleted meanwhile.",
+        f"Most voters lack a change of run {run!r} that deletes a step, and no newer step can be read, so their disks "
+        "may come from a backup. Nothing is served or deleted meanwhile.",
         "Start any node that is down. To go back to the backup, stop the store, replace the newer disks with empty "
         "ones, start it on an empty catalog, and run `shardline recover --force`. To give the backup up, run "
         "`shardline recover` now.",

@@ -129,7 +129,7 @@ class Opening:
             registry.note_nodes_in(store)
             store.voters = majority.first_voters(store, [node.name for node in registry.up() if node.can_store_records])
             voters.inherit({}, store, None)
-        elif not await self._may_catch_up(self._verdict.forgotten(self._candidates())):
+        elif not await self._may_catch_up(self._verdict):
             return False
         await self.bid(self._candidates())
         if not await registry.changed.until(lambda: self._suffice(fenced()), _FIRST_POLLS_SECONDS):
@@ -144,11 +144,12 @@ class Opening:
         self.conclude(registry.admission.store_id or lineage.new_store_id(), store, seen)
         return True
 
-    async def _may_catch_up(self, forgotten: Collection[str]) -> bool:
+    async def _may_catch_up(self, verdict: Verdict) -> bool:
         """Most disks may come from a backup. Its steps must not be deleted in favour of one that nobody has."""
+        forgotten, unwitnessed = verdict.forgotten(self._candidates()), verdict.unwitnessed(self._candidates())
         try:
             for replica in self._candidates() if forgotten else ():
-                if run := await self._voters.replicas.run_at_stake(replica.node, forgotten):
+                if run := await self._voters.replicas.run_at_stake(replica.node, forgotten, unwitnessed):
                     self._unreadable = run
                     await asyncio.sleep(_FIRST_POLLS_SECONDS)
                     return False

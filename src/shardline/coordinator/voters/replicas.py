@@ -134,15 +134,22 @@ class Replicas:
             first.record_copies += reply.record_copies
         return first.record_copies
 
-    async def run_at_stake(self, node: NodeState, keys: Collection[str]) -> str | None:
-        """Name one of these runs of which the node, by catching up, would give a step for one that cannot be read."""
+    async def run_at_stake(
+        self, node: NodeState, keys: Collection[str], unwitnessed: Collection[str] = ()
+    ) -> str | None:
+        """Name one of these runs of which the node, by catching up, would give a step for one that cannot be read.
+
+        Where no voter has the catalog's change, it must gain a step too. The backup may be there to undo an `rm`.
+        """
         for old in await self.fetch(node) if keys else ():
             if old.key not in keys or set(old.committed_serials) <= set(self.copies[old.key].live_serials):
                 continue
-            for latest in migration.run_in(self.copies[old.key]).checkpoints[-1:]:
-                save = SaveId(old.run, latest.serial)
-                if not (save.serial in old.committed_serials or await self.is_readable(save, latest)):
+            latest = next(reversed(migration.run_in(self.copies[old.key]).checkpoints), None)
+            if latest and latest.serial not in old.committed_serials:
+                if not await self.is_readable(SaveId(old.run, latest.serial), latest):
                     return old.run
+            elif old.key in unwitnessed:
+                return old.run
         return None
 
     async def _keep_informed(self, node: NodeState) -> None:

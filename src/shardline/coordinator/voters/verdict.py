@@ -42,6 +42,10 @@ class Verdict:
         voters, heard = self._store.voters, self._caught_up(replicas)
         return [key for key, each in self._holders(replicas).items() if majority.has_majority(voters, heard - each)]
 
+    def unwitnessed(self, replicas: Sequence[Replica]) -> list[str]:
+        """Those of them of which no voter has that change."""
+        return [key for key, each in self._holders(replicas).items() if not each]
+
     def agreeing(self, replicas: Sequence[Replica]) -> list[Replica]:
         return [each for each in replicas if not each.unknown and each.origin.store_id not in self._store.former_ids]
 
@@ -56,8 +60,10 @@ class Verdict:
         return migration.awaited_witnesses(self._store_copy, heard)
 
     def lack_the_last_term(self, replicas: Sequence[Replica]) -> bool:
-        """A backup may be of that very term, so the runs' records count too."""
-        holders = self._caught_up(replicas, self._served), *self._holders(replicas).values()
+        """A backup may be of that very term, so the runs' records count too while some voter has yet to show them."""
+        holders = [self._caught_up(replicas, self._served)]
+        if set(self._store.voters) - {each.node.name for each in replicas}:
+            holders += self._holders(replicas).values()
         return bool(self._served) and any(each.isdisjoint(self._store.voters) for each in holders)
 
     def _holders(self, replicas: Sequence[Replica]) -> dict[str, set[str]]:
