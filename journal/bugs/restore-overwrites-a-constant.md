@@ -6,9 +6,9 @@ An independent tester found this.
 
 **Cause.** An object's tensors are filled in place, since one that was written for DCP loads only its plain values.
 
-**The first fix was taken back.**
+**It is open.** Two fixes were built and taken back.
 
-That fix kept the old bytes of such tensors on the host, asked the object for its state again after loading, and gave the old bytes back to each tensor that the object had replaced. It passed the first case and 671 other tests. An independent tester then found five ways in which it broke programs that had worked, three of them in silence:
+The first kept the old bytes of such tensors on the host, asked the object for its state again after loading, and gave the old bytes back to each tensor that the object had replaced. It passed the first case and 671 other tests. An independent tester then found five ways in which it broke programs that had worked, three of them in silence:
 
 - The second `state_dict()` began the pass of a loader within the object, before the program had set its epoch.
 - It changed the state of an object that draws a seed there, and raised in one that loads lazily.
@@ -18,14 +18,18 @@ That fix kept the old bytes of such tensors on the host, asked the object for it
 
 Five forms of the bug also remained. So nothing may be undone after loading, and no object may be asked again.
 
-**Fix.** The order is now the other one (`torch/originals.py`). The restore reads into the copy that the object was going to get anyway. It fills the original when any loading code first uses that, which a `TorchFunctionMode` sees, or when its object has loaded. It leaves the original alone if an attribute that held it has new memory by then.
-Asking whether the copy was read or kept would not do, since an object for DCP may check its copy or keep the whole dict.
+The second was commit 74b4457a, with `torch/originals.py` and `torch/attributes.py`. It read into the copy that the object was going to get. It filled the original when loading code first used that, which a `TorchFunctionMode` saw, or when the object had loaded. It left the original alone if the object had replaced it by then, and gave new tensors to an optimizer whose state began as some module's weights. An independent tester found four programs that it broke, three of them in silence:
 
-These are filled at once, as before: what any module or optimizer of the process saves, a tensor that requires a gradient or that NumPy has seen, the data of a `Shard`, and one that is not found among the object's attributes.
-An optimizer whose state began as some module's weights gets new tensors.
+- A meter loaded its NumPy array and cleared it. The array then had its fresh checksum, passed for untouched, and got the saved values afterwards.
+- An object gave its own tensor to `Generator.set_state`, which no mode sees, so the generator got the fresh state. No mode sees NumPy's reads either.
+- A loop kept a tensor that its object loaded by assignment, and went on with the fresh values.
+- `copy.deepcopy` of 1,700 tensors took 15 s in place of under 1 s, since the mode walked the memo at each call.
 
-**Still open.** Loading code that reads the constant's bytes before it replaces its reference still overwrites it. Up to that read, it has done just what an object for DCP does that derives something from its own tensor, and the two need different bytes there.
+**Why no rule can be right.** Take an object whose `state_dict` returns `{"x": self.x}`, and whose `load_state_dict` does `self.x = state["x"]`. Two programs make `x = torch.zeros(2)`, give it to such an object, and restore that.
 
-**Test.** `test_a_constant_that_a_fresh_object_starts_from_keeps_its_value` and those after it, in `tests/integration/torch/test_own_loading.py`. The last is expected to fail.
+- In the first, `x` is a constant to which the hidden state is reset after each sequence. It must stay zero.
+- In the second, `x` is a running total to which the loop adds in place, and the object only carries it to the checkpoint. It must get the saved values, as it does under DCP and in every release so far.
 
-**Cost.** A restore of such an object, or into an optimizer whose state shares memory, searches the process for modules. Nothing more is copied. An object can no longer count on a tensor being filled that it replaces, nor on its NumPy arrays being filled before it loads.
+Their checkpoints, their objects and all their calls are the same until the restore has returned. So any rule gives one of them wrong values, and a refusal stops both. We keep what DCP does, and the first program must give its object a clone.
+
+**Test.** `test_a_constant_that_a_fresh_object_starts_from_keeps_its_value` in `tests/integration/torch/test_own_loading.py` is the first program, and is expected to fail. `test_a_tensor_that_the_loop_shares_with_an_object_is_filled_though_the_object_replaces_it` is the second. The other tests after the first guard against the two failed fixes.

@@ -15,7 +15,6 @@ from shardline.adapter import (
     ARRAY,
     ITSELF,
     PER_RANK,
-    SCALAR_TYPES,
     Branch,
     Contents,
     Later,
@@ -47,11 +46,10 @@ from shardline.torch.optimizers import (
     refuse_reordered,
 )
 from shardline.torch.orders import note_name, optimizer_for, saved_numbers
-from shardline.torch.originals import Entry, Originals, memory_saved_by
 from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
 from shardline.torch.samplers import WORKERS_SEED, fit_place, sampler_of
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
-from shardline.torch.tensors import PLAIN_TYPES, Sharder, dtype_named, has_aliases, identity_of, name_of, storage_id
+from shardline.torch.tensors import PLAIN_TYPES, Sharder, dtype_named, identity_of, name_of
 from shardline.torch.tree import holds_leaves, is_stateful, parts_to_store, require_dict, viewed
 from shardline.torch.values import from_plain, to_plain
 
@@ -69,7 +67,6 @@ class Held:
         self.modules: dict[str, ModuleTarget] = {}
         """By prefix."""
         self.tensors: dict[str, torch.Tensor] = {}
-        self.leaves: list[tuple[str, Any]] = []
         self.other_names: list[str] = []
         """Those of the arrays, the Shards and the extra state."""
         self.fixed: dict[str, ModuleTarget | None] = {}
@@ -123,15 +120,12 @@ class Held:
             self.other_names.append(name)
         if isinstance(value, torch.Tensor):
             self.tensors[name] = value
-            self.leaves.append((name, value))
         elif is_stateful(value):
             self.objects[name] = value
             if self._has_tensors_to_fill(name, value):
                 self.ask(name, value)
         elif isinstance(value, Mapping) or (isinstance(value, list) and holds_leaves(value)):
             self._visit_entries(f"{name}.", value, is_in_object)
-        elif type(value) not in SCALAR_TYPES:
-            self.leaves.append((name, value))
 
 
 class _Owner(NamedTuple):
@@ -160,7 +154,6 @@ class TorchTemplate(Template):
         self.objects = held.objects
         self._reader, self._differing = reader, DifferingValues(self, reader, names)
         self._copies = Copies()
-        self._originals, self._surveyed = Originals(self._copies.exempt), 0
         self._by_name: dict[int, OptimizerTarget] = {}
         """By the `id` of each optimizer that was stored under its parameters' names."""
         self._owners: dict[str, _Owner] = {}
@@ -176,13 +169,11 @@ class TorchTemplate(Template):
             fill()
         finally:
             self._copies.release()
-            self._originals.release()
 
     def read(self) -> RestoreReport:
-        with self.pinned.filling(self._originals.arrays):
-            if not (broadcast := self._broadcast):
-                return super().read()
-            return broadcast.read(self.pinned, self.flat, self.contents, self.arrays_saved_as_values, self.options)
+        if not self._broadcast:
+            return super().read()
+        return self._broadcast.read(self.pinned, self.flat, self.contents, self.arrays_saved_as_values, self.options)
 
     def entry(self, name: str, held: Any, mode: Mode) -> Later:
         was_no_object = name in self.saved.leaves and f"{name}.{ITSELF}" not in self.saved.notes
@@ -252,8 +243,6 @@ class TorchTemplate(Template):
         if name not in self.contents and any(each in self.contents for each in self.held.ties.get(name, ())):
             restored: Later = partial(_same, held)
         else:
-            if mode is Mode.NEW and name in self.contents:
-                held = self._set_aside(name, held)
             restored = super().leaf(name, held, Mode.CHOSEN if self._is_fixed(name, mode) else mode)
         is_for_object = mode is Mode.NEW and (name in self.contents or self.is_array(held))
         return self._handed_over(name, restored) if is_for_object else restored
@@ -268,9 +257,6 @@ class TorchTemplate(Template):
         refuse_placeholder(saved.name, held)
         if saved.name not in self.held.fixed and identity_of(held) in self.claimed:
             return False
-        may_be_a_weight = self._owner_of(saved.name) and (isinstance(held, torch.nn.Parameter) or has_aliases(held))
-        if may_be_a_weight and storage_id(held) in self._memory_of_modules:
-            return False  # The optimizer's state began as some model's weights.
         # A module would cast what it loads, which only `cast` allows.
         if says_where_it_lies(held) or (saved.name in self.held.ties and held.shape == saved.shape):
             return True
@@ -325,10 +311,9 @@ class TorchTemplate(Template):
             require_safe_extra_state(
                 name, state := from_plain(name, value), names_of_other_modules(name, wrapper.value)
             )
-            with self._originals.loading(wrapper.value):
-                load_state_dict_uncast(wrapper.value, state, self._former_dtype)
+            load_state_dict_uncast(wrapper.value, state, self._former_dtype)
         else:
-            wrapper.value = from_plain(name, value, self._set_aside(name, wrapper.value), self.filled)
+            wrapper.value = from_plain(name, value, wrapper.value, self.filled)
             require_safe_extra_state(name, wrapper.value)
 
     def decoded(self, name: str, value: Any, held: Any, mode: Mode) -> Any:
@@ -349,9 +334,6 @@ class TorchTemplate(Template):
     def _object(self, name: str, stateful: Any) -> Later:
         if (name, id(stateful)) not in self.held.states and not (self.can_make(name) and self._is_told_whole(name)):
             self.held.ask(name, stateful)
-        if self._surveyed < len(leaves := self.held.leaves):
-            self._surveyed = len(leaves)
-            self._originals.survey([Entry(each, self.held.objects.get(self._loader_of(at))) for at, each in leaves])
         state, stand_in = self.held.states.get(key := (name, id(stateful))), self.held.stand_ins.get(key, stateful)
         self.note_taker(name, stateful)
         self.watched.add(f"{name}.")
@@ -368,8 +350,7 @@ class TorchTemplate(Template):
                 target.regrouping().apply(name, stateful, state)
             if (sampler := sampler_of(stateful)) is not None:
                 fit_place(name, sampler, state, self.saved.notes.get(f"{name}.{ITSELF}", ()), self.pinned, self._reader)
-            with self._originals.loading(stateful):
-                load_state_dict_uncast(stand_in, state, self._former_dtype)
+            load_state_dict_uncast(stand_in, state, self._former_dtype)
             return stateful
 
         return finish
@@ -434,19 +415,12 @@ class TorchTemplate(Template):
 
     def _handed_over(self, name: str, restored: Later) -> Later:
         """An entry of an object is copied if other code than torch's own loads it."""
-        return (lambda: self._copies.of(name, restored(), owner)) if (owner := self._loader_of(name)) else restored
-
-    def _set_aside(self, name: str, held: Any) -> Any:
-        return self._originals.set_aside(name, held, self._loader_of)
-
-    def _loader_of(self, name: str) -> str:
-        """Return the name of the entry's object if other code than torch's own loads it, or else ""."""
         owner = next(filter(self.objects.__contains__, beginnings(name)), "")
         if module := self.held.modules.get(f"{owner}."):
             is_copied = "_extra_state" in name or module.loads_by_itself(name.removeprefix(f"{owner}."))
         else:
             is_copied = owner in self.objects and not is_torch_s(self.held.objects[owner].load_state_dict)
-        return owner if is_copied else ""
+        return (lambda: self._copies.of(name, restored(), owner)) if is_copied else restored
 
     def _fits(self, saved: Tensor, held: torch.Tensor, shape: Any) -> bool:
         return self.contents.fits(Tensor(saved.name, name_of(held.dtype), tuple(shape)), saved)
@@ -468,10 +442,6 @@ class TorchTemplate(Template):
     @cached_property
     def _names(self) -> dict[object, str]:
         return {identity_of(tensor): name for name, tensor in self.held.tensors.items() if name in self.contents}
-
-    @cached_property
-    def _memory_of_modules(self) -> set[int | None]:
-        return memory_saved_by(torch.nn.Module)
 
     def _former_dtype(self, parameter: torch.Tensor) -> torch.dtype | None:
         """Return the dtype from which this restore has cast the parameter."""

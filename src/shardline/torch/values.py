@@ -58,7 +58,7 @@ def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False) -> Any:
             return _TAG, "device", str(value)
         case io.BytesIO() if type(value) is io.BytesIO:
             return _TAG, "buffer", value.getvalue()
-    return map_items(value, lambda _, item: to_plain(name, item, is_for_any_reader=is_for_any_reader))
+    return _map_items(value, lambda _, item: to_plain(name, item, is_for_any_reader=is_for_any_reader))
 
 
 def from_plain(name: str, value: Any, old: Any = None, filled: Filled | None = None) -> Any:
@@ -91,7 +91,7 @@ def from_plain(name: str, value: Any, old: Any = None, filled: Filled | None = N
         old[...] = value
         return old
     olds = old if isinstance(old, dict) else dict(enumerate(old)) if isinstance(old, list | tuple | deque) else {}
-    return map_items(value, lambda key, item: from_plain(name, item, olds.get(key), filled))
+    return _map_items(value, lambda key, item: from_plain(name, item, olds.get(key), filled))
 
 
 def is_equal(left: object, right: object) -> bool:
@@ -131,7 +131,7 @@ def _bytes_in(tensor: torch.Tensor) -> bytes:
     return host.numpy().tobytes()
 
 
-def map_items(value: Any, change: Callable[[Any, Any], Any]) -> Any:
+def _map_items(value: Any, change: Callable[[Any, Any], Any]) -> Any:
     """Return a container of the same type. `change` gets each item with its key, and each key with `_NO_KEY`."""
     kind = type(value)
     if kind in (dict, OrderedDict, Counter, defaultdict):
