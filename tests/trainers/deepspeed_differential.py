@@ -165,6 +165,24 @@ def check_that_a_step_keeps_restored_weights():
             assert engine(torch.arange(4)).item() == first(torch.arange(4)).item(), zero
 
 
+def check_split_weights_that_have_no_optimizer():
+    zero = {"stage": 3, "stage3_param_persistence_threshold": 40}
+    config = {"train_micro_batch_size_per_gpu": 4, "zero_optimization": zero} | PRECISIONS["bf16"]
+    with Checkpointer(STORE, "deepspeed-no-optimizer") as ckpt:
+        ckpt.commit(1, {"engine": (first := build(0, {"stage": 2}, "bf16"))})
+        for has_engine in True, False:
+            with deepspeed.zero.Init(config_dict_or_path=config):
+                model = Model("LayerNorm", 7)
+            if not has_engine:
+                ckpt.restore({"engine": {"module": model}})
+            engine = deepspeed.initialize(model=model, config=config)[0].eval()
+            with torch.no_grad():
+                if has_engine:
+                    engine(torch.arange(4))  # The small weights stay gathered after this.
+                    ckpt.restore({"engine": {"module": model}})
+                assert engine(torch.arange(4)).item() == first(torch.arange(4)).item(), has_engine
+
+
 def check_that_restored_masters_stay():
     first, second = (build(seed, {"stage": 0}, "bf16") for seed in (0, 1))
     step(first)
@@ -210,6 +228,7 @@ if SEEDS == "frozen":
 elif SEEDS == "scripted":
     check_a_second_name_for_the_module()
     check_that_a_step_keeps_restored_weights()
+    check_split_weights_that_have_no_optimizer()
     check_that_restored_masters_stay()
     check_a_restore_after_a_forward_pass()
     check_a_restore_of_only_the_weights()

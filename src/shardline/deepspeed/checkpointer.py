@@ -12,7 +12,7 @@ import shardline.torch
 from shardline import InvalidInputError, Pinned, RestoreOptions, State
 from shardline.adapter import items_of
 from shardline.deepspeed.engine import EngineState
-from shardline.torch.masters import refresh_masters
+from shardline.torch.masters import refresh_masters, refresh_partitions
 from shardline.torch.tensors import identity_of
 
 
@@ -46,11 +46,14 @@ class Checkpointer(shardline.torch.Checkpointer):
     def fill(self, pinned: Pinned, state: State, **options: Unpack[RestoreOptions]) -> None:
         engines, contents = _engines_in(state), pinned.contents(**options)
         filled = {**state, **{key: engine.to_fill(contents) for key, engine in engines.items()}}
-        with _whole_weights(() if engines or options.get("resize") else _modules_in(state)):
+        split = [each for module in _modules_in(state) for each in module.parameters() if _has_plain_partition(each)]
+        with _whole_weights(() if engines or options.get("resize") else split):
             restored, of_engines = self._fill(pinned, filled, options), tuple(f"{key}." for key in engines)
             others = (each for name, each in restored.items() if not name.startswith(of_engines))
             with_masters = {identity_of(each) for key in engines for each in state[key].module.parameters()}
-            refresh_masters([each for each in others if identity_of(each) not in with_masters])
+            weights = [each for each in others if identity_of(each) not in with_masters]
+            refresh_partitions(split, weights)
+            refresh_masters(weights)
         cast(dict[str, Any], state).update({key: value for key, value in filled.items() if key not in engines})
         for key, engine in engines.items():
             engine.load(filled[key])
@@ -68,11 +71,17 @@ def _modules_in(value: object) -> Iterator[torch.nn.Module]:
         yield from _modules_in(item)
 
 
+def _has_plain_partition(weight: Any) -> bool:
+    """One that stage 3 has quantized or put on NVMe cannot be written to. It stays empty, so the restore raises."""
+    if (partition := getattr(weight, "ds_tensor", None)) is None:
+        return False
+    return partition.final_location != "nvme" and not hasattr(partition, "ds_quant_scale")
+
+
 @contextlib.contextmanager
-def _whole_weights(modules: Iterable[Any]) -> Iterator[None]:
+def _whole_weights(weights: Iterable[Any]) -> Iterator[None]:
     """Stage 3 leaves a large weight empty. Give each room in the host's memory, from which its partition is taken."""
-    weights = (each for module in modules for each in module.parameters())
-    emptied = {each: each.data for each in weights if hasattr(each, "ds_shape") and not each.numel()}
+    emptied = {each: each.data for each in weights if not each.numel()}
     try:
         for each in emptied:
             each.data = torch.empty(each.ds_shape, dtype=each.dtype, device="cpu")

@@ -1,7 +1,7 @@
 """Gives restored weights to DeepSpeed's master copies, with which its next step would otherwise overwrite them."""
 
 import sys
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Any
 
 import torch
@@ -48,6 +48,13 @@ def _refresh_flat_groups(zero: Any, weights: set[Any]) -> None:
             offset = each.storage_offset() - zero.bit16_groups_flat[number].storage_offset() - low
             if (first := max(offset, 0)) < (end := min(offset + each.numel(), len(master))):
                 master.detach()[first:end].copy_(each.detach().flatten()[first - offset : end - offset])
+
+
+def refresh_partitions(weights: Iterable[Any], restored: Collection[torch.Tensor]) -> None:
+    """Stage 3 also splits the weights of a module that has no optimizer, or no engine yet."""
+    places = {identity_of(each) for each in restored if each.numel()}
+    for each in (each for each in weights if identity_of(each) in places):
+        _refresh_partition(sys.modules["deepspeed"], each)
 
 
 def _refresh_partition(deepspeed: Any, weight: Any) -> None:
