@@ -14,15 +14,25 @@ _PADDING = 256
 
 def instances_of(*bases: Any) -> list[Any]:
     """This is for a weight's module, engine or optimizer, to which the weight does not lead back."""
+    found = {id(each): each for each in unfrozen_instances_of(*bases)}
+    if not any(each is bases[0].__mro__ for each in gc.get_referrers(bases[0])):  # It is frozen, as its objects may be.
+        found |= _within_reach(set(map(id, _with_subclasses(bases))))
+    return list(found.values())
+
+
+def unfrozen_instances_of(*bases: Any) -> list[Any]:
+    """This takes a single pass over the process's objects."""
+    kinds = set(_with_subclasses(bases))
+    # This runs wholly in C. A thread that ran while we held a tuple that it is building would get a `SystemError`.
+    objects, the_same = tee(chain(chain.from_iterable(starmap(gc.get_objects, [()])), repeat(None, _PADDING)))
+    return list(compress(objects, map(kinds.__contains__, map(type, the_same))))
+
+
+def _with_subclasses(bases: tuple[Any, ...]) -> list[Any]:
     kinds = list(bases)
     for each in kinds:
         kinds += type.__subclasses__(each)
-    # This runs wholly in C. A thread that ran while we held a tuple that it is building would get a `SystemError`.
-    objects, the_same = tee(chain(chain.from_iterable(starmap(gc.get_objects, [()])), repeat(None, _PADDING)))
-    found = {id(each): each for each in list(compress(objects, map(set(kinds).__contains__, map(type, the_same))))}
-    if not any(each is bases[0].__mro__ for each in gc.get_referrers(bases[0])):  # It is frozen, as its objects may be.
-        found |= _within_reach(set(map(id, kinds)))
-    return list(found.values())
+    return kinds
 
 
 def _within_reach(kinds: set[int]) -> dict[int, Any]:

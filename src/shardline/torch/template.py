@@ -45,7 +45,7 @@ from shardline.torch.optimizers import (
     parameters_of,
     refuse_reordered,
 )
-from shardline.torch.orders import note_name, optimizer_for, saved_numbers
+from shardline.torch.orders import Search, note_name, optimizer_for, saved_numbers
 from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
 from shardline.torch.samplers import WORKERS_SEED, fit_place, sampler_of
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
@@ -153,7 +153,7 @@ class TorchTemplate(Template):
         self.claimed.update(identity_of(held.tensors[name]) for name in held.fixed)
         self.objects = held.objects
         self._reader, self._differing = reader, DifferingValues(self, reader, names)
-        self._copies = Copies()
+        self._copies, self._search = Copies(), Search()
         self._by_name: dict[int, OptimizerTarget] = {}
         """By the `id` of each optimizer that was stored under its parameters' names."""
         self._owners: dict[str, _Owner] = {}
@@ -169,6 +169,7 @@ class TorchTemplate(Template):
             fill()
         finally:
             self._copies.release()
+            self._search = Search()  # The old one would keep every module of the process alive.
 
     def read(self) -> RestoreReport:
         if not self._broadcast:
@@ -364,8 +365,8 @@ class TorchTemplate(Template):
             return target.plan(mode, partial(self._expect_entries, optimizer))
         moved, order = dict[int, int](), self.saved.notes.get(note_name(name), ())[1:]
         if order and optimizer is None:
-            optimizer = optimizer_for(name, state, order, lambda each: bool(self._name_of(each)))
-        elif order and (moved := saved_numbers(name, optimizer, state, order)):
+            optimizer = optimizer_for(name, state, order, lambda each: bool(self._name_of(each)), self._search)
+        elif order and (moved := saved_numbers(name, optimizer, state, order, self._search)):
             state = _renumbered(state, moved)
         numbers = (moved.get(number, number) for number in numbers_of(state))
         parameters = dict(zip(numbers, parameters_of(optimizer), strict=False))

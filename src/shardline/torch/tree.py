@@ -108,8 +108,7 @@ class TreeToSave:
         others |= notes_on((self._mutable | self.shards).items()) | {
             f"{name}.{ITSELF}": (OBJECT, *shares_of(each)) for name, each in self.objects.items()
         }
-        for name, state in self._by_position.items():
-            others |= orders.notes(name, self.objects[name] if name in self._numbered else None, state)
+        others |= orders.notes(self._by_position, {name: self.objects[name] for name in self._numbered})
         tensors = self.ordinary.values()
         traits = signatures, list(map(attrgetter("requires_grad"), tensors)), list(map(type, tensors))
         evidence = others, list(self.ordinary), traits

@@ -1,8 +1,10 @@
 """After a restore on another layout, a job can take its next step."""
 
 import contextlib
+import gc
 import secrets
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -198,6 +200,20 @@ def test_numbered_state_follows_the_names_that_a_module_outside_the_state_gives(
         model, optimizer = stepped("bca")
         with pytest.raises(InvalidInputError, match="was parameter 1 of 'optimizer' and is now parameter 0"):
             ckpt.restore({"model": model, "optimizer": optimizer.state_dict()})
+
+
+def test_all_optimizers_of_a_state_share_one_search_of_the_process(healthy, monkeypatch):
+    def state():
+        return {"optimizers": [optimizer.state_dict() for _, optimizer in pairs]}
+
+    pairs = [stepped(order) for order in ("gh", "ij", "kl")]
+    monkeypatch.setattr("shardline.torch.instances.gc", watched := Mock(wraps=gc))
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, state())
+        ckpt.commit(2, state())
+        assert len(watched.mock_calls) == 1
+        ckpt.restore(state())
+        assert len(watched.mock_calls) == 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing names the parameters, so they go by position.")
