@@ -34,6 +34,18 @@ def test_rm_all_spares_the_run_of_a_live_job(healthy: Cluster, has_saved: bool) 
     assert done.returncode == 6, done.stderr
 
 
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+def test_a_job_that_has_loaded_ends_when_its_checkpointer_closes(healthy: Cluster) -> None:
+    run, state = secrets.token_hex(8), {"w": torch.ones(4)}
+    with Checkpointer(healthy.store, run, timeout=PATIENCE) as earlier:
+        earlier.commit(1, state)
+    dcp.load(state, storage_reader=StorageReader(healthy.store, run))
+    with Checkpointer(healthy.store, run, timeout=PATIENCE) as ckpt:
+        ckpt.commit(2, state)
+    command = argv(healthy, "rm", run, "--all", "--yes")
+    eventually(lambda: subprocess.run(command, capture_output=True, timeout=PATIENCE).returncode == 0)
+
+
 LOAD_AND_LIVE = """
 import sys, torch, torch.distributed.checkpoint as dcp, shardline.torch
 dcp.load({"w": torch.ones(4)}, storage_reader=shardline.torch.StorageReader(sys.argv[1], "run"))
