@@ -119,12 +119,13 @@ class OptimizerTarget:
         return Regrouping(
             {len(form.keys) for form in saved.branches(f"{self._name}.param_groups.") if keys},
             [{source.number for source, _ in each if not has_stages} for each in self._sources],
-            self._first_rates(own if may_get_another_s else []),
-            self._first_rates([key for key in keys if may_get_another_s and key not in own]),
+            self._options("initial_lr", own if may_get_another_s else []),
+            self._options("initial_lr", [key for key in keys if may_get_another_s and key not in own]),
+            self._options("lr", own if may_get_another_s else []),
         )
 
-    def _first_rates(self, keys: list[str]) -> list[Any]:
-        names = (f"{self._name}.param_groups.{key}.initial_lr" for key in keys)
+    def _options(self, option: str, keys: list[str]) -> list[Any]:
+        names = (f"{self._name}.param_groups.{key}.{option}" for key in keys)
         return self._template.peek([name for name in names if (was := self._contents.get(name)) and not was.is_array])
 
     def _saved_groups(self) -> list[Group]:
@@ -213,7 +214,7 @@ class OptimizerTarget:
         if numbers <= {_UNKNOWN} or group.number in numbers:
             return
         if "initial_lr" in options:
-            rates = self._first_rates([each.key for each in self._saved if each.number == group.number])
+            rates = self._options("initial_lr", [each.key for each in self._saved if each.number == group.number])
             if any(is_equal(options["initial_lr"], rate) for rate in rates):
                 return
         if "initial_lr" in options or self._is_scheduled:

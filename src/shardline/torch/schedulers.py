@@ -1,5 +1,6 @@
 """Fits a scheduler's lists, which have an item for each parameter group, to the groups that the optimizer has now."""
 
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 from torch.optim import lr_scheduler
@@ -26,19 +27,39 @@ class Regrouping(NamedTuple):
     rates: list[Any]
     rates_of_others: list[Any]
     """The first rates of these groups, and those of other stages, if this rank may get the scheduler of one."""
+    last_rates: list[Any]
+    """The rates that these groups had at the save, in that same case."""
 
-    def apply(self, name: str, scheduler: Any, state: Any) -> None:
+    def apply(self, name: str, scheduler: Any, state: Any, versions: Mapping[str, list[Any]]) -> None:
+        """`versions` has, by name, the values on which the ranks disagreed that saved this one's layers."""
         if not isinstance(state, dict):
             return
         for key in (key for kind, keys in _BY_GROUP.items() if isinstance(scheduler, kind) for key in keys):
-            if isinstance(saved := state.get(key), list) and len(saved) in self.saved_counts - {len(self.origins)}:
+            if not isinstance(saved := state.get(key), list):
+                continue
+            lists = versions.get(f"{name}.{key}", [saved])
+            is_misfit = len(saved) in self.saved_counts - {len(self.origins)}
+            if (is_misfit or lists[1:]) and (fitted := self.without_positions(key, lists)):
+                state[key] = fitted
+            elif is_misfit:
                 state[key] = [self._item_for(f"{name}.{key}", saved, number) for number in range(len(self.origins))]
         if len(self.rates) == len(self.origins) and self._are_another_stage_s(state.get("base_lrs", [])):
             state["base_lrs"] = self.rates.copy()
-        for pair in zip(getattr(scheduler, "_schedulers", ()), state.get("_schedulers", ()), strict=False):
-            self.apply(name, *pair)
+        inner = zip(getattr(scheduler, "_schedulers", ()), state.get("_schedulers", ()), strict=False)
+        for number, (each, its_state) in enumerate(inner):
+            self.apply(f"{name}._schedulers.{number}", each, its_state, versions)
 
-    def are_first_rates(self, lists: list[Any]) -> bool:
+    def without_positions(self, key: str, lists: list[Any]) -> list[Any]:
+        """Return the list for these groups if it does not matter where they were in the saved `lists`, or else none."""
+        if not (any(key in keys for keys in _BY_GROUP.values()) and all(isinstance(each, list) for each in lists)):
+            return []
+        items = [item for each in lists for item in each]
+        if all(is_equal(items[0], each) for each in items):
+            return items[:1] * len(self.origins)
+        known = {"_last_lr": self.last_rates, "base_lrs": self.rates if self._are_first_rates(lists) else []}
+        return rates.copy() if len(rates := known.get(key, [])) == len(self.origins) else []
+
+    def _are_first_rates(self, lists: list[Any]) -> bool:
         """Whether several stages saved the optimizer, and these lists have only rates that its groups began with."""
         first = self.rates + self.rates_of_others
         return bool(first) and all(any(is_equal(rate, each) for each in first) for rates in lists for rate in rates)

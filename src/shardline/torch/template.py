@@ -348,7 +348,7 @@ class TorchTemplate(Template):
             if isinstance(stateful, torch.nn.Module):
                 state = self.held.modules[f"{name}."].wrapped(state)
             if isinstance(stateful, LRScheduler) and (target := self._by_name.get(id(vars(stateful).get("optimizer")))):
-                target.regrouping().apply(name, stateful, state)
+                target.regrouping().apply(name, stateful, state, self._differing.undecided)
             if (sampler := sampler_of(stateful)) is not None:
                 fit_place(name, sampler, state, self.saved.notes.get(f"{name}.{ITSELF}", ()), self.pinned, self._reader)
             load_state_dict_uncast(stand_in, state, self._former_dtype)
@@ -390,13 +390,12 @@ class TorchTemplate(Template):
         return next((self.held.objects[each] for each in beginnings(name) if each in self.objects), None)
 
     def _will_any_do(self, name: str) -> bool:
-        """A scheduler's first rates follow its optimizer's groups, whichever stage's it gets."""
-        owner, (prefix, _, key) = self._object_with(name), name.rpartition(".")
-        if not (isinstance(owner, LRScheduler) and key in ("base_lrs", "_last_lr")):
+        """A scheduler's lists follow its optimizer's groups, whichever stage's it gets."""
+        if not isinstance(owner := self._object_with(name), LRScheduler):
             return name.endswith(WORKERS_SEED)
         target = self._by_name.get(id(vars(owner).get("optimizer")))
-        versions = self._differing.undecided.get(f"{prefix}.base_lrs", [])
-        return bool(target and target.regrouping().are_first_rates(versions))
+        key, versions = name.rpartition(".")[2], self._differing.undecided[name]
+        return bool(target and target.regrouping().without_positions(key, versions))
 
     def _is_told_whole(self, name: str) -> bool:
         """Whether the entry comes back the same, whatever the state has in its place."""

@@ -61,6 +61,8 @@ SCHEDULERS = {
     "sequential": lambda optimizer, _: schedulers.SequentialLR(
         optimizer, [schedulers.LinearLR(optimizer), schedulers.CosineAnnealingLR(optimizer, 9)], [4]
     ),
+    "own peak": lambda optimizer, layers: schedulers.CyclicLR(optimizer, 0.01, 0.1 + layers[0], 4),
+    "peak by layer": lambda optimizer, layers: schedulers.CyclicLR(optimizer, 0.01, [1 + each for each in layers], 4),
     "own decay": lambda optimizer, layers: schedulers.ExponentialLR(optimizer, 0.5 + layers[0] / 10),
 }
 
@@ -99,9 +101,19 @@ def test_a_scheduler_s_lists_follow_the_groups(healthy):
 
 
 def test_lists_that_may_be_another_stage_s_are_not_fitted_to_another_number_of_groups(healthy):
-    rates_on(healthy, run := secrets.token_hex(8), [[0, 1], [2, 3]], ["cyclic"], True)
+    rates_on(healthy, run := secrets.token_hex(8), [[0, 1], [2, 3]], ["peak by layer", "own peak"], True)
     with pytest.raises(InvalidInputError, match="does not say which value belongs"):
-        rates_on(healthy, run, [[2]], ["cyclic"], True)
+        rates_on(healthy, run, [[2]], ["peak by layer"], True)
+    with pytest.raises(InvalidInputError, match="max_lrs' was saved with different values"):
+        rates_on(healthy, run, [[0, 1, 2]], ["own peak"], True)
+
+
+@pytest.mark.parametrize("are_rates_equal", [True, False])
+def test_a_scheduler_follows_its_groups_to_another_split_of_the_stages(healthy, are_rates_equal):
+    run, options = secrets.token_hex(8), (["lambda", "cyclic", "sequential"], are_rates_equal)
+    unbroken = rates_on(healthy, run, [[0], [1, 2, 3]], *options)
+    for stages in [[0, 1], [2], [3]], [[0, 1, 2], [3]]:
+        assert rates_on(healthy, run, stages, *options) == unbroken
 
 
 def test_a_scheduler_s_lists_stay_as_they_were_if_the_groups_do(healthy):
