@@ -13,6 +13,7 @@ from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.plan.ranges import boxes_of_range
 from shardline.rpc.config import StoreAddress, check_store, parse_store
+from shardline.state.comparing import digest_of_packed
 from shardline.state.names import (
     beginnings,
     gains_keys,
@@ -60,6 +61,7 @@ __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     "Tensor",
     "Tree",
     "gains_keys",
+    "digest_of_packed",
     "is_hidden",
     "is_outline",
     "keep_from_saves",

@@ -79,10 +79,15 @@ def pack_value(value: object) -> bytes:
 
 def unpack_value(data: bytes | memoryview) -> Any:
     try:
-        (length,) = _LENGTH.unpack_from(data)
-        return _from_tree(msgspec.msgpack.decode(data[_LENGTH.size : _LENGTH.size + length]))
+        return from_tree(tree_in(data))
     except Exception as error:  # NumPy has many ways to dislike a dtype
         raise InvalidInputError(f"A saved value cannot be read: {error}") from error
+
+
+def tree_in(data: bytes | memoryview) -> Any:
+    """Return a packed value in the form that `_to_tree` gave it."""
+    (length,) = _LENGTH.unpack_from(data)
+    return msgspec.msgpack.decode(data[_LENGTH.size : _LENGTH.size + length])
 
 
 def _to_tree(value: Any) -> object:
@@ -162,15 +167,15 @@ def _pairs_of(mapping: dict[Any, Any]) -> list[object]:
 
 
 def _dict_of(pairs: list[Any]) -> dict[Any, Any]:
-    return {_from_tree(key): _from_tree(item) for key, item in pairs}
+    return {from_tree(key): from_tree(item) for key, item in pairs}
 
 
-def _from_tree(tree: Any) -> Any:
+def from_tree(tree: Any) -> Any:
     if type(tree) is str:  # the trees of a large state have millions
         return tree
     match tree:
         case ["array" | "scalar" as kind, description, shape, bytes(data)]:
-            dtype = _dtype_of(_from_tree(description))
+            dtype = _dtype_of(from_tree(description))
             require(not dtype.hasobject, "an array of objects")  # NumPy would take the bytes for pointers
             require(min(shape, default=0) >= 0, "a negative length")
             array = np.ndarray(shape, dtype, bytearray(data))
@@ -187,17 +192,17 @@ def _from_tree(tree: Any) -> Any:
         case ["Counter", *pairs]:
             return Counter(_dict_of(pairs))
         case ["OrderedDict", attributes, *pairs]:
-            vars(ordered := OrderedDict(_dict_of(pairs))).update(_from_tree(attributes))
+            vars(ordered := OrderedDict(_dict_of(pairs))).update(from_tree(attributes))
             return ordered
         case ["defaultdict", factory, *pairs]:
             return defaultdict(_FACTORIES[factory], _dict_of(pairs))
         case ["deque", limit, *items]:
-            return deque(map(_from_tree, items), limit)
+            return deque(map(from_tree, items), limit)
         case ["registered", str(name), encoded]:
             if name not in _BY_NAME:
                 remedy = "Import `shardline.torch`" if name.startswith("torch.") else "Call `shardline.register_type`"
                 raise ValueError(f"its type {name!r} is not registered in this process. {remedy} first.")
-            return _BY_NAME[name].decode(_from_tree(encoded))
+            return _BY_NAME[name].decode(from_tree(encoded))
         case [kind, *items]:
-            return _COLLECTIONS[kind](map(_from_tree, items))
+            return _COLLECTIONS[kind](map(from_tree, items))
     return tree

@@ -10,7 +10,8 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from shardline import InvalidInputError
-from shardline.adapter import Template, Tree, ValuesOfRanks, beginnings, pack_value
+from shardline.adapter import Template, Tree, ValuesOfRanks, beginnings, digest_of_packed, pack_value
+from shardline.torch.comparing import to_compare
 
 log = logging.getLogger("shardline")
 
@@ -54,10 +55,10 @@ class DifferingValues:
             return
         versions = ranks.versions(name, of_any_role=is_loader or not (follows_layers or ranks.is_shared or name in own))
         if name in own and not follows_layers:  # It could belong to the rank's number as well as to its layers.
-            versions = list({pack_value(each): each for each in (own[name], *versions)}.values())
+            versions = [own[name], *versions]
         if versions:
             own[name] = versions[0]
-        if len(versions) > 1:
+        if versions[1:] and len({digest_of_packed(pack_value(to_compare(each))) for each in versions}) > 1:
             self.undecided[name] = versions
 
     def refuse(self, names: list[str]) -> None:

@@ -30,7 +30,7 @@ _MEGATRON_RECIPE = "megatron.core.extensions.transformer_engine", "TEDelayedScal
 _DIGEST = f"{outline_key([])}-digest-without-addresses"
 _STORAGE_START = pickle.dumps(torch.serialization.MAGIC_NUMBER, 2)
 _ADDRESS = re.compile(rb"Storage\nq.(X.\0\0\0\d+)q", re.DOTALL)
-_PICKLE_STARTS = [pickle.PROTO + bytes([protocol]) for protocol in range(2, pickle.HIGHEST_PROTOCOL + 1)]
+PICKLE_STARTS = [pickle.PROTO + bytes([protocol]) for protocol in range(2, pickle.HIGHEST_PROTOCOL + 1)]
 
 
 def require_safe_extra_state(name: str, value: Any, exempt: Container[str] = ()) -> None:
@@ -97,9 +97,9 @@ def has_engine() -> bool:
 def _is_plainly_a_pickle(value: object) -> bool:
     """Raw bytes look like a dangerous pickle now and then, and that must not stop a job."""
     if not isinstance(value, torch.Tensor):
-        return isinstance(value, io.BytesIO) and value.getvalue().startswith((ZIP_MAGIC, *_PICKLE_STARTS))
+        return isinstance(value, io.BytesIO) and value.getvalue().startswith((ZIP_MAGIC, *PICKLE_STARTS))
     is_bytes = type(value) is torch.Tensor and value.dtype == torch.uint8 and value.dim() == 1 and not value.is_meta
-    return is_bytes and bytes(value[:2].tolist()) in _PICKLE_STARTS and value[-1].item() == pickle.STOP[0]
+    return is_bytes and bytes(value[:2].tolist()) in PICKLE_STARTS and value[-1].item() == pickle.STOP[0]
 
 
 def is_no_pickle(own: object) -> bool:
@@ -143,7 +143,7 @@ def _read(value: object) -> None:
                 _EngineUnpickler(io.BytesIO(data)).load()
         except _HasNumPyError:
             # NumPy's own constructors do no harm with what it has itself written of sound objects.
-            if data[:2] not in _PICKLE_STARTS or pickle.dumps(_WithNumPy(io.BytesIO(data)).load(), data[1]) != data:
+            if data[:2] not in PICKLE_STARTS or pickle.dumps(_WithNumPy(io.BytesIO(data)).load(), data[1]) != data:
                 raise
     elif isinstance(value, io.BytesIO) and _may_be_saved_by_torch(data := value.getvalue()):
         _EngineUnpickler.load_saved(data)

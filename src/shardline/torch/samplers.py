@@ -62,17 +62,6 @@ def fit_place(name: str, sampler: Any, state: Any, note: Note, pinned: Pinned, r
         reader.refuse(f"{name!r} was saved within a pass of {was} ranks, and {now} cannot go on at that row.", name)
 
 
-def without_workers_seeds(state: Any, key: Any = None) -> Any:
-    """Return None if it has none. Ranks that read the same rows may have drawn different ones."""
-    if not isinstance(state, dict):
-        is_list = isinstance(state, list | tuple) and state and isinstance(state[0], dict)
-        return without_workers_seeds(dict(enumerate(state))) if is_list else None
-    if key == "_main_snapshot":
-        return {**state, "_base_seed": None}
-    changed = {key: new for key, item in state.items() if (new := without_workers_seeds(item, key))}
-    return {**state, **changed} if changed else None
-
-
 def _counts_in(state: Any) -> Iterator[tuple[dict[str, Any], str]]:
     if isinstance(state, dict):
         yield from ((state, key) for key in _COUNTS if key in state)

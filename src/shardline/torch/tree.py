@@ -34,12 +34,13 @@ from shardline.adapter import (
 )
 from shardline.torch.blanks import note_of
 from shardline.torch.by_name import Naming
+from shardline.torch.comparing import to_compare
 from shardline.torch.extra_state import has_engine, is_extra_state, require_restorable_extra_state
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.modules import state_of, unwrapped_state
 from shardline.torch.optimizers import is_numbered, is_optimizer_state, is_usual
 from shardline.torch.orders import Orders
-from shardline.torch.samplers import shares_of, without_workers_seeds
+from shardline.torch.samplers import shares_of
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
 from shardline.torch.tensors import PLAIN_TYPES, data_of, parts_of
 from shardline.torch.values import from_plain, to_plain
@@ -160,8 +161,7 @@ class TreeToSave:
         elif entries := by_full_name(name, value):
             self._mutable[name] = value
             for full_name, keyed in entries:
-                plain = self._plain_in(full_name, keyed)
-                self._add(full_name, AnyCopy(plain, name, without_workers_seeds(plain)))
+                self._add(full_name, AnyCopy(self._plain_in(full_name, keyed), name, to_compare))
         elif is_stateful(value):
             self._visit_object(name, value)
         elif _is_branch(name, value):

@@ -16,9 +16,9 @@ from shardline.torch.blanks import Order, device_named, order_of, zeros
 from shardline.torch.insides import ShardedTensor
 from shardline.torch.tensors import bytes_of, data_of, dtype_named, name_of, require_dense
 
-_TAG = "\0shardline.torch"
+TAG = "\0shardline.torch"
 """The first item of each tuple that encodes a PyTorch object or a buffer."""
-_NO_KEY = object()
+NO_KEY = object()
 _WHOLES = "tuple or a PerRank or Keyed"
 
 # `to_plain` cannot see into a registered type, such as a Namespace. Tensors are not registered, since the core's
@@ -43,22 +43,22 @@ def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False) -> Any:
             kind = type(value).__name__
             raise InvalidInputError(f"{name!r} holds a {kind} in a {_WHOLES}. Use a list or a dict.")
         case torch.nn.Parameter() if type(value) is torch.nn.Parameter:
-            return _TAG, "parameter", to_plain(name, value.data), value.requires_grad
+            return TAG, "parameter", to_plain(name, value.data), value.requires_grad
         case torch.Tensor() if type(value) is torch.Tensor and value.requires_grad:
-            return _TAG, "requires_grad", to_plain(name, value.detach())
+            return TAG, "requires_grad", to_plain(name, value.detach())
         case torch.Tensor() if type(value) is torch.Tensor:
             require_dense(name, value)
             home = () if value.is_cpu and value.is_contiguous() else (order_of(value), value.device.type)
-            return _TAG, "tensor", name_of(value.dtype), tuple(value.shape), _bytes_in(value), *home
+            return TAG, "tensor", name_of(value.dtype), tuple(value.shape), _bytes_in(value), *home
         case torch.Size():
-            return _TAG, "size", *value
+            return TAG, "size", *value
         case torch.dtype():
-            return _TAG, "dtype", name_of(value)
+            return TAG, "dtype", name_of(value)
         case torch.device():
-            return _TAG, "device", str(value)
+            return TAG, "device", str(value)
         case io.BytesIO() if type(value) is io.BytesIO:
-            return _TAG, "buffer", value.getvalue()
-    return _map_items(value, lambda _, item: to_plain(name, item, is_for_any_reader=is_for_any_reader))
+            return TAG, "buffer", value.getvalue()
+    return map_items(value, lambda _, item: to_plain(name, item, is_for_any_reader=is_for_any_reader))
 
 
 def from_plain(name: str, value: Any, old: Any = None, filled: Filled | None = None) -> Any:
@@ -68,7 +68,7 @@ def from_plain(name: str, value: Any, old: Any = None, filled: Filled | None = N
     """
     if filled is None and old is not None:
         filled = Filled(())
-    if isinstance(value, tuple) and value and isinstance(value[0], str) and value[0] == _TAG:
+    if isinstance(value, tuple) and value and isinstance(value[0], str) and value[0] == TAG:
         match value[1:]:
             case "tensor", dtype, shape, data, *home:
                 return _tensor(name, dtype_named(dtype, name), shape, data, old, filled, *home)
@@ -91,7 +91,7 @@ def from_plain(name: str, value: Any, old: Any = None, filled: Filled | None = N
         old[...] = value
         return old
     olds = old if isinstance(old, dict) else dict(enumerate(old)) if isinstance(old, list | tuple | deque) else {}
-    return _map_items(value, lambda key, item: from_plain(name, item, olds.get(key), filled))
+    return map_items(value, lambda key, item: from_plain(name, item, olds.get(key), filled))
 
 
 def is_equal(left: object, right: object) -> bool:
@@ -131,13 +131,13 @@ def _bytes_in(tensor: torch.Tensor) -> bytes:
     return host.numpy().tobytes()
 
 
-def _map_items(value: Any, change: Callable[[Any, Any], Any]) -> Any:
-    """Return a container of the same type. `change` gets each item with its key, and each key with `_NO_KEY`."""
+def map_items(value: Any, change: Callable[[Any, Any], Any]) -> Any:
+    """Return a container of the same type. `change` gets each item with its key, and each key with `NO_KEY`."""
     kind = type(value)
     if kind in (dict, OrderedDict, Counter, defaultdict):
         (changed := copy.copy(value)).clear()  # which keeps a default factory, and attributes
         for key, item in value.items():
-            changed[change(_NO_KEY, key)] = change(key, item)
+            changed[change(NO_KEY, key)] = change(key, item)
         return changed
     if kind in (list, tuple, set, frozenset, deque):
         items = [change(position, item) for position, item in enumerate(value)]

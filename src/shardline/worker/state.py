@@ -110,8 +110,8 @@ class AnyCopy:
     value: Any
     keyed: str | None = None
     """The name without the key."""
-    compared: Any = None
-    """The part of the value on which its holders must agree, if that is not all of it."""
+    to_compare: Callable[[Any], Any] | None = None
+    """Returns the part of the value on which its holders must agree, if that is not all of it."""
 
 
 @dataclass

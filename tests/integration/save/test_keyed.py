@@ -96,3 +96,9 @@ def test_different_values_under_one_key_are_not_dropped_in_silence(healthy: Clus
         assert job.save(3, lambda _: {"loader": Keyed(0, 7)}) == Outcome("committed")
         job.each(lambda ckpt: ckpt.restore({"loader": Keyed(0)}, unexpected="raise"))
         assert (described := job.ranks[0].describe()) and not described.tensors
+
+
+def test_equal_values_under_one_key_may_be_packed_differently(healthy: Cluster) -> None:
+    values = {"epoch": 1, "rows": [{"a": 0, "b": 2}]}, {"rows": [{"b": 2, "a": 0.0}], "epoch": 1}
+    with healthy.launch(secrets.token_hex(8), 2) as job:
+        assert job.save(1, lambda rank: {"place": Keyed(0, values[rank])}) == Outcome("committed")

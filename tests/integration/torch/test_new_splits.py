@@ -111,8 +111,9 @@ def test_lists_that_may_be_another_stage_s_are_not_fitted_to_another_number_of_g
 @pytest.mark.parametrize("are_rates_equal", [True, False])
 def test_a_scheduler_follows_its_groups_to_another_split_of_the_stages(healthy, are_rates_equal):
     run, options = secrets.token_hex(8), (["lambda", "cyclic", "sequential"], are_rates_equal)
-    unbroken = rates_on(healthy, run, [[0], [1, 2, 3]], *options)
-    for stages in [[0, 1], [2], [3]], [[0, 1, 2], [3]]:
+    unbroken = rates_on(healthy, run, [[0, 1, 2], [3, 4]], *options)
+    # Groups with different rates must keep their numbers.
+    for stages in [[0, 1], [3, 4, 2]], [[0, 1], [2, 3], [4]] if are_rates_equal else [[0, 4, 2], [3, 1], [3]]:
         assert rates_on(healthy, run, stages, *options) == unbroken
 
 
@@ -171,6 +172,19 @@ def test_another_world_size_gets_one_rank_s_value_only_if_it_asks_for_that_or_on
     assert "different values" not in caplog.text
     assert restore(read_only=True) == {"epoch": 3, "place": 10}
     assert "'data.place' was saved with different values" in caplog.text
+
+
+def hold_counts_in_the_rank_s_order(store, run):
+    state = {"own": (own := Holder(None))}
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        if ckpt.restore(state) is None:
+            ckpt.commit(1, {"own": Holder({"counts": (dict.fromkeys("ba" if dist.get_rank() else "ab", 1),)})})
+    return own.state
+
+
+def test_values_that_differ_only_in_their_order_are_restored_on_another_world_size(healthy):
+    on_ranks(healthy, 2, hold_counts_in_the_rank_s_order, run := secrets.token_hex(8))
+    assert on_ranks(healthy, 1, hold_counts_in_the_rank_s_order, run) == [{"counts": ({"a": 1, "b": 1},)}]
 
 
 def hold_a_layer(store, run, layers):

@@ -4,7 +4,6 @@ import contextlib
 import math
 import operator
 import time
-import zlib
 from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
@@ -22,6 +21,7 @@ from shardline.plan.boxes import PER_RANK, Ints, Mask, c_strides, dot, padded
 from shardline.plan.fingerprints import CheckedParts, hashed_by_worker
 from shardline.plan.layout import Holdings, Layout, arena_offsets, owned_parts, sizes_of
 from shardline.rpc.host_channel import Arena
+from shardline.state.comparing import digest_of_packed
 from shardline.state.names import beginnings, outline_key
 from shardline.state.recording import Recorder
 from shardline.worker.collecting import without_collections
@@ -348,10 +348,10 @@ class Stager:
         """The boxes of one key have room of different sizes, so a small array is compared in their place."""
         if self._world_size == 1 or any(each in self._may_differ for each in beginnings(slot.name)):
             return
-        if (compared := slot.parent.get("compared")) is not None:
-            data = pack_plain(slot.name, compared)
+        if to_compare := slot.parent.get("to_compare"):
+            data = pack_plain(slot.name, to_compare(slot.value))
         box = Box(f"Keyed {slot.name}.{outline_key([])}-digest", "uint32", (1,), (0,), (1,), 4)
-        sources.add([box], [np.array([zlib.crc32(data)], np.uint32)])
+        sources.add([box], [np.frombuffer(digest_of_packed(data), np.uint32, 1).copy()])
 
 
 def _box_size(size: int, last: int) -> int:
