@@ -12,6 +12,7 @@ from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matche
 from shardline.cli.output import say
 from shardline.errors import NotFoundError
 from shardline.format.timeline import name_seconds
+from shardline.state.names import is_outline
 
 
 def show(
@@ -23,7 +24,9 @@ def show(
     timeout: Timeout = 10,
 ) -> None:
     """Describe a checkpoint: its size, how its save went, and how each tensor is cut into chunks."""
-    shown = Admin(store, timeout=timeout).describe(run, step, lambda name: matches(name, match))
+    shown = Admin(store, timeout=timeout).describe(
+        run, step, lambda name: matches(name, match) and not is_outline(name)
+    )
     if match and not shown.tensors:
         raise NotFoundError(f"Nothing in step {shown.step} matches. Omit --match to see all the names.")
     say(json, shown, _summary(shown), "")

@@ -19,6 +19,9 @@ H = TypeVar("H", bound=Hashable)
 Ints = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
+OUTLINE = "shardline_outline-"
+"""Begins the key of an entry that Shardline saves for itself."""
+
 # Plain values travel as tensors too. One item holds a whole encoded value, so item sizes vary by box.
 VALUE = "a plain value"
 PER_RANK = "a PerRank value"

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.errors import DataLossError, InvalidInputError
-from shardline.plan.boxes import Ints
+from shardline.plan.boxes import OUTLINE, Ints
 from shardline.plan.fingerprints import differ
 from shardline.plan.layout import Layout, cut_rows
 from shardline.plan.ranks import name_ranks
@@ -94,7 +94,7 @@ class CopyCheck:
             for rows, ranks in findings:
                 if len(own := rows[self._tensors[rows] == number]):
                     holders.update(self._ranks[self._originals[own]].tolist(), ranks or self._ranks[own].tolist())
-            name = self._name(number)
+            name = self._name(number).partition(f".{OUTLINE}")[0]  # A digest stands for its entry.
             return f"{name!r} differs between {name_ranks(holders)}, which hold it as copies of each other."
 
         if arrays := [number for number in numbers if self._is_array[number]]:

@@ -10,9 +10,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from shardline.errors import InvalidInputError
-from shardline.plan.boxes import Tensor
-
-_OUTLINE = "shardline_outline-"
+from shardline.plan.boxes import OUTLINE, Tensor
 
 
 class Listing:
@@ -71,12 +69,12 @@ def gains_keys(value: object) -> bool:
 
 def outline_key(names: Iterable[str]) -> str:
     """The key of an entry that Shardline has saved for itself, about the entries with these names."""
-    return f"{_OUTLINE}{zlib.crc32(ascii(sorted(names)).encode()):08x}"
+    return f"{OUTLINE}{zlib.crc32(ascii(sorted(names)).encode()):08x}"
 
 
 def is_outline(name: str) -> bool:
     """Whether Shardline has saved this entry for itself. No state needs a place for it."""
-    return name.rpartition(".")[2].startswith((_OUTLINE, "shardline_parameter_order"))
+    return name.rpartition(".")[2].startswith((OUTLINE, "shardline_parameter_order"))
 
 
 def same_name_error(name: str) -> InvalidInputError:

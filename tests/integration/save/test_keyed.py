@@ -2,12 +2,14 @@
 
 import logging
 import secrets
+import subprocess
 from typing import Any
 
 import numpy as np
 import pytest
 import torch
-from harness import Cluster, eventually
+from commands import argv
+from harness import PATIENCE, Cluster, eventually
 
 import shardline.torch
 from shardline import InvalidInputError, Keyed, NotFoundError, Outcome
@@ -102,3 +104,11 @@ def test_equal_values_under_one_key_may_be_packed_differently(healthy: Cluster) 
     values = {"epoch": 1, "rows": [{"a": 0, "b": 2}]}, {"rows": [{"b": 2, "a": 0.0}], "epoch": 1}
     with healthy.launch(secrets.token_hex(8), 2) as job:
         assert job.save(1, lambda rank: {"place": Keyed(0, values[rank])}) == Outcome("committed")
+
+
+def test_no_digest_is_shown_to_the_user(healthy: Cluster) -> None:
+    with healthy.launch(run := secrets.token_hex(8), 2) as job:
+        assert "'Keyed place.0' differs" in job.save(1, lambda rank: {"place": Keyed(0, rank)}).reason
+        assert job.save(2, lambda _: {"place": Keyed(0, 7)}) == Outcome("committed")
+    shown = subprocess.check_output(argv(healthy, "show", run), text=True, timeout=PATIENCE)
+    assert "place.0" in shown and "digest" not in shown
