@@ -12,4 +12,4 @@ An independent tester found this in [an earlier fix](one-key-drops-a-ranks-value
 
 **Test.** `tests/unit/test_comparing.py`, the last tests in `tests/integration/save/test_keyed.py`, and `test_values_that_differ_only_in_their_order_are_restored_on_another_world_size` in `tests/integration/torch/test_new_splits.py`.
 
-**Cost.** A save of several ranks walks each `Keyed` value again, unless `may_differ` names it.
+**Cost.** A save of several ranks walks each `Keyed` value again, unless `may_differ` names it. In one run on a loaded machine, that added a sixth to the time of packing a million integers, and doubled it for 100,000 small dicts.

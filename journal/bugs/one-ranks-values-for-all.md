@@ -15,6 +15,8 @@ A reader of the documents found this, and an independent tester showed it for sc
 
 Matching only the ranks that saved all of the reader's arrays failed: one array that only rank 0 had saved made its values pass for everybody's.
 
+An unflattened `get_state_dict` within an object is now refused on another split of a pipeline. On 2221d449 that restore returned, and left one stage's optimizer with no learning rate. The flattened form resumes on both.
+
 `dcp.load` gives one rank's values on another world size, as DCP does.
 
 **Test.** `test_a_stage_that_has_moved_to_another_rank_keeps_its_schedule` and the two tests after it, in `tests/integration/torch/test_new_splits.py`.

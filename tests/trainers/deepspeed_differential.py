@@ -175,7 +175,8 @@ def check_split_weights_that_have_no_optimizer():
                 model = Model("LayerNorm", 7)
             if not has_engine:
                 ckpt.restore({"engine": {"module": model}})
-            engine = deepspeed.initialize(model=model, config=config)[0].eval()
+            engine = deepspeed.initialize(model=model, config=config)[0]
+            engine.eval()
             with torch.no_grad():
                 if has_engine:
                     engine(torch.arange(4))  # The small weights stay gathered after this.

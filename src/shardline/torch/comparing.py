@@ -13,7 +13,7 @@ from shardline.torch.values import NO_KEY, TAG, map_items, to_plain
 
 _PICKLE_BYTES_MAX = 1 << 16
 """The safe unpickler is slow, and a save waits for it."""
-_AS_THEY_ARE = {int, float, str}
+_AS_THEY_ARE = {int, float, str, set, frozenset}
 
 
 class _OnTheHost(StateUnpickler):
@@ -22,7 +22,7 @@ class _OnTheHost(StateUnpickler):
 
 def to_compare(plain: Any, key: Any = None) -> Any:
     """Drop a tensor's device and strides, the form of a pickle, and the seed that torchdata draws for its workers."""
-    if key is NO_KEY or type(plain) in (set, frozenset):
+    if key is NO_KEY or type(plain) in _AS_THEY_ARE:
         return plain
     match key, plain:
         case _, tuple((str(tag), str("tensor"), *_)) if tag == TAG:
