@@ -33,3 +33,10 @@ The second was commit 74b4457a, with `torch/originals.py` and `torch/attributes.
 Their checkpoints, their objects and all their calls are the same until the restore has returned. So any rule gives one of them wrong values, and a refusal stops both. We keep what DCP does, and the first program must give its object a clone.
 
 **Test.** `test_a_constant_that_a_fresh_object_starts_from_keeps_its_value` in `tests/integration/torch/test_own_loading.py` is the first program, and is expected to fail. `test_a_tensor_that_the_loop_shares_with_an_object_is_filled_though_the_object_replaces_it` is the second. The other tests after the first guard against the two failed fixes.
+
+## The verdict of a second reader on the second fix
+
+That fix had left open a constant that is read before it is replaced. **Its proof holds only for the bytes at that read.** It does not show that the result must be wrong in silence. Once the object has loaded, the restore knows that it has filled a tensor which the object then replaced. It could name that entry in a warning, or raise if something else still refers to the tensor.
+Nor does it cover a tensor that requires a gradient or that NumPy has seen, since those are filled before any read. The same test after loading could be tried for them.
+
+That test after loading has not been built. It would warn or raise in both programs above, and the second of those is sound.
