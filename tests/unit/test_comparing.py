@@ -50,3 +50,7 @@ def test_tensors_and_pickles_are_compared_by_what_they_hold() -> None:
     assert digest([pickle.dumps(first)]) == digest([pickle.dumps(alike, 2)]) != digest([pickle.dumps(other)])
     unread = [pickle.dumps(range(1)), pickle.dumps(range(2)), b"\x80\x04?.", {pickle.dumps(AB)}, {pickle.dumps(AB): 1}]
     assert len({*map(digest, unread), digest((np.ones(2), np.ones(2)))}) == 6
+
+
+def test_a_pickle_that_would_take_far_more_memory_stays_closed() -> None:
+    assert to_compare(data := pickle.dumps(torch.zeros(1).expand(1 << 27))) is data

@@ -7,6 +7,7 @@ from collections import deque
 from typing import Any
 
 from shardline.adapter import pack_value
+from shardline.torch.dcp.allowance import allowance, charge_for_copying
 from shardline.torch.dcp.unpickling import StateUnpickler
 from shardline.torch.extra_state import PICKLE_STARTS
 from shardline.torch.values import NO_KEY, TAG, map_items, to_plain
@@ -28,8 +29,10 @@ def to_compare(plain: Any, key: Any = None) -> Any:
         case _, tuple((str(tag), str("tensor"), *_)) if tag == TAG:
             return plain[:5]
         case _, bytes() if plain[:2] in PICKLE_STARTS and plain[-1:] == pickle.STOP and len(plain) <= _PICKLE_BYTES_MAX:
-            with contextlib.suppress(Exception):  # It may be no pickle after all, or hold more than plain values.
-                pack_value(held := to_compare(to_plain("", _OnTheHost(io.BytesIO(plain)).load())))
+            # It may be no pickle after all, or hold more than plain values.
+            with contextlib.suppress(Exception), allowance(len(plain)):
+                charge_for_copying(loaded := _OnTheHost(io.BytesIO(plain)).load())
+                pack_value(held := to_compare(to_plain("", loaded)))
                 return TAG, "pickle", held
         case str("_main_snapshot"), dict():
             plain = {**plain, "_base_seed": None}

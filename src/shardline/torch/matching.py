@@ -115,9 +115,10 @@ class OptimizerTarget:
         saved, keys = self._template.saved, self._saved_keys
         has_stages = len({key.partition("-")[0] for key in keys}) < len(keys)
         own = [key for group in self._groups for key in self._origins_of(group)[:1]]
-        may_get_another_s = has_stages and not saved.is_own
+        counts = {len(form.keys) for form in saved.branches(f"{self._name}.param_groups.") if keys}
+        may_get_another_s = has_stages and not (saved.is_own and len(self._groups) in counts)
         return Regrouping(
-            {len(form.keys) for form in saved.branches(f"{self._name}.param_groups.") if keys},
+            counts,
             [{source.number for source, _ in each if not has_stages} for each in self._sources],
             self._options("initial_lr", own if may_get_another_s else []),
             self._options("initial_lr", [key for key in keys if may_get_another_s and key not in own]),

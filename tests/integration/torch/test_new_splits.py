@@ -105,7 +105,7 @@ def test_lists_that_may_be_another_stage_s_are_not_fitted_to_another_number_of_g
     with pytest.raises(InvalidInputError, match="does not say which value belongs"):
         rates_on(healthy, run, [[2]], ["peak by layer"], True)
     with pytest.raises(InvalidInputError, match="max_lrs' was saved with different values"):
-        rates_on(healthy, run, [[0, 1, 2]], ["own peak"], True)
+        rates_on(healthy, run, [[0, 1, 2], [1, 2, 3]], ["own peak"], True)
 
 
 @pytest.mark.parametrize("are_rates_equal", [True, False])
