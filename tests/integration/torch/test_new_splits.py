@@ -1,8 +1,10 @@
 """After a restore on another layout, a job can take its next step."""
 
 import contextlib
+import gc
 import secrets
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -59,6 +61,8 @@ SCHEDULERS = {
     "sequential": lambda optimizer, _: schedulers.SequentialLR(
         optimizer, [schedulers.LinearLR(optimizer), schedulers.CosineAnnealingLR(optimizer, 9)], [4]
     ),
+    "own peak": lambda optimizer, layers: schedulers.CyclicLR(optimizer, 0.01, 0.1 + layers[0], 4),
+    "peak by layer": lambda optimizer, layers: schedulers.CyclicLR(optimizer, 0.01, [1 + each for each in layers], 4),
     "own decay": lambda optimizer, layers: schedulers.ExponentialLR(optimizer, 0.5 + layers[0] / 10),
 }
 
@@ -97,9 +101,20 @@ def test_a_scheduler_s_lists_follow_the_groups(healthy):
 
 
 def test_lists_that_may_be_another_stage_s_are_not_fitted_to_another_number_of_groups(healthy):
-    rates_on(healthy, run := secrets.token_hex(8), [[0, 1], [2, 3]], ["cyclic"], True)
+    rates_on(healthy, run := secrets.token_hex(8), [[0, 1], [2, 3]], ["peak by layer", "own peak"], True)
     with pytest.raises(InvalidInputError, match="does not say which value belongs"):
-        rates_on(healthy, run, [[2]], ["cyclic"], True)
+        rates_on(healthy, run, [[2]], ["peak by layer"], True)
+    with pytest.raises(InvalidInputError, match="max_lrs' was saved with different values"):
+        rates_on(healthy, run, [[0, 1, 2], [1, 2, 3]], ["own peak"], True)
+
+
+@pytest.mark.parametrize("are_rates_equal", [True, False])
+def test_a_scheduler_follows_its_groups_to_another_split_of_the_stages(healthy, are_rates_equal):
+    run, options = secrets.token_hex(8), (["lambda", "cyclic", "sequential"], are_rates_equal)
+    unbroken = rates_on(healthy, run, [[0, 1, 2], [3, 4]], *options)
+    # Groups with different rates must keep their numbers.
+    for stages in [[0, 1], [3, 4, 2]], [[0, 1], [2, 3], [4]] if are_rates_equal else [[0, 4, 2], [3, 1], [3]]:
+        assert rates_on(healthy, run, stages, *options) == unbroken
 
 
 def test_a_scheduler_s_lists_stay_as_they_were_if_the_groups_do(healthy):
@@ -159,6 +174,19 @@ def test_another_world_size_gets_one_rank_s_value_only_if_it_asks_for_that_or_on
     assert "'data.place' was saved with different values" in caplog.text
 
 
+def hold_counts_in_the_rank_s_order(store, run):
+    state = {"own": (own := Holder(None))}
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        if ckpt.restore(state) is None:
+            ckpt.commit(1, {"own": Holder({"counts": (dict.fromkeys("ba" if dist.get_rank() else "ab", 1),)})})
+    return own.state
+
+
+def test_values_that_differ_only_in_their_order_are_restored_on_another_world_size(healthy):
+    on_ranks(healthy, 2, hold_counts_in_the_rank_s_order, run := secrets.token_hex(8))
+    assert on_ranks(healthy, 1, hold_counts_in_the_rank_s_order, run) == [{"counts": ({"a": 1, "b": 1},)}]
+
+
 def hold_a_layer(store, run, layers):
     layer = layers[dist.get_rank()]
     state = {f"layer {layer}": torch.ones(1), "own": (own := Holder({"value": None}))}
@@ -198,6 +226,20 @@ def test_numbered_state_follows_the_names_that_a_module_outside_the_state_gives(
         model, optimizer = stepped("bca")
         with pytest.raises(InvalidInputError, match="was parameter 1 of 'optimizer' and is now parameter 0"):
             ckpt.restore({"model": model, "optimizer": optimizer.state_dict()})
+
+
+def test_all_optimizers_of_a_state_share_one_search_of_the_process(healthy, monkeypatch):
+    def state():
+        return {"optimizers": [optimizer.state_dict() for _, optimizer in pairs]}
+
+    pairs = [stepped(order) for order in ("gh", "ij", "kl")]
+    monkeypatch.setattr("shardline.torch.instances.gc", watched := Mock(wraps=gc))
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, state())
+        ckpt.commit(2, state())
+        assert len(watched.mock_calls) == 1
+        ckpt.restore(state())
+        assert len(watched.mock_calls) == 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing names the parameters, so they go by position.")
