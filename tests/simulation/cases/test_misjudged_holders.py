@@ -63,7 +63,7 @@ def test_agents_let_go_of_a_snapshot_whose_store_is_deleted(is_deleted):
     tell(script, hosts=3)
 
 
-@beside_a_control("seconds", 90, 15, reason="Each new leader begins the minute for silent holders anew.")
+@pytest.mark.parametrize("seconds", [90, 15])
 def test_a_restart_gives_lost_holders_up_though_the_leader_changes_often(seconds):
     async def script(cluster, history):
         job = await hold_step_2(cluster, history)
@@ -75,7 +75,7 @@ def test_a_restart_gives_lost_holders_up_though_the_leader_changes_often(seconds
         for _ in range(540 // seconds):
             await asyncio.sleep(seconds)
             change_leader(cluster)
-        demand(new.is_over, "the restart still waits after nine minutes")
+        assert new.is_over, "the restart still waits after nine minutes"
         assert not new.errors
 
     play(script, Shape(domains=3, hosts=2))

@@ -5,11 +5,12 @@ At any other time giving up gains nothing. Nothing here does I/O, and the time i
 """
 
 import math
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable, Iterable
 
 from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, RESCUE_PATIENCE_SECONDS
 
 _LAST_CHANCE_SECONDS = 3 * LOST_HOST_SECONDS
+_WITNESS_LOOK_SECONDS = 0.5
 _UPLOAD_STEPS = 16
 """An upload is measured in so few steps that tries which fill the same disks get equally far."""
 _UPLOAD_STEPS_MAX = 4 * _UPLOAD_STEPS
@@ -76,10 +77,27 @@ class Silence:
         self.seconds = 0.0
         self.has_ended_a_wait = False
 
-    def add(self, streak: Streak, now: float) -> None:
-        """Count the time for which that wait has just been served, unless another wait has counted it."""
+    def add(self, streak: Streak, now: float) -> float:
+        """Count and return the time for which that wait has just been served, unless another wait has counted it."""
         if seconds := min(streak.last_step, now - self._counted_until):
             self.seconds, self._counted_until = self.seconds + seconds, now
+        return seconds
+
+
+class Witnesses:
+    """The agents that have been in touch for so long that any other on their machines has had the time to call."""
+
+    def __init__(self) -> None:
+        self._since: dict[str, float] = {}
+        self._last_look = -math.inf
+
+    def look(self, in_touch: Callable[[], Iterable[str]], now: float) -> None:
+        if now - self._last_look >= _WITNESS_LOOK_SECONDS:
+            before = self._since if now - self._last_look <= CONTROL_SECONDS else {}
+            self._since, self._last_look = {each: before.get(each, now) for each in in_touch()}, now
+
+    def addresses(self) -> set[str]:
+        return {each for each, since in self._since.items() if self._last_look - since > LOST_HOST_SECONDS}
 
 
 class Patience:

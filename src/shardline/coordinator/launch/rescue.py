@@ -8,13 +8,15 @@ timekeeper.py has the rule by which a wait for a snapshot ends.
 import asyncio
 import logging
 from collections.abc import Callable, Collection, Mapping, Set
+from functools import partial
 
-from shardline.coordinator.launch.patience import Flushing, Streak
+from shardline.coordinator.launch.patience import Flushing, Streak, Witnesses
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.search import DOUBT_SECONDS
 from shardline.coordinator.launch.snapshots import is_lost
 from shardline.coordinator.records import rules
+from shardline.coordinator.records.hosts import recorded
 from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import Run, Unsaved
 from shardline.limits import CONTROL_SECONDS, FALLBACK_SECONDS, RETRY_SECONDS
@@ -46,6 +48,7 @@ class Rescue:
         self.warnings: dict[str, str] = {}
         """One for each launch whose snapshot the restore goes on without."""
         self._launches, self._own = launches, own
+        self._witnesses = Witnesses()
         others = {
             token: saves for token, saves in launches().items() if token != own and not saves.ledger.record.read_only
         }
@@ -83,7 +86,7 @@ class Rescue:
         for token, wait in list(self._waits.items()):
             if launches.get(token, wait.saves) is not wait.saves:  # its hosts must report everything again
                 self._waits[token] = wait = wait.renewed(launches[token], now)
-            wait.own_agents = own.membership.addresses if own else frozenset
+            wait.other_agents = partial(self._agents_beside, wait.saves, own)
             wait.wants_held = wants_held
             if not wait.goes_on(is_heard, hosts, now):
                 del self._waits[token]
@@ -94,7 +97,15 @@ class Rescue:
                     log.warning("%s", warning)
                     wait.saves.missing.note_warning(warning, is_for_a_restart=not wait.is_read_only)
                     self.warnings[token] = warning
+        if self._waits:
+            memberships = [each.membership for each in launches.values()]
+            self._witnesses.look(lambda: (address for each in memberships for address in each.addresses(now)), now)
         return not self._waits
+
+    def _agents_beside(self, awaited: Saves, own: Saves | None) -> set[str]:
+        """A restart need not run on all machines of the failed job. Any launch of the run shows that one is up."""
+        others = self._witnesses.addresses() - recorded(awaited.ledger.record)
+        return others | own.membership.addresses() if own else others
 
 
 class _Wait:
@@ -111,8 +122,8 @@ class _Wait:
         They are copied, since an import extends its own.
         """
         self.has_requested = self.wants_held = False
-        self.own_agents: Callable[[], Set[str]] = frozenset
-        """Gives the addresses of the restore's own agents."""
+        self.other_agents: Callable[[], Set[str]] = frozenset
+        """Gives the addresses of the restore's own agents, and of those that serve the run's other launches."""
         self._given_up: Unsaved | None = None
         saves.missing.summon_hosts(now)
 
@@ -185,7 +196,7 @@ class _Wait:
         return False
 
     def _has_waited(self, now: float) -> bool:
-        return self.saves.timekeeper.has_waited(self._streak, now, not self.is_read_only, self.own_agents)
+        return self.saves.timekeeper.has_waited(self._streak, now, not self.is_read_only, self.other_agents)
 
     def _have_others_told_all(self) -> bool:
         """Whether the hosts that have called have a whole snapshot, and show that the silent ones have no better one.

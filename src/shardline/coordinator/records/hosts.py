@@ -18,7 +18,9 @@ def note(run: Run, token: str, addresses: Set[str], members: Collection[LaunchMe
     for launch in run.launches:
         if launch.token == token:
             launch.hosts = zlib.compress("\n".join(sorted(addresses)).encode()) if addresses else b""
-            launch.dies_with_agents = sum(each.lacks_files for each in members) == launch.world_size
+            # For the ranks that this leader has not heard, what an earlier one has recorded still holds.
+            is_rest_alike = len(members) == launch.world_size or launch.dies_with_agents
+            launch.dies_with_agents = is_rest_alike and all(each.lacks_files for each in members)
             launch.is_unmirrored |= not all(each.mirror for each in members)
         elif not (rules.may_have_staged_work(run, launch) or rules.has_left_unsaved(run, launch)):
             launch.hosts = b""
@@ -27,6 +29,11 @@ def note(run: Run, token: str, addresses: Set[str], members: Collection[LaunchMe
 def set_drained(run: Run, token: str, is_drained: bool) -> None:
     if launch := rules.find_launch(run, token):
         launch.is_drained = is_drained
+
+
+def set_silence(run: Run, token: str, seconds: int) -> None:
+    if launch := rules.find_launch(run, token):
+        launch.silent_seconds = seconds
 
 
 @lru_cache(maxsize=64)
