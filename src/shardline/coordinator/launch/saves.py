@@ -138,6 +138,7 @@ class Saves:
 
     async def advance(self, fenced: str, stands_by: Callable[[], bool]) -> None:
         """`stands_by` says whether a newer launch has work in flight that would replace this one's snapshots."""
+        await self.timekeeper.record_silence(clock.now())
         for save in list(self.ledger.live.values()):
             self._advancing = save
             if not ((adopted := self.ledger.record.adopted) and save.is_snapshot and save.sequence <= adopted):
