@@ -106,6 +106,23 @@ def test_steps_that_the_store_has_given_up_stay_in_the_archive(store, archive, l
     assert_is_refused(job(store, 21, 40), archive)
 
 
+@pytest.mark.parametrize("removals", [[[3]], [[2], [3]], [[3], [2]], [[2, 3]]])
+def test_so_do_those_that_it_gives_up_after_a_rewind(store, archive, removals):
+    rules.rewind(job(store, 20, 30, archive=archive), 10, overwrite=False)
+    for lost in removals:
+        rules.remove_checkpoints(store, lost, gives_up=True)
+    assert_is_refused(job(copy_of(store), 11, 40), archive)
+    assert steps_of(send(job(send(archive, store, "copy"), 31), archive))[-1] == 31
+
+
+@pytest.mark.parametrize(("lost", "since"), [(2, []), (3, [11])])
+def test_a_lost_step_that_the_run_has_gone_past_does_not_shut_the_archive(store, archive, lost, since):
+    store.retention = Retention(keep_last=10)
+    rules.rewind(job(store, 20, 30, archive=archive), 10, overwrite=False)
+    rules.remove_checkpoints(job(store, *since, archive=archive), [lost], gives_up=True)
+    assert steps_of(send(job(store, 12), archive))[-1] == 12
+
+
 def test_undoing_a_rewind_revives_only_the_steps_that_led_to_the_latest(store):
     store.retention = Retention(keep_last=10)
     rules.rewind(job(store, 20, 30), 10, overwrite=False)

@@ -29,6 +29,6 @@ def copy(
     if not result.was_there and result.bytes_copied < result.bytes:
         lines.append(f"An earlier try had copied {decimal(result.bytes - result.bytes_copied)} of it.")
     if not result.is_latest:
-        lines.append("A later step stays the latest there, and jobs resume from that. `shardline rewind` changes this.")
+        lines.append("Another step stays the latest there, and jobs resume from that. `shardline rewind` changes this.")
         lines.append("`shardline keep` spares this one from retention.")
     say(json, result, *lines)

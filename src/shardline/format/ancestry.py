@@ -42,6 +42,14 @@ def up_to(lines: Lines, checkpoint: Checkpoint) -> Lines:
     return {each: lines[each] for each in ids[: ids.index(line) if line in lines else 0]} | {line: place}
 
 
+def give_up(run: Run, lost: list[Checkpoint]) -> None:
+    """A rewind from a step that is lost must not pass for one that has left it, since an archive may have it whole."""
+    lines = lines_of(run)
+    if any(up_to(lines, each) == lines for each in lost):
+        rest = (up_to(lines, each) for each in run.checkpoints if each not in lost and includes(lines, each))
+        run.lines, run.history = max(rest, key=lambda each: list(each.values()), default={}), 0
+
+
 def placed(run: Run, checkpoint: Checkpoint) -> Checkpoint:
     """Put a commit behind the run's latest, if that is the last that its launch has made. A copy keeps its place."""
     if checkpoint.original or not run.checkpoints or (latest := run.checkpoints[-1]).epoch != checkpoint.epoch:

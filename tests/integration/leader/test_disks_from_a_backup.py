@@ -1,5 +1,6 @@
 """All nodes' disks go back to a backup of the leader's own term, and the catalog stays as it is."""
 
+import contextlib
 import re
 import shutil
 
@@ -110,6 +111,22 @@ def test_an_old_and_an_empty_disk_stop_nothing_if_no_step_is_at_stake(tmp_path):
         shutil.rmtree(tmp_path / emptied)
         (tmp_path / emptied).mkdir()
         put_back(cluster, tmp_path, [*nodes, emptied])
+        cluster.assert_restores("run", 1)
+
+
+def test_a_retired_step_is_at_stake_even_while_a_reader_has_it_pinned(tmp_path):
+    with Cluster(tmp_path / "store") as cluster, contextlib.ExitStack() as reading:
+        with cluster.launch("run", 1, keep_last=1) as job:
+            job.commit(1)
+            *nodes, emptied = back_up(cluster, tmp_path)
+            reading.enter_context(cluster.launch("run", 1, read_only=True).ranks[0].pin(1))
+            job.commit(2)
+        shutil.rmtree(tmp_path / emptied)
+        (tmp_path / emptied).mkdir()
+        put_back(cluster, tmp_path, [*nodes, emptied])
+        eventually(lambda: "may come from a backup" in why_it_waits(cluster))
+        cluster.restart("coordinator-0", emptied=True)
+        shardline(cluster, "recover", "--force", "--timeout", PATIENCE)
         cluster.assert_restores("run", 1)
 
 

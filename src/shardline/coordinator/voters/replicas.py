@@ -142,7 +142,7 @@ class Replicas:
         Where no voter has the catalog's change, it must gain a step too. The backup may be there to undo an `rm`.
         """
         for old in await self.fetch(node) if keys else ():
-            if old.key not in keys or set(old.committed_serials) <= set(self.copies[old.key].live_serials):
+            if old.key not in keys or not _gives_a_step_up(old, self.copies[old.key]):
                 continue
             latest = next(reversed(migration.run_in(self.copies[old.key]).checkpoints), None)
             if latest and latest.serial not in old.committed_serials:
@@ -254,3 +254,9 @@ class Replicas:
 
     async def _call(self, node: NodeState, request: Message, reply_type: type[R]) -> R:
         return await self._client.call(node.named_address, request, reply_type, silence_seconds=TRANSFER_SECONDS)
+
+
+def _gives_a_step_up(old: RecordCopy, new: RecordCopy) -> bool:
+    """A retired step that a reader has pinned is still live, but goes with that pin."""
+    before, after = ({each.serial for each in migration.run_in(copy).checkpoints} for copy in (old, new))
+    return not (before <= after and set(old.committed_serials) <= set(new.live_serials))

@@ -50,6 +50,8 @@ def remove_checkpoints(
             raise RefusedError(f"{what} is kept. Release it with `shardline keep --undo` first.")
     if doomed and doomed[-1] is run.checkpoints[-1]:
         _give_up_latest(run, [each for each in run.checkpoints if each.serial not in serials], vanished)
+    elif gives_up:
+        ancestry.give_up(run, doomed)
     run.branches = [each for each in run.branches if each.checkpoint not in doomed]
     if gives_up:
         marked = (each for each in doomed if each.manifest and each.step in (*run.kept_steps, *run.spared_steps))
