@@ -10,3 +10,8 @@ Its launch now has `may_differ=["loader"]`, and all its checks are as they were.
 ## The history checker's jobs
 
 Their state also has copies of one key that differ in size, so every save of five or more ranks failed. They now take the upgrade step, and name that entry in `may_differ`. The state and the checks are as they were.
+
+### The verdict of a second reader
+
+**No.** The option leaves out only the checksums of the entry `keyed`, and all other copies are compared as before. The only new history is one in which these copies, which do differ, commit as the job has asked. Each restored key must still have its own save's stamp and its own place.
+The history runs thus never save such a checksum. They also show the cost: a program that ran on the release commits nothing until it takes the upgrade step.

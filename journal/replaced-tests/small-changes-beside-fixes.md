@@ -20,3 +20,6 @@ Can a history that breaks a promise pass the new check, and fail the old one?
 | `find` and `planted` take a first seed, and `planted` can skip scripted cases. | No. The defaults are as before. |
 | The long checks run in groups, and the simulator under `chrt --idle`. | No. The same commands run with the same seeds, and any failure fails the whole. |
 | The long checks also hunt two planted bugs and draw fresh examples. | No. They only add checks. |
+| A job's token may send `AskEarlier`. | No. It only asks about a launch's archiving, and may start a copy that this owes. |
+| Three expected failures must now pass: of a leader that changes often, of a copy from afar, and of a reader on full storage. | No. That is stricter. |
+| The simulated `close` names the snapshot that it waits for, and not its step. | No. The real one does so too, and the limit is the same. |

@@ -16,7 +16,7 @@ from lightning.pytorch.callbacks import EMAWeightAveraging, LambdaCallback, Mode
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 from open_bugs import demand, open_bug
 from torch.optim import lr_scheduler
-from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, WeightedRandomSampler
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, WeightedRandomSampler, get_worker_info
 from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
@@ -214,6 +214,29 @@ class CountsFirst(CountsAfterwards):
         return {"number": self.number + 1}
 
 
+class RowsCountedAfterwards(StreamWithState):
+    def __iter__(self):
+        rows = ROWS[worker.id :: worker.num_workers] if (worker := get_worker_info()) else ROWS
+        for row in rows[self.state["given"] :]:
+            yield row
+            self.state["given"] += 1
+        self.state["given"] = 0
+
+
+class Wrapper:
+    def __init__(self, loader):
+        self.loader = loader
+
+    def __iter__(self):
+        yield from self.loader
+
+    def state_dict(self):
+        return self.loader.state_dict()
+
+    def load_state_dict(self, state):
+        self.loader.load_state_dict(state)
+
+
 def weighted(kind, **options):
     return kind(ROWS, 6, sampler=WeightedRandomSampler([1.0] * len(ROWS), len(ROWS), False), **options)
 
@@ -230,10 +253,17 @@ LOADERS = {
     "weighted and stateful": lambda: weighted(StatefulDataLoader),
     "weighted with a worker": lambda: weighted(DataLoader, num_workers=1, persistent_workers=True),
 }
-OTHERS = {
+STREAMS = {
     "own that counts first": CountsFirst,
     "own that counts afterwards": CountsAfterwards,
     "stream that counts afterwards": lambda: StatefulDataLoader(CountsAfterwards(), None),
+    "rows counted afterwards": lambda: StatefulDataLoader(RowsCountedAfterwards(), 6),
+    "rows counted by workers": lambda: StatefulDataLoader(RowsCountedAfterwards(), 6, num_workers=2),
+    "wrapped": lambda: Wrapper(StatefulDataLoader(StreamWithState(), 6)),
+    "wrapped and counted afterwards": lambda: Wrapper(StatefulDataLoader(RowsCountedAfterwards(), 6)),
+    "wrapped with no state": lambda: Wrapper(StatefulDataLoader(Stream(), 6)),
+}
+OTHERS = STREAMS | {
     "own with its epoch": lambda: LoaderWithEpoch(ROWS, 6, sampler=DistributedSampler(ROWS, 1, 0)),
 }
 
@@ -309,6 +339,22 @@ def test_a_stream_may_count_before_or_after_it_yields(job, loader):
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")
 
 
+def read_with_four_stops(loader):
+    try:
+        return read_in_parts(loader, None, [2, 1, 1, 1])
+    except RuntimeError as error:
+        if loader != "wrapped with no state" or not isinstance(error.__cause__, StopIteration):
+            raise
+    return "nothing, since torchdata was sent past the end of the stream", read(loader, None, is_stock=True)
+
+
+@open_bug("A state says neither whether it counts the last batch, nor whether its pass has ended.")
+@pytest.mark.parametrize("loader", STREAMS)
+def test_such_a_stream_may_also_stop_four_times(job, loader):
+    resumed, unbroken = job(read_with_four_stops, loader)
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
+
+
 class StreamOfAnEpoch(StreamWithState):
     def __iter__(self):
         for row in super().__iter__():
@@ -366,3 +412,19 @@ def test_a_stream_with_a_length_keeps_the_epoch_that_a_hook_gave_it(job):
 def test_a_stream_that_outlasts_an_epoch_goes_on(job):
     resumed, unbroken = job(read_with_a_stop_after_an_epoch, StreamWithState, {"limit_train_batches": 4})
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")
+
+
+class BeginsAnew(StreamWithState):
+    first = 0
+
+    def __iter__(self):
+        self.state["given"], self.first = self.first, 0
+        yield from super().__iter__()
+
+    def load_state_dict(self, state):
+        self.first = state["given"]
+
+
+def test_a_stream_that_begins_each_epoch_anew_does_so(job):
+    resumed, unbroken = job(read_with_a_stop_after_an_epoch, BeginsAnew, {"limit_train_batches": 4})
+    assert resumed == unbroken

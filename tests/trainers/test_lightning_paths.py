@@ -1,5 +1,6 @@
 """A path names what was last saved to it, and the store has that until Lightning gives the path up."""
 
+import contextlib
 import os
 import shutil
 from functools import partial
@@ -12,6 +13,8 @@ from fixtures.old_adapters import unpack
 from lightning.pytorch.callbacks import LambdaCallback, ModelCheckpoint, OnExceptionCheckpoint
 from lightning.pytorch.tuner import Tuner
 from lightning.pytorch.utilities.exceptions import SIGTERMException
+from open_bugs import beside_a_control, demand, open_bug
+from torchdata.stateful_dataloader import StatefulDataLoader
 
 from shardline import InvalidInputError, NotSavedError, Shard
 from shardline.lightning import LATEST
@@ -370,3 +373,39 @@ def go_on_with_the_old_run():
 def test_a_run_of_the_last_release_resumes_and_keeps_its_best(job, tmp_path):
     unpack("lightning-2221d44", tmp_path)
     assert job(go_on_with_the_old_run) is None
+
+
+def resume_beside_a_stale_pointer(path):
+    saver = partial(ModelCheckpoint, "top", save_top_k=0, save_last=True)
+    fit(1, saver())
+    shutil.copy2("top/last.ckpt", "stale.ckpt")
+    fit(4, saver(), path="last")
+    assert 1 not in steps()
+    shutil.copy2("stale.ckpt", "top/last.ckpt")
+    try:
+        return fit(5, saver(), path=path).lightning_module.trained.item()
+    except FileNotFoundError as error:
+        return str(error)
+
+
+@beside_a_control("path", "last", "top/last.ckpt", reason="A path means only the step that its pointer names.")
+def test_a_job_resumes_beside_a_pointer_whose_step_is_gone(job, path):
+    demand((trained := job(resume_beside_a_stale_pointer, path)) == 20, f"The resume gave: {trained}")
+
+
+def resume_from_an_exception(hook):
+    def train(*callbacks, is_stock=False):
+        saver = ModelCheckpoint(f"top-{is_stock}", save_on_exception=True)
+        trainer = make_trainer(saver, *callbacks, max_epochs=1, is_stock=is_stock)
+        with contextlib.suppress(InterruptedError):
+            trainer.fit(model := Net(), data(StatefulDataLoader), ckpt_path=None if is_stock else LATEST)
+        return model.batches
+
+    return train(Death(hook, 2, "raise")) + train(), train(is_stock=True)
+
+
+@open_bug("The loader's state has counted the batch that was not trained.")
+def test_a_save_on_an_exception_loses_no_batch(job):
+    resumed, unbroken = job(resume_from_an_exception, "on_train_batch_start")
+    assert resumed.count(unbroken[0]) == 1
+    demand(resumed == unbroken, f"The jobs trained on batches {[unbroken.index(each) for each in resumed]}.")

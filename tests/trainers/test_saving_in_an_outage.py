@@ -2,14 +2,16 @@
 
 import os
 import threading
+from unittest import mock
 
 import pytest
 import torch
 import transformers
+from harness import PATIENCE
 from lightning.pytorch.callbacks import LambdaCallback, ModelCheckpoint
 from open_bugs import demand, open_bug
 
-from shardline import NotSavedError
+from shardline import Checkpointer, NotSavedError
 from shardline.transformers import Trainer
 from trainers import lightning_parts
 from trainers.lightning_parts import BATCHES, Net, data, make_trainer
@@ -75,5 +77,26 @@ def unless_a_save_fails(train):
 def test_the_training_goes_on_while_the_store_is_out(job, train):
     demand(counts := job(unless_a_save_fails, train), "a save has failed in the outage")
     steps_meanwhile, steps = counts
+    assert steps == BATCHES and steps_meanwhile >= 2
+    demand(steps_meanwhile == BATCHES, f"the training stood still in step {steps_meanwhile}")
+
+
+def after_the_first_commit(train):
+    def save_and_wait(ckpt, *arguments, save=Checkpointer.save, **options):
+        saves.append(save(ckpt, *arguments, **options))
+        assert saves[0].wait(PATIENCE).status == "committed"
+        return saves[-1]
+
+    saves = []
+    with mock.patch.object(Checkpointer, "save", save_and_wait):
+        counts = train()
+    assert saves
+    return counts
+
+
+@open_bug("Neither trainer can be told that a save was skipped.")
+@pytest.mark.parametrize("train", [with_lightning, with_transformers])
+def test_so_it_does_with_no_error_if_the_outage_meets_no_upload(job, train):
+    steps_meanwhile, steps = job(after_the_first_commit, train)
     assert steps == BATCHES and steps_meanwhile >= 2
     demand(steps_meanwhile == BATCHES, f"the training stood still in step {steps_meanwhile}")

@@ -229,7 +229,7 @@ def test_an_archive_spares_what_the_trainer_spares_until_that_is_released(folder
 def test_an_archive_gets_a_best_step_that_fell_between_two_copies(folder, tmp_path, mark, has_older_try):
     with Hosted(tmp_path / "archive", tmp_path / "archive-logs") as archive:
         with folder.launch("run", 2, archive=archive.store, keep_last=3) as job:
-            job.commit(first := 2 if has_older_try else 1)
+            job.commit(first := 2 if has_older_try else 1, tensor_of(1))
             eventually(lambda: steps_in(archive.store) == [first])
             for step in 2, 3, 4:
                 job.each(lambda ckpt, step=step: ckpt.spare_saves(mark == "spared" and step == 2))

@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 from harness import eventually, tensor_of
+from open_bugs import beside_a_control, demand
 
 from shardline import Admin, LaunchError, NotSavedError
 from shardline.errors import InvalidInputError, RefusedError
@@ -22,6 +23,20 @@ def test_a_job_that_has_been_rewound_does_not_replace_a_kept_step(folder):
         assert outcome.status == "failed" and "keep --undo" in outcome.reason
         job.commit(3)
     folder.assert_restores("run", 2, named=True)
+
+
+@beside_a_control("kept", 1, 2, reason="A run has only one checkpoint of a step, and a kept one is not replaced.")
+def test_such_a_job_gets_past_that_step(folder, kept):
+    with folder.launch("run", 1, hosts=1) as job:
+        job.commit(1)
+        job.commit(2)
+    Admin(folder.store).keep("run", kept)
+    Admin(folder.store).rewind("run", 1)
+    with contextlib.suppress(NotSavedError), folder.launch("run", 1, hosts=1) as job:
+        assert job.ranks[0].restore(state := {"w": tensor_of(1)}) == 1
+        for step in 2, 3:
+            job.ranks[0].commit(step, state)
+    demand(3 in folder.steps("run"), "the job has died at the kept step")
 
 
 def test_a_save_that_has_not_committed_does_not_keep_the_try_before_a_rewind(folder):

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from commands import shardline, shardline_json
 from harness import COMMITTED, PATIENCE, Cluster, eventually, outcome_of, tensor_of
+from open_bugs import beside_a_control, demand
 from proxy import FIRST_COMMIT, PUT, Proxy, before_nodes, holding
 
 from integration.admin.test_up import up, up_command
@@ -213,3 +214,20 @@ def test_a_checkpoint_from_before_domains_is_reported_truly_and_then_spread(tmp_
         eventually(lambda: tolerates(cluster) == [1] and not cluster.status().repair.lacking)
         kill(cluster, nodes_in(cluster, 2))
         cluster.assert_restores("run", 1, WHOLE)
+
+
+@beside_a_control("has_own_name", False, True, reason="A node's default domain is the name that its container has.")
+def test_nodes_in_containers_of_one_server_are_one_domain(tmp_path: Path, has_own_name: bool) -> None:
+    def default_domains() -> list[str]:
+        return [each.domain for each in cluster.status().nodes if each.up and not each.domain.startswith("domain-")]
+
+    with Cluster(tmp_path, nodes=4) as cluster:
+        for count, node in enumerate(cluster.processes("node")[:2], 1):
+            name, at = f"container-{count * has_own_name}", node.argv.index("--domain")
+            del node.argv[at : at + 2]
+            at = node.argv.index("-Pm")
+            start = f"runpy.run_module({node.argv[at + 1]!r}, run_name='__main__')"
+            node.argv[at : at + 2] = "-Pc", f"import runpy, socket; socket.gethostname = lambda: {name!r}; {start}"
+            cluster.restart(node.name)
+            eventually(lambda count=count: len(default_domains()) == count)
+        demand(len(set(default_domains())) == 1, f"one server has the domains {default_domains()}")

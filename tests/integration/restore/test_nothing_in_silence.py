@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 import torch
 from harness import PATIENCE, Cluster, Job, on_every_rank
+from open_bugs import beside_a_control, demand
 
 import shardline.torch
 from shardline import Checkpointer, InvalidInputError, Keyed, PerRank, Shard
@@ -211,6 +212,16 @@ def test_padding_hides_no_difference_between_declared_replicas(pair: Job, count:
 
 def test_copies_of_over_64_mib_that_differ_only_in_their_padding_are_saved(pair: Job) -> None:
     pair.each(lambda ckpt: ckpt.commit(1, {"table": padded(ckpt.rank, 850_000)}))
+
+
+@beside_a_control("count", 8, 850_000, reason="A large part that declares no replicas is hashed with its padding.")
+def test_so_are_such_copies_of_a_part_of_a_tensor(pair: Job, count: int) -> None:
+    def state(rank: int) -> Any:
+        return {"table": [Shard(padded(rank, count), (count + 1,), (0,)), Shard(padded(0, 1), (count + 1,), (count,))]}
+
+    outcome = pair.save(1, state)
+    demand("differs between ranks" not in outcome.reason, outcome.reason)
+    assert outcome.status == "committed"
 
 
 def test_ranks_may_have_different_keys_in_a_defaultdict(pair: Job) -> None:

@@ -108,6 +108,11 @@ def test_lists_that_may_be_another_stage_s_are_not_fitted_to_another_number_of_g
         rates_on(healthy, run, [[0, 1, 2], [1, 2, 3]], ["own peak"], True)
 
 
+def test_a_stage_that_is_left_with_one_of_its_layers_keeps_that_layer_s_rates(healthy):
+    unbroken = rates_on(healthy, run := secrets.token_hex(8), [[0, 1], [2, 3]], ["cyclic"], True)
+    assert rates_on(healthy, run, [[2]], ["cyclic"], True) == {key: unbroken[key] for key in unbroken if key[1] == 2}
+
+
 @pytest.mark.parametrize("are_rates_equal", [True, False])
 def test_a_scheduler_follows_its_groups_to_another_split_of_the_stages(healthy, are_rates_equal):
     run, options = secrets.token_hex(8), (["lambda", "cyclic", "sequential"], are_rates_equal)

@@ -9,6 +9,7 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from harness import PATIENCE
+from open_bugs import beside_a_control, demand, open_bug
 from standin_device import OnGpu
 from torch import nn
 from torch.distributed._shard import sharded_tensor
@@ -25,6 +26,7 @@ from shardline.torch import Checkpointer, StorageReader
 
 cuda = test_torch_device.cuda
 ROWS = torch.arange(1.0, 16).view(5, 3)
+IN_PLACE = "It is filled in place, as an object for DCP needs."
 
 
 @pytest.fixture
@@ -175,7 +177,7 @@ class Carrying:
         self.then(self)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is filled in place, as an object for DCP needs.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=IN_PLACE)
 def test_a_constant_that_a_fresh_object_starts_from_keeps_its_value(ckpt):
     ckpt.commit(1, {"app": Carrying(ROWS)})
     ckpt.restore({"app": (app := Carrying(constant := -ROWS))})
@@ -193,15 +195,61 @@ def test_what_an_object_has_loaded_is_neither_undone_nor_asked_for_again(ckpt):
 
 
 class Custom:
-    def __init__(self, hidden, load):
-        self.hidden, self.load = hidden, load
+    def __init__(self, hidden, load, save=lambda hidden: hidden):
+        self.start, self.hidden, self.load, self.save = hidden, hidden, load, save
 
     def state_dict(self):
-        return {"hidden": self.hidden}
+        return {"hidden": self.save(self.hidden)}
 
     def load_state_dict(self, state):
         if (new := self.load(self, state["hidden"])) is not None:
             self.hidden = new
+
+
+def same(value):
+    return value
+
+
+REPLACING = {  # How the object holds the rows, loads them and saves them.
+    "moved": (same, lambda app, new: new.to(app.hidden).view(app.hidden.shape).clone(), torch.detach),
+    "made alike": (same, lambda app, new: torch.empty_like(app.hidden).copy_(new), same),
+    "tuple": (lambda rows: (rows,), lambda _, new: new, same),
+    "list of views": (list, lambda _, new: new, same),
+    "array": (torch.Tensor.numpy, lambda _, new: new.copy(), same),
+    "saved as an array": (same, lambda _, new: torch.from_numpy(new), torch.Tensor.numpy),
+    "PerRank": (same, lambda _, new: new.value, PerRank),
+    "data": (torch.detach, lambda app, new: setattr(app.hidden, "data", new), same),
+}
+
+
+@beside_a_control("kind", "tuple", *(each for each in REPLACING if each != "tuple"), reason=IN_PLACE)
+def test_a_constant_keeps_its_value_however_the_object_replaces_it(ckpt, kind):
+    hold, *code = REPLACING[kind]
+    ckpt.commit(1, {"app": Custom(hold(ROWS.clone()), *code)})
+    ckpt.restore({"app": (app := Custom(hold(constant := -ROWS), *code))})
+    assert np.ravel([each.tolist() for each in app.hidden]).tolist() == ROWS.flatten().tolist()
+    demand(torch.equal(constant, -ROWS), "the constant has the saved values")
+
+
+@open_bug(IN_PLACE)
+def test_a_teacher_from_whose_weights_an_optimizer_s_state_starts_keeps_them(ckpt):
+    def state(anchor):
+        optimizer = torch.optim.SGD((model := nn.Linear(3, 5)).parameters())
+        optimizer.state[model.weight]["anchor"] = anchor
+        return {"model": model, "optimizer": optimizer}
+
+    ckpt.commit(1, state(ROWS))
+    before = (teacher := nn.Linear(3, 5)).weight.clone()
+    ckpt.restore(fresh := state(teacher.weight.detach()))
+    assert torch.equal(fresh["optimizer"].state[fresh["model"].weight]["anchor"], ROWS)
+    demand(torch.equal(teacher.weight, before), "the teacher has the saved values")
+
+
+@open_bug(IN_PLACE)
+def test_a_constant_that_is_read_before_it_is_replaced_keeps_its_value(ckpt):
+    ckpt.commit(1, {"app": Carrying(ROWS)})
+    ckpt.restore({"app": Custom(constant := -ROWS, lambda app, new: new + 0 * app.start)})
+    demand(torch.equal(constant, -ROWS), "the constant has the saved values")
 
 
 KEEPING = {

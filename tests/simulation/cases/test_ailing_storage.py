@@ -5,13 +5,13 @@ import re
 from base64 import b64decode
 
 import pytest
-from open_bugs import demand, open_bug
+from open_bugs import beside_a_control, demand, open_bug
 
 from shardline.catalog.gateway import encode
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Remove
 from simulation import etcd
-from simulation.cluster import Shape
+from simulation.cluster import ROOT, Shape
 from simulation.faults import commits_serial
 from simulation.programs import Action
 from simulation.stories import tell
@@ -124,6 +124,25 @@ def test_a_backup_under_running_nodes_is_deleted_only_beside_a_current_disk(coun
         if count == 1:
             story.kill("node2")
             assert await story.restore() == 2
+
+    tell(script, Shape(domains=3), is_audited=False)
+
+
+@beside_a_control("seconds_between", 0, 120, reason="Until its records arrive, a backup looks like a late upload.")
+def test_running_nodes_keep_a_backup_whose_steps_arrive_before_its_records(seconds_between):
+    async def script(story):
+        images, drives = await back_up_step_1_and_retire_it(story), story.cluster.drives
+        for name, image in images.items():
+            saves = image.after_power_cut().durable_folder(f"{ROOT}/saves/main")
+            drives[name].root.durable_folder(f"{ROOT}/saves/main").entries.update(saves.entries)
+            drives[name].root.sync_all()
+        assert all(1 in story.serials_on(name) for name in images)
+        await asyncio.sleep(seconds_between)
+        for name, image in images.items():
+            drives[name].root.durable_folder(ROOT).entries["notes"] = image.durable_folder(f"{ROOT}/notes")
+            drives[name].root.sync_all()
+        await asyncio.sleep(120)
+        demand(all(1 in story.serials_on(name) for name in images), "the backup's step has been deleted")
 
     tell(script, Shape(domains=3), is_audited=False)
 

@@ -3,10 +3,12 @@
 import asyncio
 
 import pytest
+from open_bugs import beside_a_control, demand
 
 from shardline.catalog.run_log import RunLog
 from shardline.coordinator.branches import without_ended
 from shardline.coordinator.run.records import LogRecords
+from shardline.errors import StorageError
 from shardline.format.records import Branch, Checkpoint, Run
 from shardline.limits import SNAPSHOT_KEPT_SECONDS
 from shardline.objects import layout
@@ -14,6 +16,7 @@ from shardline.runtime.tasks import TaskScope
 from simulation.cases.test_numbered_records import grow, on_a_bucket
 from simulation.programs import Action
 from simulation.serverless.backups import require_whole
+from simulation.serverless.cluster import _Connection
 from simulation.serverless.faults import next_request
 from simulation.serverless.story import RUN, tell
 
@@ -117,3 +120,22 @@ def test_a_branch_that_a_stand_in_lacks_keeps_its_step(objects):
         assert not (await without_ended(records, parent)).branches
 
     on_a_bucket(script)
+
+
+@beside_a_control("seconds", 0, 5, reason="An upload that finds no folder fails at once.")
+def test_an_upload_waits_for_a_folder_that_is_briefly_away(monkeypatch, seconds):
+    async def script(story):
+        async def put_unless_away(*arguments, put=_Connection.put, **options):
+            times.append(story.cluster.loop.now)
+            if times[-1] < times[0] + seconds:
+                raise StorageError("The folder does not exist.", is_of_the_mount=True)
+            return await put(*arguments, **options)
+
+        times = []
+        await story.commit()
+        monkeypatch.setattr(_Connection, "put", put_unless_away)
+        outcomes = await story.finish(story.job(Action("restore"), Action("save")), 90)
+        assert times
+        demand(outcomes == ["committed"], f"the save has ended as {outcomes}")
+
+    tell(script)

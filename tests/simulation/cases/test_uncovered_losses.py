@@ -118,3 +118,15 @@ def test_a_held_snapshot_survives_a_preemption_while_two_links_are_slow(links, o
         await demand_step_2(cluster, history)
 
     play(script, SHAPE)
+
+
+@beside_a_control("keeps_files", True, False, reason="By default an agent's copies die with it.")
+def test_a_held_snapshot_survives_a_scheduler_that_kills_the_agents_with_their_job(keeps_files):
+    async def script(cluster, history):
+        job = await hold_step_2(cluster, history)
+        for host in cluster.hosts:
+            cluster.kill(f"agent@{host}")
+        job.kill()
+        await demand_step_2(cluster, history)
+
+    play(script, Shape(domains=3, hosts=2, keeps_files=keeps_files))

@@ -140,6 +140,29 @@ def test_nor_does_it_without_servers_if_the_leader_has_gone_with_the_job():
     tell(script)
 
 
+@beside_a_control("snapshots", 2, 1, reason="A copy is refused only for a snapshot of a later step.")
+def test_a_copy_does_not_end_a_dead_job_s_snapshot_of_the_same_step(snapshots):
+    async def script(story):
+        cluster, history = story.cluster, story.history
+        await story.begin()
+        await story.commit()
+        await copy_step_2(cluster, bucket := FakeBucket(cluster.random, "s3://simulated/other"), is_back=False)
+        job = story.job(Action("rewind", step=1), *[Action("snapshot")] * snapshots, FOR_GOOD, ranks=3)
+        assert await outcomes(job, snapshots) == ["held"] * snapshots
+        await story.call(Remove(RUN, [2], False), Done)
+        cut_off(cluster, cluster.hosts)
+        job.kill()
+        await asyncio.sleep(90)
+        with contextlib.suppress(RefusedError):
+            await copy_step_2(cluster, bucket, is_back=True)
+        heal(cluster)
+        await asyncio.sleep(20)
+        assert await step_of(restart(cluster, history), history, 120) == 1 + snapshots
+        demand(history.restores[-1].version.launch is job.launch, "the restart has the copy, and not the snapshot")
+
+    stories.tell(script, Shape(domains=3, hosts=3), is_audited=False)
+
+
 def test_a_copy_of_a_kept_step_does_not_bar_a_held_snapshot_of_that_step():
     async def script(story):
         cluster, history = story.cluster, story.history

@@ -1,0 +1,60 @@
+"""Open bugs by which a restore gives a rank another step than the rest, or other values than it had saved."""
+
+import contextlib
+import secrets
+
+import numpy as np
+from harness import PATIENCE, tensor_of
+from open_bugs import beside_a_control, demand
+
+from shardline import ShardlineError
+from shardline.worker.save.staging import Stager
+
+
+@beside_a_control("retrying", (0, 1), (0,), reason="Restores are matched by their count.")
+def test_ranks_get_one_step_though_only_some_try_a_restore_again(healthy, retrying):
+    def restore(ckpt, name="w"):
+        with contextlib.suppress(ShardlineError):
+            return ckpt.restore({name: np.zeros_like(tensor_of(1))})
+
+    with healthy.launch(run := secrets.token_hex(8), 1) as job:
+        job.commit(1)
+        with healthy.launch(run, 2, site="reader", read_only=True) as readers:
+            steps = readers.each(lambda ckpt: restore(ckpt, "mistyped" if ckpt.rank in retrying else "w"))
+            assert steps == [None if rank in retrying else 1 for rank in range(2)]
+            job.commit(2)
+            for rank in retrying:
+                steps[rank] = restore(readers.ranks[rank])
+    demand(len(set(steps) - {None}) == 1, f"the ranks have steps {steps}")
+
+
+@beside_a_control("places", [5, 5], [5, 6], reason="Plain values that differ only warn.")
+def test_a_plain_value_comes_back_to_its_rank_or_the_save_fails(healthy, places):
+    with healthy.launch(secrets.token_hex(8), 2) as job:
+        if job.save(1, lambda rank: {"place": places[rank]}).status != "committed":
+            assert places[0] != places[1]
+            return
+        states = [{"place": None}, {"place": None}]
+        job.each(lambda ckpt: ckpt.restore(states[ckpt.rank]))
+    demand([each["place"] for each in states] == places, f"the ranks have {states}")
+
+
+@beside_a_control("damage", 0, 1, reason="The agent makes the first checksum.")
+def test_a_bit_that_flips_in_shared_memory_is_not_committed(healthy, monkeypatch, damage):
+    def plan_and_note(*arguments, plan=Stager.plan, **options):
+        copies.append(plan(*arguments, **options))
+        return copies[-1]
+
+    copies = []
+    with healthy.launch(run := secrets.token_hex(8), 1) as job:
+        job.commit(1)
+        monkeypatch.setattr(Stager, "plan", plan_and_note)
+        with healthy.frozen(healthy.agent("host-0")):
+            (save,) = job.begin(2)
+            view = copies[-1].arena.view
+            view[bytes(view).index(tensor_of(2).tobytes()[:64])] ^= damage
+        if save.wait(PATIENCE).status != "committed":
+            assert damage
+            job.commit(2)
+    with healthy.launch(run, 1, site="reader", read_only=True) as reader:
+        demand(np.array_equal(reader.restore_tensor(tensor_of(2))[1], tensor_of(2)), "the step has the wrong bit")
