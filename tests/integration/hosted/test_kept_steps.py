@@ -33,9 +33,9 @@ def test_such_a_job_gets_past_that_step(folder, kept):
     Admin(folder.store).keep("run", kept)
     Admin(folder.store).rewind("run", 1)
     with contextlib.suppress(NotSavedError), folder.launch("run", 1, hosts=1) as job:
-        assert job.ranks[0].restore(state := {"w": tensor_of(1)}) == 1
+        assert job.restore_tensor(tensor_of(1))[0] == 1
         for step in 2, 3:
-            job.ranks[0].commit(step, state)
+            job.ranks[0].commit(step, {"w": tensor_of(99)})
     demand(3 in folder.steps("run"), "the job has died at the kept step")
 
 

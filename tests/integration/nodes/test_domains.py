@@ -219,9 +219,10 @@ def test_a_checkpoint_from_before_domains_is_reported_truly_and_then_spread(tmp_
 @beside_a_control("has_own_name", False, True, reason="A node's default domain is the name that its container has.")
 def test_nodes_in_containers_of_one_server_are_one_domain(tmp_path: Path, has_own_name: bool) -> None:
     def default_domains() -> list[str]:
-        return [each.domain for each in cluster.status().nodes if each.up and not each.domain.startswith("domain-")]
+        return [each.domain for each in cluster.status().nodes if each.up and each.domain not in named]
 
     with Cluster(tmp_path, nodes=4) as cluster:
+        named = {each.domain for each in cluster.processes("node")}
         for count, node in enumerate(cluster.processes("node")[:2], 1):
             name, at = f"container-{count * has_own_name}", node.argv.index("--domain")
             del node.argv[at : at + 2]
