@@ -41,3 +41,5 @@ The warning is still demanded, since a loss in silence would otherwise pass. It 
 - The silent reader's excuse has lost one of its two causes. The slow host's needs the same warning in a shorter window, of a smaller set of hosts.
 - A drill's healing ends the same slow links as before, since a drill makes them all with `slow_down`.
 - The histories that were made by hand keep their verdicts with a cause, and fail without one.
+
+Readers have since learned to outlast a short cut and briefly full storage. Their two excuses were not narrowed with that, so they are wider than the open bug, and only `test_readers_in_passing_faults.py` guards those waits.
