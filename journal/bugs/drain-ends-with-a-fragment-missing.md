@@ -8,4 +8,4 @@
 
 **Test.** `test_a_drain_and_the_deletion_of_a_duplicate_never_take_both_copies` in `tests/simulation/cases/test_drain.py`.
 
-**Cost.** `DropDuplicates` has a new field. A drain can take one more poll. It waits for a node that shares a fragment with the draining one and cannot store a record, until that node can, is stopped or is drained too.
+**Cost.** `DropDuplicates` has a new field. A drain can take one more poll. A node that cannot store a record [cancels its deletions instead](drain-waits-for-ever-for-a-read-only-bystander.md).

@@ -4,12 +4,20 @@
 
 **Cause.** Since [an earlier fix](drain-ends-with-a-fragment-missing.md), a drain waits until each such node has stored its record. Nothing reported that wait.
 
-**Fix.** `status` warns with `drain_waits` and names the node, and `drain` exits with 6 and says the same. The drain ends by itself once that disk is mended or its node is drained too.
+**The first fix** only reported the wait, as `drain_waits` in `status` and `drain`. A node that merely heard of the drain in memory would forget it at a restart, and could then delete its copy on a deposed leader's word.
+Not counting the read-only node's copies would only help where the domain has a third node.
 
-The wait itself stays. A node that only heard of the drain in memory would forget it at a restart, and could then delete its copy on a deposed leader's word, in favour of a node that has left.
+**Fix.** The node need not remember the drain, if it honours no deletion that was planned without knowledge of it.
 
-**Test.** `test_a_drain_names_a_read_only_node_that_holds_it_up_and_ends_once_that_is_drained_too` in `tests/simulation/cases/test_drain.py`.
+- A node has a ticket in memory, which is new at each start, and reports it in each poll. `DropDuplicates` must show it.
+- A leader takes the tickets as it plans, and then confirms its term. It gives the plan up if the nodes have changed meanwhile.
+- A drain sends `CancelDrops` to each awaited node that cannot store records. That changes the ticket, and is refused while a deletion is at the disk. The drain counts the node's copies only by a later listing.
 
-**Cost.** Such a drain needs the operator, where on 9c4015d it ended by itself.
-That is still open, and its expected failure is `test_a_drain_ends_by_itself_beside_a_read_only_node_that_shares_its_fragments` in the same file.
-Not counting the read-only node's copies would only help where the domain has a third node. Any other fix must keep the leaving node from vouching for a duplicate, also after a restart, and was not tried. One way is to let the node hear of the drain in memory, bind each `DropDuplicates` to the node's life, and have a leader confirm its term after it has learnt that life. That changes a path which deletes fragments, for a wait that loses nothing and names its remedy.
+So a request with an earlier ticket has either shown in that listing, or is refused. Whoever has a later ticket got it after the drain was recorded, and so either knows of the drain or fails to confirm its term.
+Nodes that can store records are handled as before. The ticket could replace `relies_on` for them too, but that would change every drain for the sake of a rare one.
+
+**Tests.** In `tests/simulation/cases/test_drain.py`, `test_a_drain_ends_by_itself_beside_a_read_only_node_that_shares_its_fragments` was the expected failure. The two after it check the ticket and the confirmation.
+`test_a_drain_ends_beside_a_read_only_node_that_has_duplicates_of_its_fragments` in `tests/integration/nodes/test_sick_disks.py` uses real processes. One test was [replaced](../replaced-tests/a-drain-beside-a-read-only-node.md).
+
+**Cost.** There is one new message, and two have a new field. Each batch of a checkpoint's duplicates takes one confirmation, so none is deleted while the catalog or most voters are out.
+A drain may now leave a fragment's only copy on a read-only disk, once that has been read in full. It still waits for a node whose disk hangs in the middle of a deletion, and names it.

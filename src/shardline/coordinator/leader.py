@@ -79,7 +79,7 @@ class Leader:
         self._admission.is_listed_by = lambda node_report: reach.was_called_by(node_report.process_id)
         self._repair = Repair(client, context.records, context.registry, context.manifest_store)
         self._manifest_store = context.manifest_store
-        self._collector = GarbageCollector(client, context.registry, context.manifest_store)
+        self._collector = GarbageCollector(client, context.registry, context.manifest_store, context.voters.confirm)
         self._handlers = handlers.NodeHandlers(context, self._repair, settings.address, settings.pin_seconds)
         self._reach = reach
         self.leadership_transfer = LeadershipTransfer(self._measure, self._measure_own)

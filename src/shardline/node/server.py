@@ -22,6 +22,7 @@ from shardline.node import rebuild
 from shardline.node.admission import AdmissionControl
 from shardline.node.disk import Disk, PartialFragment
 from shardline.node.disk_health import DiskMonitor
+from shardline.node.drop_ticket import DropTicket
 from shardline.node.filesystem import FileSystem
 from shardline.node.index import PAGE_SAVES
 from shardline.node.scrub import Scrub
@@ -44,9 +45,8 @@ JobRequest = api.PutFragment | api.GetRecords | api.Inspect | api.Ping
 _RecordRequest = (
     api.GetOrigin | api.ListRecords | api.GetRecordCopies | api.TakeTerm | api.SetRecordAside | api.PutRecordCopies
 )
-Request = (
-    JobRequest | _RecordRequest | api.Rebuild | api.DeleteDead | api.DropOrphans | api.DropDuplicates | api.PollNode
-)
+_DeletionRequest = api.DeleteDead | api.DropOrphans | api.DropDuplicates | api.CancelDrops
+Request = JobRequest | _RecordRequest | _DeletionRequest | api.Rebuild | api.PollNode
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _STREAM_IDLE_SECONDS = 600.0
@@ -91,6 +91,7 @@ class Node:
         self._outbound = AdmissionControl(self._read_buffers, lambda: self._monitor.is_stuck("read"))
         self._traffic = api.Traffic()
         self._dropping: set[api.Fragment] = set()
+        self._drop_ticket = DropTicket(self._process_id)
         self._has_served = False
         self._has_trash = asyncio.Event()
 
@@ -149,6 +150,8 @@ class Node:
             case api.DropDuplicates():
                 async with sending_keepalives(connection, is_stuck=self._monitor.has_stuck_write):
                     await self._drop_duplicates(request)
+            case api.CancelDrops():
+                self._drop_ticket.cancel()
             case api.Ping(padding) if padding:
                 await connection.send(Done(), memoryview(padding))
                 return None
@@ -246,7 +249,7 @@ class Node:
             )
             if not other_copy.is_intact:
                 raise RefusedError("A node keeps its copy of a fragment, since the other is damaged or gone.")
-            await self._monitor.call("write", self._disk.drop_duplicates, request)
+            await self._monitor.call("write", self._disk.drop_duplicates, request, self._drop_ticket)
         finally:
             self._dropping.remove(fragment)
 
@@ -303,6 +306,7 @@ class Node:
             unissued_bytes=disk.unissued_bytes(),
             coordinators=self._coordinators,
             set_aside=disk.records.all_set_aside(),
+            drop_ticket=self._drop_ticket.number,
         )
 
     async def _send_heartbeats(self, coordinator: str, coordinators: list[str], address: str) -> None:

@@ -148,8 +148,14 @@ class DropDuplicates(Message):
     fragment: Fragment
     term: Term
     other_copy: str
+    ticket: int
+    """The node's `drop_ticket` when the leader planned this. The leader has confirmed its term since."""
     relies_on: tuple[str, ...] = ()
     """The names of the segment's other holders. The node refuses if its store record says that one is leaving."""
+
+
+class CancelDrops(Message):
+    """Change the `drop_ticket`, which takes no disk. After `Done`, no request with an earlier one deletes anything."""
 
 
 class GetRecordCopies(Message):
@@ -306,3 +312,5 @@ class NodeReport(Message):
     coordinators: list[str] = []
     """The addresses in the node's `--store`."""
     set_aside: list[SetAside] = []
+    drop_ticket: int = 0
+    """What `DropDuplicates` must show. It is new at each start, and after each `CancelDrops`."""

@@ -192,6 +192,28 @@ def test_repair_chooses_a_node_that_can_write(tmp_path: Path, ailment: str) -> N
         assert "no other node to go to" in shardline(cluster, "drain", "node-10", exits=6)
 
 
+def test_a_drain_ends_beside_a_read_only_node_that_has_duplicates_of_its_fragments(tmp_path: Path) -> None:
+    """The first domain has node-0 and node-5."""
+    with Cluster(tmp_path, nodes=6, domains=5) as cluster:
+        disks = Disks(cluster, {"node-5": "read-only"})
+        cluster.local.kill("node-5")
+        eventually(lambda: not all(node.up for node in cluster.status().nodes))
+        with cluster.launch("run", 2) as job:
+            job.commit(1)
+        cluster.until_full_width("run")
+        cluster.local.start("node-5")
+        cluster.local.kill("node-0")
+        eventually(lambda: len(cluster.fragments("run", "node-5")) == len(cluster.fragments("run", "node-0")) > 0)
+        cluster.until_full_width("run")
+        cluster.local.start("node-0")
+        cluster.until_nodes_are_up()
+        disks.sicken()
+        shardline(cluster, "drain", "node-0")
+        eventually(lambda: not cluster.fragments("run", "node-0"))
+        cluster.until_full_width("run")
+        cluster.assert_restores("run", 1)
+
+
 def test_a_save_that_loses_two_machines_fails_soon_and_names_them(cluster: Cluster) -> None:
     """A machine that is off refuses no connection. It is as silent as a process that is paused."""
     nodes = before_nodes(cluster)

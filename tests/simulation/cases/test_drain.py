@@ -6,13 +6,15 @@ import pytest
 
 from shardline.admin.client import _until_drained
 from shardline.coordinator.upkeep import garbage
-from shardline.errors import RefusedError
+from shardline.coordinator.voters.fence import Voters
+from shardline.errors import RefusedError, UnavailableError
 from shardline.limits import RESERVED_BYTES
 from shardline.protocol.messages import Done
+from shardline.protocol.node_api import DropDuplicates
 from shardline.protocol.operator_api import Drain, GetStatus, Status
 from shardline.rpc.client import Client, LeaderClient
 from simulation.cases.test_cases import finish, start
-from simulation.cases.test_kept import call, keep, ls
+from simulation.cases.test_kept import call, keep, ls, record
 from simulation.cases.test_upkeep import fragments_on, plant
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.disk import Drive
@@ -35,6 +37,13 @@ async def duplicate_node0(cluster: Cluster, history: History, machine: str) -> l
     await asyncio.sleep(25)
     assert fragments_on(cluster, "spare") == fragments_on(cluster, "node0")
     return fragments_on(cluster, "node0")
+
+
+def leave_little_room(cluster: Cluster, node: str) -> Drive:
+    """The node's duplicates then go at once."""
+    drive = cluster.drives[node]
+    drive.capacity = drive.root.size() + RESERVED_BYTES // 2
+    return drive
 
 
 async def drained(cluster: Cluster) -> list[str]:
@@ -171,12 +180,14 @@ def test_a_drain_does_not_wait_for_a_duplicate_that_has_no_place_in_its_domain()
     play(script, Shape(domains=3))
 
 
-def test_a_drain_names_a_read_only_node_that_holds_it_up_and_ends_once_that_is_drained_too() -> None:
+def test_a_drain_names_a_node_whose_deletion_hangs_and_ends_once_that_is_drained_too() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await duplicate_node0(cluster, history, "server0")
+        drive = leave_little_room(cluster, "spare")
         cluster.start("node0")
-        await asyncio.sleep(5)
-        cluster.drives["spare"].is_read_only = True
+        assert await next_message(cluster, "Inspected", 60)
+        drive.is_hung, drive.capacity = True, None
+        await asyncio.sleep(30)  # until the node has found that its disk hangs
         await call(cluster, Drain("node0", True), Done)
         await asyncio.sleep(10)
         warnings = (await call(cluster, GetStatus(), Status)).warnings
@@ -234,7 +245,6 @@ def test_a_drain_waits_only_a_minute_for_the_save_of_a_dead_job(has_fragments: b
     play(script, Shape(domains=3))
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedError, reason="That node cannot store the news of the drain.")
 def test_a_drain_ends_by_itself_beside_a_read_only_node_that_shares_its_fragments() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await duplicate_node0(cluster, history, "server0")
@@ -245,4 +255,59 @@ def test_a_drain_ends_by_itself_beside_a_read_only_node_that_shares_its_fragment
         leader = LeaderClient(Client(TOKEN), cluster.store, patience=30)
         await asyncio.wait_for(cluster.new_process("drain", "desk").spawn(_until_drained(leader, "node0", print)), 60)
 
+    play(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_node_that_has_no_record_of_a_drain_refuses_a_deletion_from_before_it(is_restarted: bool) -> None:
+    """The request comes late, when the disk is well again, and the drained node has yet to empty itself."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        async def repeat_late() -> None:
+            with pytest.raises(RefusedError, match="came in between"):
+                await Client(TOKEN).call(cluster.address_of("spare"), drops[0], Done)
+
+        paths, drops = await duplicate_node0(cluster, history, "server0"), record(cluster, DropDuplicates)
+        drive = leave_little_room(cluster, "spare")
+        cluster.start("node0")
+        assert await next_message(cluster, "DropDuplicates", 60)
+        drive.is_read_only, drive.capacity = True, None
+        await asyncio.sleep(1)
+        await call(cluster, Drain("node0", True), Done)
+        async with asyncio.timeout(30):
+            while not any(text.endswith("node0 is drained") for _, _, text in cluster.trace):
+                await asyncio.sleep(0.001)
+        cluster.kill("coordinator0")
+        drive.is_read_only = False
+        if is_restarted:
+            cluster.kill("spare")
+            cluster.start("spare")
+        await asyncio.sleep(15)
+        await cluster.new_process("old leader", "desk").spawn(repeat_late())
+        assert fragments_on(cluster, "spare") == paths
+
+    play(script, Shape(domains=3))
+
+
+def test_a_leader_whose_term_is_not_confirmed_has_no_duplicate_deleted(monkeypatch: pytest.MonkeyPatch) -> None:
+    """It may be deposed, and have the ticket that a node has drawn for its successor's drain."""
+    confirm, is_in_doubt = Voters.confirm, False
+
+    async def confirm_unless_in_doubt(voters: Voters) -> None:
+        if is_in_doubt:
+            raise UnavailableError("no majority of the voters has confirmed the leader")
+        await confirm(voters)
+
+    async def script(cluster: Cluster, history: History) -> None:
+        nonlocal is_in_doubt
+        paths, is_in_doubt = await duplicate_node0(cluster, history, "server0"), True
+        leave_little_room(cluster, "spare")
+        cluster.start("node0")
+        await asyncio.sleep(60)
+        assert fragments_on(cluster, "spare") == paths
+        is_in_doubt = False
+        await asyncio.sleep(60)
+        assert not fragments_on(cluster, "spare")
+
+    monkeypatch.setattr(Voters, "confirm", confirm_unless_in_doubt)
     play(script, Shape(domains=3))

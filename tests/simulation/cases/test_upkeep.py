@@ -18,6 +18,7 @@ from shardline.protocol.node_api import (
     DropOrphans,
     Fragment,
     GetRecords,
+    NodeReport,
     PollNode,
     PutRecordCopies,
     Rebuild,
@@ -234,6 +235,10 @@ def address_of(cluster: Cluster, node: str) -> str:
     return f"{cluster.nodes[node]}:{7100 + list(cluster.nodes).index(node)}"
 
 
+def ticket_of(node_reports: list[NodeReport], node: str) -> int:
+    return next(each.drop_ticket for each in reversed(node_reports) if each.name == node)
+
+
 def holders_of(cluster: Cluster, path: str) -> list[str]:
     return [node for node in cluster.nodes if path in fragments_on(cluster, node)]
 
@@ -262,11 +267,11 @@ def test_no_request_makes_the_last_good_copy_go(trouble: str, gap: float) -> Non
     async def script(cluster: Cluster, history: History) -> None:
         async def drop(node: str, other_copy: str, after_seconds: float) -> None:
             await asyncio.sleep(after_seconds)
-            request = DropDuplicates(fragment, note.term, address_of(cluster, other_copy))
+            request = DropDuplicates(fragment, note.term, address_of(cluster, other_copy), ticket_of(reports, node))
             await Client(TOKEN).call(address_of(cluster, node), request, Done)
 
         rebuilds, record_copies = record(cluster, Rebuild), record(cluster, PutRecordCopies)
-        paths = await leave_surplus(cluster, history)
+        paths, reports = await leave_surplus(cluster, history), record(cluster, NodeReport)
         await asyncio.sleep(2)
         fragment = rebuilds[0].fragment
         note = max(
@@ -304,7 +309,7 @@ def test_a_node_does_not_rebuild_a_fragment_while_its_deletion_waits_for_a_hung_
                 await Client(TOKEN).call(address_of(cluster, "node0"), request, Done)
 
         rebuilds, record_copies = record(cluster, Rebuild), record(cluster, PutRecordCopies)
-        paths = await leave_surplus(cluster, history)
+        paths, reports = await leave_surplus(cluster, history), record(cluster, NodeReport)
         await asyncio.sleep(2)
         cluster.kill("coordinator0")
         fragment, drive = rebuilds[0].fragment, cluster.drives["node0"]
@@ -313,7 +318,7 @@ def test_a_node_does_not_rebuild_a_fragment_while_its_deletion_waits_for_a_hung_
         (path,) = (each for each in paths if f"{fragment.segment.id:016x}" in each)
         _, other = holders_of(cluster, path)
         process = cluster.new_process("old leader", "desk")
-        process.spawn(ask(DropDuplicates(fragment, note.term, address_of(cluster, other))))
+        process.spawn(ask(DropDuplicates(fragment, note.term, address_of(cluster, other), ticket_of(reports, "node0"))))
         await next_message(cluster, "Inspected", 1)
         drive.is_hung = True
         await asyncio.wait_for(process.spawn(ask(rebuilds[0])), 10)

@@ -230,8 +230,8 @@ def bad_inode(name: str, save: SaveId) -> Problem:
 
 def drain_waits(name: str) -> Problem:
     cause = (
-        f"A drain waits for {name}, which cannot store the record of it, and so could later delete its copy of a "
-        "fragment in favour of the draining node's."
+        f"A drain waits for {name}, whose disk takes no writes, and which may be in the middle of deleting its copy "
+        "of a fragment in favour of the draining node's."
     )
     return Problem("drain_waits", cause, f"Mend the disk of {name}, or drain that node too.")
 

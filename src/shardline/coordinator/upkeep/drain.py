@@ -6,7 +6,9 @@
 A drained node's name is never used again, so even a deposed leader is right when it tells that node to empty itself.
 """
 
+import contextlib
 import logging
+import math
 from collections.abc import Collection, Mapping
 from functools import partial
 
@@ -19,11 +21,12 @@ from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records import rules
 from shardline.coordinator.records.store import Records
 from shardline.coordinator.upkeep.repair_plan import Barred, duplicates_to_move
-from shardline.errors import NotFoundError, RefusedError
+from shardline.errors import NotFoundError, RefusedError, ShardlineError
 from shardline.format.records import SaveId
 from shardline.format.store import Store
 from shardline.limits import TRANSFER_SECONDS
-from shardline.protocol.node_api import Fragment, Inspect, Inspected
+from shardline.protocol.messages import Done
+from shardline.protocol.node_api import CancelDrops, Fragment, Inspect, Inspected
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
@@ -78,6 +81,8 @@ class Drainer:
         self._whole: dict[SaveId, object] = {}
         """For each checkpoint found whole on the nodes that stay, the registry's versions at that time."""
         self._awaited: set[NodeState] = set()
+        self._cancelled: dict[NodeState, tuple[int, float]] = {}
+        """For each node that has cancelled its deletions, the `nodes_version` before that, and the time after it."""
         self._read: set[tuple[Fragment, str]] = set()
         """The copies that stay, with their nodes' addresses, which have been found intact during this drain."""
         self._open_at_start: dict[str, set[SaveId]] = {}
@@ -86,11 +91,11 @@ class Drainer:
     def look(self) -> None:
         before, draining = self._open_at_start, self._records.store.draining
         if not draining:
-            self._read, self._whole = set(), {}
+            self._read, self._whole, self._cancelled = set(), {}, {}
         self._open_at_start = {name: before[name] if name in before else self._open_saves() for name in draining}
 
     def blocked_by(self) -> list[str]:
-        """The nodes for which alone a drain waits, and which cannot store its record."""
+        """The nodes for which alone a drain waits, and which can neither store its record nor cancel a deletion."""
         if not self._records.store.draining:
             return []
         return sorted(
@@ -109,7 +114,8 @@ class Drainer:
             looks, staying = (self._registry.version_of(save), self._registry.nodes_version()), self._registry.staying()
             draining = [node for node in self._registry.nodes.values() if node.is_draining]
             can_leave = partial(_needs_only, staying, draining if self._registry.is_complete(save) else None)
-            may_delete = partial(_may_still_delete, [node for node in staying if not self._has_heard(node)], draining)
+            unaware = [node for node in staying if not self._has_heard(node, nodes_version=looks[1])]
+            may_delete = partial(_may_still_delete, unaware, draining)
             to_move = partial(duplicates_to_move, self._registry.up(), (barred or {}).get(save, {}))
             fragment_map = await self._manifest_store.fragment_map(save)
             is_whole = await ask(fragment_map, can_leave) and not await ask(fragment_map, to_move)
@@ -119,8 +125,24 @@ class Drainer:
                 leaving = [node for node in draining if node.up]
                 if await self._are_intact(await ask(fragment_map, partial(_successors, save, staying, leaving)), until):
                     self._whole[save] = looks
-        self._awaited = awaited
+        self._awaited = awaited - await self._cancel_drops(awaited)
         await self._records.update_store(self._let_go)
+
+    async def _cancel_drops(self, awaited: Collection[NodeState]) -> set[NodeState]:
+        """Have the nodes that cannot store the drain's record cancel their deletions, and return those that have."""
+        nodes_version, done = self._registry.nodes_version(), set[NodeState]()
+        for node in [each for each in self._registry.staying() if each in awaited and not each.can_store_records]:
+            with contextlib.suppress(ShardlineError):  # the next call of `release` tries again
+                if self._cancelled_at(node, nodes_version) == math.inf:
+                    await self._client.call(node.named_address, CancelDrops(), Done)
+                    self._cancelled[node] = nodes_version, clock.now()
+                done.add(node)
+        return done
+
+    def _cancelled_at(self, node: NodeState, nodes_version: int) -> float:
+        """Once the nodes have changed, a deletion that was planned since may rely on one that is draining now."""
+        version, at = self._cancelled.get(node, (None, math.inf))
+        return at if version == nodes_version else math.inf
 
     async def _are_intact(self, copies: list[tuple[Fragment, str]], until: float) -> bool:
         """A drained node empties itself, so the copies that stay are read first. Repair mends any that has rotted."""
@@ -149,13 +171,14 @@ class Drainer:
                 store.drained.append(name)
                 log.info("%s is drained", name)
 
-    def _has_heard(self, node: NodeState) -> bool:
+    def _has_heard(self, node: NodeState, nodes_version: int) -> bool:
         """Whether the node has listed all its changes since it stored the newest store record, and so every drain.
 
         It then refuses to delete a duplicate that relies on a draining node, even for a deposed leader.
+        To have cancelled its deletions is as good, since only a leader that knows of the drain can plan new ones.
         """
-        report = node.node_report
-        return report is not None and report.page.is_last and node.asked_at >= node.has_store_record_since
+        report, since = node.node_report, min(node.has_store_record_since, self._cancelled_at(node, nodes_version))
+        return report is not None and report.page.is_last and node.asked_at >= since
 
     def _still_whole(self, saves: list[SaveId]) -> list[SaveId]:
         nodes_version = self._registry.nodes_version()

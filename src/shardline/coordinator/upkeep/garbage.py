@@ -17,7 +17,7 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -95,10 +95,17 @@ def find_duplicates(
 
 
 class GarbageCollector:
-    def __init__(self, client: Client, registry: NodeRegistry, manifest_store: MappedManifests) -> None:
+    def __init__(
+        self,
+        client: Client,
+        registry: NodeRegistry,
+        manifest_store: MappedManifests,
+        confirm: Callable[[], Awaitable[None]],
+    ) -> None:
         self._client = client
         self._registry = registry
         self._manifest_store = manifest_store
+        self._confirm = confirm
         self._seen: dict[SaveId, int] = {}
         """The version of each checkpoint's holdings in the last round."""
         self._clean: dict[SaveId, object] = {}
@@ -202,13 +209,21 @@ class GarbageCollector:
         # A node deletes nothing unless it has the run's newest record, and its refusal would hold up the others.
         informed = [node.address for node in sorted(nodes, key=_free_fraction) if node.has_all_records]
         donors = [address for address in informed if address in urgent or (is_calm and not is_postponed)]
+        tickets = {node.address: node.node_report.drop_ticket for node in nodes if node.node_report}
+        nodes_version = self._registry.nodes_version()
         duplicates = await ask(
             fragment_map.among(self._registry.staying()), partial(find_duplicates, save, donors, nodes)
         )
+        if duplicates:
+            # A deposed leader may have a ticket from after a drain of which neither it nor the node has a record.
+            await self._confirm()
+            if self._registry.nodes_version() != nodes_version:
+                return True
         for fragment, address, other_copy, relies_on in duplicates:
             is_calm = is_calm and not self._registry.is_store_busy and self._is_calm()
             if is_calm or address in urgent:
-                request = DropDuplicates(fragment, self._registry.term, self._registry.named(other_copy), relies_on)
+                other = self._registry.named(other_copy)
+                request = DropDuplicates(fragment, self._registry.term, other, tickets[address], relies_on)
                 self._given_up.setdefault(save, set()).add((address, fragment.segment.id))
                 await self._client.call(self._registry.named(address), request, Done, silence_seconds=TRANSFER_SECONDS)
         return is_postponed or bool(duplicates) or len(informed) < len(nodes)
