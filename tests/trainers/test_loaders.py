@@ -10,6 +10,7 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 import torchmetrics
+from accelerate import Accelerator, DataLoaderConfiguration
 from datasets.distributed import split_dataset_by_node
 from integration.torch.oracle import resumes_as_in_torch
 from torch_ranks import on_ranks
@@ -17,6 +18,7 @@ from torchdata import nodes
 from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
+from shardline import InvalidInputError, PerRank
 from shardline.torch import Checkpointer, StorageReader
 
 
@@ -106,3 +108,29 @@ def resume_within_an_object(store, run, is_by_dcp):
 @pytest.mark.parametrize("is_by_dcp", [False, True])
 def test_a_loader_resumes_within_an_object_that_is_asked(healthy, is_by_dcp):
     on_ranks(healthy, 1, resume_within_an_object, secrets.token_hex(8), is_by_dcp)
+
+
+def resume_prepared(store, run, is_per_rank):
+    def wrap(loader):
+        return PerRank(loader) if is_per_rank else loader
+
+    def prepared(is_stateful):
+        config = DataLoaderConfiguration(use_stateful_dataloader=is_stateful)
+        return Accelerator(cpu=True, dataloader_config=config).prepare(torch.utils.data.DataLoader(range(9)))
+
+    refusal = partial(pytest.raises, InvalidInputError, match="'loader' is a loader .* `use_stateful_dataloader`")
+    with Checkpointer(store, run) as ckpt:
+        with refusal():
+            ckpt.commit(1, {"loader": wrap(prepared(False))})
+        old = prepared(True)
+        assert list(islice(old, 3)) == [0, 1, 2]
+        ckpt.commit(2, {"loader": wrap(old)})
+        with refusal():
+            ckpt.restore({"loader": wrap(prepared(False))})
+        ckpt.restore({"loader": wrap(new := prepared(True))})
+        assert list(new) == list(range(3, 9))
+
+
+@pytest.mark.parametrize("is_per_rank", [False, True])
+def test_a_prepared_loader_resumes_or_is_refused_with_the_setting_that_it_lacks(healthy, is_per_rank):
+    on_ranks(healthy, 1, resume_prepared, secrets.token_hex(8), is_per_rank)

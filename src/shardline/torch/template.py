@@ -46,6 +46,7 @@ from shardline.torch.optimizers import (
     refuse_reordered,
 )
 from shardline.torch.orders import Search, note_name, optimizer_for, saved_numbers
+from shardline.torch.prepared import refuse_stateless_loader
 from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
 from shardline.torch.samplers import WORKERS_SEED, fit_place, sampler_of
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
@@ -309,6 +310,7 @@ class TorchTemplate(Template):
 
     def settle_wrapper(self, name: str, wrapper: PerRank | Keyed, value: Any) -> None:
         if is_stateful(wrapper.value):
+            refuse_stateless_loader(name, wrapper.value)
             require_safe_extra_state(
                 name, state := from_plain(name, value), names_of_other_modules(name, wrapper.value)
             )
@@ -333,6 +335,7 @@ class TorchTemplate(Template):
             self.saved.assume_dict(prefix, held if isinstance(held, Mapping) else {})
 
     def _object(self, name: str, stateful: Any) -> Later:
+        refuse_stateless_loader(name, stateful)
         if (name, id(stateful)) not in self.held.states and not (self.can_make(name) and self._is_told_whole(name)):
             self.held.ask(name, stateful)
         state, stand_in = self.held.states.get(key := (name, id(stateful))), self.held.stand_ins.get(key, stateful)

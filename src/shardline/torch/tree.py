@@ -40,6 +40,7 @@ from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.modules import state_of, unwrapped_state
 from shardline.torch.optimizers import is_numbered, is_optimizer_state, is_usual
 from shardline.torch.orders import Orders
+from shardline.torch.prepared import refuse_stateless_loader
 from shardline.torch.samplers import shares_of
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
 from shardline.torch.tensors import PLAIN_TYPES, data_of, parts_of
@@ -178,7 +179,7 @@ class TreeToSave:
         if name in self.objects:
             raise same_name_error(name)
         stateful = stand_in_for_zero(name, stateful, is_restoring=False)
-        while is_stateful(state := self._state_of(stateful)):
+        while is_stateful(state := self._state_of(name, stateful)):
             if state is stateful:
                 raise InvalidInputError(f"The `state_dict()` of {name!r} is that object itself. Return its state.")
             stateful = state
@@ -189,7 +190,8 @@ class TreeToSave:
             is_module = isinstance(stateful, torch.nn.Module)
             self._visit_whole(name, unwrapped_state(name, stateful, state) if is_module else state)
 
-    def _state_of(self, stateful: Any) -> Any:
+    def _state_of(self, name: str, stateful: Any) -> Any:
+        refuse_stateless_loader(name, stateful)
         return state_of(stateful)
 
     def _visit_plain(self, name: str, value: Any) -> None:
@@ -201,6 +203,7 @@ class TreeToSave:
                 self._mutable[name] = value
 
     def _plain_in(self, name: str, wrapper: PerRank | Keyed) -> Any:
+        refuse_stateless_loader(name, wrapper.value)
         plain = to_plain(name, wrapper.value.state_dict() if is_stateful(wrapper.value) else wrapper.value)
         if has_engine():
             require_restorable_extra_state(name, from_plain(name, plain), self.objects | {name: wrapper.value})
@@ -215,7 +218,7 @@ class TreeToSave:
 class TreeToPrepare(TreeToSave):
     """For `prepare` when there is nothing to restore. Asking a fresh optimizer for its state can change it."""
 
-    def _state_of(self, stateful: Any) -> Any:
+    def _state_of(self, name: str, stateful: Any) -> Any:
         state = state_of(stateful) if isinstance(stateful, torch.nn.Module) else {}
         return {key: value for key, value in state.items() if not is_lazy(value)}
 
