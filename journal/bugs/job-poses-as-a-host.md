@@ -16,6 +16,11 @@ So it takes a credential for each run. A forger whose run token is for other run
 
 **What was tried.** A partner that never drops a complete mirror for a rival makes the test below pass. But in the simulator, a forger that comes while the real mirror is under way still had its bytes held, committed and restored. The change would only have hidden the bug, so it was not kept.
 
+**Designs that were weighed later, and not built.**
+- The leader could give each launch a key as its ranks join. Workers would keep it for their next agent, and hosts would show it to the leader and to each other. That answers 1 while a worker lives, and would pass the test below.
+  But a forger can join first, or in a late rank's place. An agent that restarts after its job has died must find the key in its memory folder, and a new leader must be able to check it. A restart reads from another launch's hosts, whose key it lacks. A mistake in any of these costs a sound job its held snapshot, and 3 would still hold.
+- The job token could be made to open no run, and only to make run tokens. That closes the bug, but stops every job that follows the release's documents.
+
 **What is closed.** A job that does not pose as a host cannot get between others: see [posing as a server](job-poses-as-a-server.md) and [an agent's cache](job-poisons-an-agents-cache.md).
 
 **Test.** `test_a_rescue_commits_no_mirror_that_another_job_has_sent` in `tests/simulation/cases/test_posing_as_a_host.py` is the expected failure. Its other cases leave the forger out or give it a run token, and pass.

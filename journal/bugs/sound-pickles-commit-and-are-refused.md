@@ -16,6 +16,8 @@ Two checks were later made more exact. A path can pass only once through each tr
 - Raw bytes of extra state that happen to look like a dangerous pickle are still saved, and refused unless the restore gets the module itself. To refuse them at the save would stop a job at random.
 - A loader's state that grows past its allowance with no new name, as a `Counter` of one large array does, is refused only at the restore. To build the state at every save would run the program's own constructors each time.
 - `import` refuses a value that would take over 256 MiB and 256 times the folder's size.
+  A stored value has an object's bytes once for each place that holds it, so without that limit a small folder could fill any memory. The fix is a new kind of item in `format/values.py`, which refers to an earlier array. Old readers cannot do without it, so it raises `FORMAT_VERSION`.
+  `to_plain`, `from_plain` and the comparison of ranks' values would all have to keep the sharing, and a restore would give one array in many places, where it now gives copies. This was not built, since the refusal is loud and loses nothing.
 
 **Tests.** The last four in `tests/integration/security/test_extra_state.py`, `test_sound_pickles.py` beside it, `test_extra_state_that_a_load_would_refuse_is_not_saved` in `tests/trainers/test_megatron.py`, and the last in `test_torchtitan_loader.py`.
 The older tests of hostile extra state saved it with the engine imported, which is now refused. They now hide the engine during that save, so they still test the restore, with the same assertions.

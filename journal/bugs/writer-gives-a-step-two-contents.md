@@ -14,6 +14,14 @@
 **What a fix would take.** The reader must check each block against a cryptographic digest that the commit has fixed. A list in the manifest would have 2.4 GB for a checkpoint of 5 TB, so it would be a hash tree in each segment, with its root in the manifest.
 That is a new format of segments and manifests, which repair, the warm cache and owners must all carry. Strips could not be checked against it, and every byte would be hashed in each save and restore.
 
+The steps would be these, of which none has been built or measured.
+1. The agent hashes each block where it makes its CRC, and reports each segment's root with its upload. Mirrors and sealed files carry the digests, since a partner may upload the part.
+2. Format 4 stores the digests with the segment, and the roots in the manifest. The record has the manifest's own digest, or the manifest could have two contents.
+3. Every reader, and repair, takes a block with a wrong digest for damage. A block that was decoded from parity does not show which fragment was false, so the reader must try other sets of fragments.
+4. Checkpoints of formats 1 to 3 have no roots, and are read by their CRCs as now.
+
+The first test below demands that the node refuse the fragment, which this design does not do. It would have to demand one content of every restore instead.
+
 **How far it reaches.** Only the step's own writer can do it, and that writer chooses every byte of the step anyway.
 
 **Tests.** Two expected failures in `tests/simulation/cases/test_forgery.py`: `test_a_writer_that_has_kept_its_key_cannot_give_its_own_step_a_second_content` and `test_a_writer_cannot_give_its_step_two_contents_before_the_commit`.
