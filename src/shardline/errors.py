@@ -56,8 +56,9 @@ class DataLossError(ShardlineError):
 class StorageError(ShardlineError):
     """A store's folder or bucket is missing, full, read-only or unfit. Somebody must act before another try."""
 
-    def __init__(self, *args: object, is_of_the_mount: bool = False) -> None:
+    def __init__(self, *args: object, is_of_the_mount: bool = False, is_full: bool = False) -> None:
         super().__init__(*args)
+        self.is_full = is_full
         self.is_of_the_mount = is_of_the_mount
         """Whether this process finds the folder gone or read-only, as other hosts may not."""
 

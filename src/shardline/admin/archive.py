@@ -3,6 +3,7 @@
 from contextlib import AbstractAsyncContextManager
 
 from shardline.admin.access import Storage, open_access
+from shardline.errors import StorageError, UnavailableError
 from shardline.objects.address import has_servers
 from shardline.objects.interface import Objects
 from shardline.objects.opening import make_store, open_objects, require_conditional_creation
@@ -27,9 +28,18 @@ class StoreAsArchive:
         self.tier = open_tier(self._client, objects)
 
     async def prepare(self, run: str) -> None:
-        if self._objects:
-            await make_store(self._objects)
+        """Full storage is an outage. It can still be read, so a store that exists is checked against the job's."""
+        if not self._objects:
+            return
+        store_id = ""
+        try:
+            store_id = await make_store(self._objects)
             await require_conditional_creation(self._objects, run)
+        except StorageError as error:
+            if not error.is_full:
+                raise
+            if not store_id:
+                raise UnavailableError(str(error)) from error
 
     def connect(self) -> AbstractAsyncContextManager[LeaderClient]:
         return self._access.connect()

@@ -225,7 +225,7 @@ class Bucket:
         if _NO_BUCKET.search(words):
             return StorageError(f"The bucket of {self.address} does not exist. Create it, or check the endpoint.")
         if _NO_ROOM.search(words):
-            return StorageError(f"{text} Free some space, or raise the quota.")
+            return StorageError(f"{text} Free some space, or raise the quota.", is_full=True)
         if _NO_KEY.search(words) and not self._has_answered:
             return AuthenticationError(
                 f"There are no credentials for {self.address}. Set the provider's variables, such as AWS_ACCESS_KEY_ID "

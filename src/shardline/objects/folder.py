@@ -113,7 +113,8 @@ class Folder:
         if isinstance(error, PermissionError):
             return AuthenticationError(f"{text} Check the owner and the mode of {error.filename or self.address}.")
         if error.errno in _REMEDIES:
-            return StorageError(f"{text} {_REMEDIES[error.errno]}", is_of_the_mount=error.errno == errno.EROFS)
+            remedy, is_read_only = _REMEDIES[error.errno], error.errno == errno.EROFS
+            return StorageError(f"{text} {remedy}", is_of_the_mount=is_read_only, is_full=remedy == _NO_ROOM)
         if isinstance(error, FileNotFoundError) and not os.path.isdir(self._root):
             text = f"The folder {self.address} does not exist. Check its path, and that it is mounted."
             return StorageError(text, is_of_the_mount=True)

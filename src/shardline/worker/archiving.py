@@ -33,7 +33,7 @@ def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: flo
         _require_own_right(settings.store, link.run, min(timeout, _CHECK_SECONDS))
         return link.ask_for(api.CheckArchive, api.ArchiveChecked, min(timeout, _CHECK_SECONDS)).is_behind
     except UnavailableError as error:
-        log.warning("The archive at %s does not answer. Check its address. The job goes on. %s", settings.store, error)
+        log.warning("The archive at %s does not answer, or is full. The job goes on. %s", settings.store, error)
         return False
     except ShardlineError as error:
         raise type(error)(f"The archive at {settings.store} cannot be used. {error}") from None

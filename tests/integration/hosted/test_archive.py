@@ -1,5 +1,6 @@
 """`archive=` on real processes. tests/simulation/cases/test_archives.py has the faults that take time."""
 
+import contextlib
 import shutil
 import subprocess
 import threading
@@ -198,6 +199,45 @@ def test_a_job_starts_while_its_archive_is_silent(folder, bucket, s3_server, mon
         job.commit(1)
     job.close()
     assert "does not answer" in caplog.text and steps_in(bucket) == [1]
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    (disk := tmp_path / "disk").mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", disk]).returncode:
+        pytest.skip("mounting a disk needs root")
+    yield disk
+    subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+def fill(disk):
+    with contextlib.suppress(OSError):
+        (disk / "filler").write_bytes(bytes(64 << 20))
+    return disk / "filler"
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_job_restarts_while_its_archive_is_full(folder, small_disk, caplog, is_new):
+    archive = small_disk / "archive"
+    with folder.launch("run", 2, archive=None if is_new else archive) as job:
+        job.commit(1)
+    filler = fill(small_disk)
+    with folder.launch("run", 2, archive=archive) as job:
+        assert job.restore_tensor(tensor_of(1))[0] == 1
+        job.commit(2)
+        eventually(lambda: "No space left" in caplog.text)
+        filler.unlink()
+    assert steps_in(archive)[-1] == 2
+
+
+def test_a_full_archive_still_refuses_a_store_that_lacks_its_run(folder, small_disk):
+    with folder.launch("run", 1, hosts=1, archive=(archive := small_disk / "archive")) as job:
+        job.commit(1)
+    folder.stop_agents()
+    shutil.rmtree(folder.store)
+    fill(small_disk)
+    with pytest.raises(InvalidInputError, match="does not continue"):
+        folder.launch("run", 1, hosts=1, archive=archive)
 
 
 def test_an_archive_spares_what_the_trainer_spares_until_that_is_released(folder, tmp_path):
