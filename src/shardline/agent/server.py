@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator
 from shardline.agent import calls, handover
 from shardline.agent.context import AgentContext, HostContext
 from shardline.agent.group.groups import Groups
+from shardline.agent.key_loans import KeyLoans
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.leaders import HostedLeaders, Leaders, StoresLeader
 from shardline.agent.restore.host_restore import Reader
@@ -87,6 +88,7 @@ class Agent:
         """`offices` is for a folder or a bucket."""
         self.rack = ""
         """For the workers that name none."""
+        self.key_loans: KeyLoans | None = None
         self._store, self._token = store, token
         self._is_service = self._is_relieved = False
         self._peer_listener = peer_listener
@@ -139,6 +141,8 @@ class Agent:
         if listener:
             self._background.keep_running(lambda: accept_forever(listener, self._serve))
             self._background.keep_running(self._take_host if stays else self._yield_to_service)
+        if key_loans := self.key_loans:
+            self._background.keep_running(lambda: key_loans.run(self._launches.values()))
         if peer_listener := self._peer_listener:
             self._background.keep_running(lambda: self._serve_peers(peer_listener))
         while stays or self._is_needed() or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):

@@ -12,6 +12,7 @@ from typing import Annotated
 import typer
 
 from shardline.agent.context import listen_for_peers
+from shardline.agent.key_loans import KeyLoans
 from shardline.agent.save import freeing
 from shardline.agent.save.folder import HostFolder
 from shardline.agent.save.keeping import former_ports
@@ -23,7 +24,8 @@ from shardline.copying.archive import Archive
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.hosting.network import LOOPBACK
 from shardline.hosting.offices import Offices
-from shardline.objects.address import has_servers
+from shardline.objects.address import has_servers, is_folder
+from shardline.objects.interface import Objects
 from shardline.objects.opening import open_objects
 from shardline.protocol.agent_api import ArchiveSettings
 from shardline.rpc.config import check_store
@@ -91,10 +93,12 @@ def agent(
             peer_listener = listen_for_peers(store, peer_ports, former)
         except UnavailableError as error:  # saves and restores work without peers
             logging.warning("This host cannot mirror snapshots or share blocks yet, and will keep trying. %s", error)
-    offices = _offices(store, host, peer_ports, take_access_variables(store))
+    variables, is_bucket = take_access_variables(store), not (has_servers(store) or is_folder(store))
+    key_loans = KeyLoans(store, variables, folder_name(store, host, token)) if is_bucket else None
+    offices = _offices(store, host, peer_ports, key_loans.objects if key_loans else None)
     freeing.start()
     role = Agent(store, token, peer_listener, warm, host, folders, offices, _open_archive)
-    role.rack = rack
+    role.rack, role.key_loans = rack, key_loans
 
     async def run() -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)
@@ -106,7 +110,7 @@ def agent(
     run_server(run, metrics, role.metrics)
 
 
-def _offices(store: str, host: str, peer_ports: str, variables: dict[str, str]) -> Offices | None:
+def _offices(store: str, host: str, peer_ports: str, bucket: Objects | None) -> Offices | None:
     if has_servers(store):
         return None
     from shardline.coordinator.run.coordinator import RunCoordinator  # an agent of servers starts sooner without it
@@ -114,7 +118,7 @@ def _offices(store: str, host: str, peer_ports: str, variables: dict[str, str]) 
     def listen_for(is_private: bool) -> socket.socket:
         return listen(f"{LOOPBACK}:0") if is_private or peer_ports == "off" else listen_for_peers(store, peer_ports)
 
-    return Offices(open_objects(store, variables=variables), host, listen_for, RunCoordinator)
+    return Offices(bucket or open_objects(store), host, listen_for, RunCoordinator)
 
 
 def _open_archive(settings: ArchiveSettings) -> Archive:
