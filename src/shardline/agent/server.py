@@ -278,7 +278,7 @@ class Agent:
             if (asked := self._launches.get(request.launch)) and connection.token in _roster_tokens(asked):
                 if request.asker and self._leaders.leads_a_copy(request.launch, request.asker):
                     return Work()
-                return Work(asked.saves.has_work(), asked.agent_id)
+                return Work(asked.saves.has_work(), asked.agent_id, asked.has_snapshots_that_need_a_key())
             return Work()
         if is_guest_token(connection.token):
             raise AuthenticationError("The caller has not joined that run.")
