@@ -29,3 +29,9 @@ Take a restart whose folder is mistyped or not mounted, on hosts that have never
 
 **The proof holds for a mistyped path, and for hosts that have never seen the store.** Those cases are a limit.
 It does not cover a lost mount on a host that has seen it. A deleted store leaves its path on the same file system, and a lost mount does not. A host could note the mount that each store was on, and refuse to make a store at that path while the mount is absent.
+
+## Why a host's note decides nothing either
+
+Two hosts have each used a store on a mount, which is now absent. On the first the mount has failed. On the second a scheduler or the user has taken a scratch disk away for good, and a new experiment means the folder beneath it. The note, the table of mounts and the job's arguments are equal on both. A refusal on the first is so the refusal of a first run on the second, and the note was not built.
+
+`test_a_restart_does_not_begin_anew_in_a_folder_that_is_not_its_store` in `tests/integration/hosted/test_absent_stores.py` is expected to fail.
