@@ -12,7 +12,7 @@
 |---|---|
 | Are known not to have it | 10 s, in which live workers would have started a new agent |
 | Are all silent | 60 s in which the store served somebody who waited, added up over all waits |
-| Answer, but do not find the leader or are shut out of storage that [takes the leader's bytes](bugs/throttled-uploads-cost-a-held-snapshot.md). A [refused key](bugs/an-expired-key-costs-the-held-snapshot.md) is an outage | Five minutes without progress, from when that shows |
+| Answer, but do not find the leader or are shut out of storage that [takes the leader's bytes](bugs/throttled-uploads-cost-a-held-snapshot.md), or have their key refused | Five minutes without progress, from when that shows |
 
 A holder is known not to have its part if it answers without it, or another agent has taken its workers over. So it is if its launch has no memory folders, and its address has a stranger, or refuses connections on a machine from which an agent is in touch.
 Work that was never held keeps its 10 s. Otherwise the loss of one host in the middle of a mirror, or with `mirror=False`, would cost a minute.

@@ -13,18 +13,11 @@ It struck 3 of 3 times: plain, with a memory folder, and with `restore("held")`.
 
 **Cost.** Once a second, an agent of a bucket tries one local connection for each launch that may save.
 
-## The timers
-
-Three timers freed such a snapshot: five minutes for a host that has not found the leader, five for one that cannot upload, and the agent's own ten. None now counts a refused key against it. Letting readers go on after five minutes was tried, and the simulator's checker rightly objected that they passed over a held step.
-An earlier attempt at this was taken out, because nothing could then mend an expired key.
-
-**Test.** `test_no_timer_frees_a_snapshot_whose_holders_key_is_refused` in `tests/simulation/cases/test_refused_writes.py`.
-
-**Cost.** A reader of the latest step, or a restart that cannot lend its key, raises at each `timeout` until somebody acts, where it went on from the last commit. Agents that never get a key keep their memory until they are stopped.
-
 ## What is open
 
 A restart on other hosts, or in another PID namespace, lends nothing. To send the key to an address in the record would give it to whoever ran the old job. For the restart's agents to upload what they read, the leader would have to take parts from hosts of another launch.
 `test_a_restart_with_a_new_key_gets_the_snapshot_that_agents_with_the_old_one_hold` in `tests/simulation/cases/test_refused_writes.py` is expected to fail.
 
 If the old key is refused only under `saves/`, the old agent goes on leading. The rescue then succeeds, but that leader cannot write the restart's manifests.
+
+**What was tried twice, and not kept.** A holder said that the storage refuses its key, and none of the leader's or the agent's clocks ran then. A restart on other hosts, and any reader of the latest step, raised at each `timeout` until an operator acted, and the agents kept their memory even after a rewind. The snapshot was no easier to get, and its steps can be trained again, so such a restart still goes on after five minutes.

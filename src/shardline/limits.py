@@ -77,7 +77,7 @@ SILENT_HOLDER_SECONDS = 60.0
 RESCUE_PATIENCE_SECONDS = 300.0
 """It does so too once holders that show signs of life have got no further for this long."""
 SNAPSHOT_KEPT_SECONDS = 600.0
-"""The least that an agent keeps a dead job's snapshot while the leader refuses its token or its version."""
+"""The least that an agent keeps a dead job's snapshot while the store refuses its key or its version."""
 assert LOST_HOST_SECONDS < SILENT_HOLDER_SECONDS < RESCUE_PATIENCE_SECONDS < SNAPSHOT_KEPT_SECONDS
 
 PEER_KEEPALIVE_SECONDS = 0.5

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
 from copy import copy
 from dataclasses import dataclass, field
 
@@ -81,8 +80,6 @@ class HostLaunch:
         self.view: LaunchView | None = None
         self.trouble: ShardlineError | None = None
         """Why the coordinator did not answer last time."""
-        self.is_key_refused: Callable[[], bool] = bool
-        """Whether a folder's or a bucket's refusal keeps it from its leader. That is an outage."""
         self.absent = ""
         self.run_has_checkpoints = False
         self.changed = Notifier()
@@ -117,9 +114,6 @@ class HostLaunch:
         unkept = (part for part in self.saves.own.values() if part.attempt.is_snapshot and not part.home)
         ranks = {rank for part in unkept for rank in part.stagings}
         return [nonce for nonce, each in self.workers.items() if not each.member.left or each.member.rank in ranks]
-
-    def has_snapshots_that_need_a_key(self) -> bool:
-        return self.is_key_refused() and self._has_snapshots()
 
     def is_at_rest(self) -> bool:
         """Whether another agent could take the workers over without anything being lost or done twice."""
@@ -316,8 +310,7 @@ class HostLaunch:
             except Exception as error:
                 self._note_trouble(error)
                 await asyncio.sleep(self._pause(RETRY_SECONDS))
-                # The leader serves, but never this agent.
-                if isinstance(error, AuthenticationError | VersionError) and not self.is_key_refused():
+                if isinstance(error, AuthenticationError | VersionError):  # it serves, but never this agent
                     self._seconds_refused += min(clock.now() - asked_at, 2 * hold)
             self.changed.fire()
 

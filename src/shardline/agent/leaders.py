@@ -97,7 +97,6 @@ class HostedLeaders:
     def begin(self, name: LaunchId) -> HostLaunch:
         follower = Follower(name, self._offices, lambda: _party_of(launch))
         launch = HostLaunch(name, context := AgentContext(self._shared, follower))
-        launch.is_key_refused = lambda: follower.is_key_refused
         if earlier := self._following.pop(name, None):
             earlier.context.client.close()
         self._following[name] = _Following(follower, context, self._background.keep_running(follower.run).cancel)

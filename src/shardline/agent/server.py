@@ -105,7 +105,7 @@ class Agent:
         self._stop_by: float | None = None
         self._stopping = Notifier()
         self._orphaned: list[HostLaunch] = []
-        """Those whose parts no store is left to take. They hold up no stop, and their files stay."""
+        """Those whose found parts no store is left to take. They hold up no stop, and their files stay."""
         self._context.others_hold_memory = lambda own: any(
             any(part.arenas for part in launch.saves.parts()) or (launch.saves.mirrors.size and not launch.present())
             for name, launch in self._launches.items()
@@ -128,8 +128,6 @@ class Agent:
     def stop(self) -> None:
         """Have `run` return once nothing would be lost. The newest snapshot is committed first."""
         log.info("Stopping, as soon as the saves and snapshots of this host are committed")
-        if self._stop_by is None and is_folder(self._store):
-            self._background.keep_running(self._look_for_orphans)
         self._stop_by = self._stop_by or clock.now() + _STOP_SECONDS
         self._drain_if_leaving()
         self._stopping.fire()
@@ -151,9 +149,10 @@ class Agent:
                 if self._may_stop():
                     break
             await self._tidy(idle_seconds)
-        for each in (each for each in self._orphaned if each.saves.has_work()):
-            fate = "stays in this host's folders" if all(part.home for part in each.saves.parts()) else "is dropped"
-            log.warning("%s is gone, so a snapshot of run %r %s.", self._store, each.id.run, fate)
+            launches = list(self._launches.values()) if self._stop_by else []
+            self._orphaned = [each for each in launches if await each.saves.keeper.has_found_only_orphans()]
+        for each in self._orphaned:
+            log.warning("%s is gone, so a snapshot of run %r stays in this host's folders.", self._store, each.id.run)
         await self._background.close()
         await self._groups.close()
         await self._leaders.close()
@@ -219,13 +218,8 @@ class Agent:
     def _may_stop(self) -> bool:
         if self._stop_by is None:
             return False
-        awaited = (each for each in self._launches.values() if each.present() or each not in self._orphaned)
+        awaited = (each for each in self._launches.values() if each.saves.parts() or each not in self._orphaned)
         return clock.now() > self._stop_by or not any(each.saves.may_yet_commit() for each in awaited)
-
-    async def _look_for_orphans(self) -> None:
-        while True:
-            self._orphaned = [each for each in list(self._launches.values()) if await each.saves.keeper.is_store_gone()]
-            await asyncio.sleep(1)
 
     def _drain_if_leaving(self) -> None:
         for launch in self._launches.values():
@@ -278,7 +272,7 @@ class Agent:
             if (asked := self._launches.get(request.launch)) and connection.token in _roster_tokens(asked):
                 if request.asker and self._leaders.leads_a_copy(request.launch, request.asker):
                     return Work()
-                return Work(asked.saves.has_work(), asked.agent_id, asked.has_snapshots_that_need_a_key())
+                return Work(asked.saves.has_work(), asked.agent_id)
             return Work()
         if is_guest_token(connection.token):
             raise AuthenticationError("The caller has not joined that run.")

@@ -92,8 +92,6 @@ class Follower(LeaderClient):
         self.client, self.patience = Client(""), 0
         self.token = ""
         """That with which the launch's hosts call each other, once it is known."""
-        self.is_key_refused = False
-        """Whether the storage has refused this agent's key since it last had a coordinator that is not stuck."""
         self._launch, self._offices, self._party = launch, offices, party
         self._objects = offices.objects
         self._run_log = RunLog(self._objects, launch.run)
@@ -191,7 +189,6 @@ class Follower(LeaderClient):
                 seat = chosen or await self._find()
             except ShardlineError as error:
                 self._note(error)
-                self.is_key_refused |= isinstance(error, AuthenticationError)
                 await asyncio.sleep(RETRY_SECONDS + self._spread())
                 chosen = await self._last_if_it_answers()
                 continue
@@ -241,9 +238,8 @@ class Follower(LeaderClient):
         """Return once this stuck leader is deposed, by this host if it can write. None means by one out of reach."""
         while True:
             await asyncio.sleep(_LOOK_SECONDS + self._spread())
-            try:
+            with contextlib.suppress(ShardlineError):
                 if not (await self._hail_if_hindered(seat)).is_stuck:
-                    self.is_key_refused = False
                     continue
                 entry = await self._run_log.newest()
                 if (known := unpack_seat(entry.seat)) == seat:
@@ -259,8 +255,6 @@ class Follower(LeaderClient):
                         token = self._offices.tokens[self._launch.run][seat.key]
                         await door.name_successor(seat, token, known, self._hail_seconds())
                     return known
-            except ShardlineError as error:
-                self.is_key_refused |= isinstance(error, AuthenticationError)
 
     async def _hear_of_successor(self, seat: Seat) -> Seat:
         """A host that cannot read the storage either would otherwise be left behind, and no snapshot be whole."""

@@ -157,7 +157,8 @@ class PartFailure(msgspec.Struct, frozen=True):
     serial: int | None = None
     """The upload that has failed, or None if the host's copy is of no more use at all."""
     is_shut_out: bool = False
-    """Whether the storage has not answered this host, or is not mounted there for writing."""
+    """Whether the storage has not answered this host, is not mounted there for writing, or has refused its key."""
+    is_key_refused: bool = False
 
 
 class HostSave(msgspec.Struct, omit_defaults=True):

@@ -147,5 +147,3 @@ class Work(Message):
     has_work: bool = False
     agent: int = 0
     """As in the `HostStatus` of that launch."""
-    needs_a_key: bool = False
-    """Whether it has snapshots, and the storage refuses its key."""

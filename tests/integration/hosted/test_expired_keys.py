@@ -10,7 +10,7 @@ from hosted import Hosted
 from open_bugs import demand, open_bug
 
 from integration.save.test_snapshots import crashing, snapshot
-from shardline.errors import AuthenticationError, UnavailableError
+from shardline.errors import AuthenticationError
 
 OLD, NEW = "old-key", "new-key"
 """MinIO takes any region, so the one in a request's signature stands for its key."""
@@ -75,12 +75,3 @@ def test_a_job_of_another_run_lends_no_key(store, refused, monkeypatch):
         job.commit(1)
         time.sleep(5)
     assert store.steps("run") == [1] and "a restart's" not in store.log("host-0")
-
-
-def test_a_restart_elsewhere_names_the_key_and_the_remedy_works(store, refused, monkeypatch):
-    strand_step_3(store, refused)
-    monkeypatch.setenv("AWS_REGION", NEW)
-    with store.launch("run", 1, site="far", timeout=20) as job, pytest.raises(UnavailableError, match="its old hosts"):
-        job.restore_tensor(tensor_of(0))
-    with store.launch("run", 2) as job:
-        assert job.restore_tensor(tensor_of(0))[0] == 3

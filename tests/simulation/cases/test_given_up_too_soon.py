@@ -214,8 +214,8 @@ def test_holders_that_call_but_reach_no_node_get_five_minutes():
     play(script, Shape(domains=3, hosts=3))
 
 
-@pytest.mark.parametrize("error", [AuthenticationError("Expired."), StorageError("Full.")])
-def test_a_bucket_that_refuses_the_holders_key_or_is_full_costs_no_snapshot(error, monkeypatch):
+@pytest.mark.parametrize(("error", "step"), [(AuthenticationError("Expired."), 1), (StorageError("Full."), 3)])
+def test_a_bucket_that_refuses_the_holders_key_costs_the_snapshot_and_a_full_one_does_not(error, step, monkeypatch):
     async def script(story):
         async def put_or_refuse(connection, name, *rest):
             if "/saves/" in name and connection._process.machine != spare:
@@ -230,9 +230,11 @@ def test_a_bucket_that_refuses_the_holders_key_or_is_full_costs_no_snapshot(erro
             new = story.job(Action("restore"), hosts=[spare], **PATIENT)
             await asyncio.sleep(300)
             assert not new.is_over
+            if step == 1:  # the checker cannot see that these hosts are shut out
+                story.cluster.memory_losses += [(story.cluster.loop.now, host) for host in sorted(job.launch.hosts)]
             await asyncio.sleep(100)
         await story.finish(new, 60)
-        assert story.restored(new) == [3]
+        assert story.restored(new) == [step]
 
     tell(script, hosts=3)
 

@@ -1,16 +1,13 @@
 """A bucket refuses one host's requests, for a moment or for good. Each open bug has its control."""
 
-import asyncio
-
 import pytest
 
 from shardline.admin.client import until_committed
 from shardline.errors import AuthenticationError, ShardlineError, StorageError
-from shardline.hosting.seats import unpack_seat
 from shardline.protocol.messages import Done
-from shardline.protocol.operator_api import Keep, Rewind
+from shardline.protocol.operator_api import Keep
 from simulation.programs import Action
-from simulation.serverless.cluster import NEAR_DESK, READ_ONLY_HOST, _Connection
+from simulation.serverless.cluster import READ_ONLY_HOST, _Connection
 from simulation.serverless.story import RUN, tell
 
 
@@ -76,71 +73,3 @@ def test_a_verb_that_may_not_write_beside_a_live_job_says_so(verb):
         assert raised.type is AuthenticationError
 
     tell(script)
-
-
-async def strand_step_2(story, refusals):
-    actions = Action("restore"), Action("save"), Action("snapshot"), Action("save", 9999)
-    job = story.job(*actions, ranks=2, hosts=(old := ["host0", "host1"]))
-    await story.until(lambda: job.outcomes.count("held") == 2, 20, "the snapshot")
-    refusals.update(dict.fromkeys(old, AuthenticationError("The key has expired.")))
-    job.kill()
-
-
-@pytest.mark.parametrize("loses_the_leader", [False, True])
-def test_no_timer_frees_a_snapshot_whose_holders_key_is_refused(refusals, loses_the_leader):
-    async def script(story):
-        await strand_step_2(story, refusals)
-        if loses_the_leader:
-            story.cluster.power_off(unpack_seat(story.entry.seat).host)
-        first = story.job(Action("restore"), hosts=["host2"], timeout=600)
-        assert await first.changed.until(lambda: first.is_over, 700)
-        assert first.errors and "refuses its key" in first.errors[0]
-        await asyncio.sleep(900)
-        second = story.job(Action("restore"), hosts=["host2"], timeout=600)
-        await asyncio.sleep(400)
-        refusals.clear()
-        await story.finish(second, 60)
-        assert story.restored(second) == [2]
-
-    tell(script, hosts=3)
-
-
-def test_no_reader_passes_over_such_a_snapshot_and_a_restart_goes_on_after_a_rewind(refusals):
-    async def script(story):
-        await strand_step_2(story, refusals)
-        first = story.job(Action("restore"), hosts=["host2"], timeout=600)
-        await asyncio.sleep(30)
-        reader = story.job(Action("restore"), hosts=["host2"], read_only=True, timeout=600)
-        assert await reader.changed.until(lambda: reader.is_over, 700) and "refuses its key" in reader.errors[0]
-        assert await first.changed.until(lambda: first.is_over, 700)
-        await story.operator.run(lambda router: router.call(Rewind(RUN, 1, False), Done, 120), NEAR_DESK)
-        await story.finish(second := story.job(Action("restore"), Action("save"), hosts=["host2"]))
-        assert story.restored(second) == [1]
-
-    tell(script, hosts=3)
-
-
-@pytest.mark.parametrize("mended", ["host0", "host1"])
-def test_no_restart_waits_for_a_refused_host_whose_mirror_can_be_committed(refusals, mended):
-    async def script(story):
-        await strand_step_2(story, refusals)
-        del refusals[mended]
-        for _ in range(3):
-            await story.finish(restart := story.job(Action("restore"), hosts=["host2"], timeout=600), 400)
-            assert story.restored(restart) == [2]
-            await asyncio.sleep(400)
-
-    tell(script, hosts=3)
-
-
-def test_a_restart_goes_on_once_the_refused_agents_are_killed(refusals):
-    async def script(story):
-        await strand_step_2(story, refusals)
-        restart = story.job(Action("restore"), hosts=["host2"], timeout=600)
-        await asyncio.sleep(400)
-        for host in refusals:
-            story.cluster.kill(f"agent@{host}")
-        await story.finish(restart, 90)
-        assert story.restored(restart) == [1]
-
-    tell(script, hosts=3)

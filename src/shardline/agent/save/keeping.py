@@ -89,10 +89,10 @@ class Keeper:
         with contextlib.suppress(OSError):
             self._store = await in_thread(StorePlace.of, path)
 
-    async def is_store_gone(self) -> bool:
-        """Whether the store of its parts is known to have been deleted or moved."""
-        stores = {each.description.standing.store for each in self.found} or {self._store}
-        return all([store and await in_thread(store.is_deserted) for store in stores])
+    async def has_found_only_orphans(self) -> bool:
+        """Whether it has found parts, and their store is known to have been deleted or moved."""
+        stores = {each.description.standing.store for each in self.found}
+        return bool(stores) and all([store and await in_thread(store.is_deserted) for store in stores])
 
     def notice_deaths(self) -> bool:
         """Return whether one of the earlier agent's workers has newly been found dead. The others may yet call."""

@@ -16,6 +16,7 @@ from shardline.agent.save.sealed import TAKEN, CopyLostError, Lost, require_not_
 from shardline.agent.save.state import HostSaveState, Staging, StateOnHost
 from shardline.agent.save.upload import Standing, Uploader, fingerprints
 from shardline.errors import (
+    AuthenticationError,
     DiskError,
     ShardlineError,
     StagingError,
@@ -433,7 +434,7 @@ class HostSaves:
         """
         outcome = SaveOutcome(part.attempt, status, reason, is_invalid=is_invalid).abridged()
         if part.attempt.is_snapshot or part.may_have_reported:
-            part.failure = PartFailure(outcome, serial, _is_shut_out(error))
+            part.failure = PartFailure(outcome, serial, _is_shut_out(error), isinstance(error, AuthenticationError))
             self._report_status(True)
         else:
             self._refuse_and_conclude(part, outcome)
@@ -496,4 +497,4 @@ def _is_shut_out(error: Exception | None) -> bool:
     """Whether an upload's failure may be this host's alone. A lack of room is not, though a few bytes may still fit."""
     if isinstance(error, StorageError):
         return error.is_of_the_mount
-    return isinstance(error, UnavailableError) and not isinstance(error.__cause__, DiskError)
+    return isinstance(error, AuthenticationError | UnavailableError) and not isinstance(error.__cause__, DiskError)

@@ -7,39 +7,26 @@ from pathlib import Path
 
 import msgspec
 
-from shardline.objects import layout
-
 
 class StorePlace(msgspec.Struct, frozen=True):
     path: str
     above: tuple[tuple[int, int], ...]
     """The device and the inode of each folder above the store, from its parent up to the root of the store's mount."""
-    marker: bytes = b""
-    """It has the store's id. Earlier releases did not note it."""
 
     @classmethod
     def of(cls, path: str) -> "StorePlace":
         mount = _mount_of(Path(path))
-        above = takewhile(lambda each: _mount_of(each) == mount, Path(path).parents)
-        return cls(path, tuple(map(_identity, above)), _marker_in(Path(path)))
+        return cls(path, tuple(map(_identity, takewhile(lambda each: _mount_of(each) == mount, Path(path).parents))))
 
     def is_deserted(self) -> bool:
         """Whether the store is gone from a folder that is still there. A lost mount would take that folder too."""
         try:
-            if (store := Path(self.path)).exists() and self._may_be_in_or_under(store):
+            if (store := Path(self.path)).exists() and any(store.iterdir()):
                 return False
             folders = zip(store.parents, self.above, strict=False)
             return next((_identity(folder) == known for folder, known in folders if folder.exists()), False)
         except OSError:
             return False
-
-    def _may_be_in_or_under(self, folder: Path) -> bool:
-        is_another_store = bool(self.marker) and _marker_in(folder) not in (b"", self.marker)
-        return _mount_of(folder) != _mount_of(folder.parent) or (any(folder.iterdir()) and not is_another_store)
-
-
-def _marker_in(folder: Path) -> bytes:
-    return path.read_bytes() if (path := folder / layout.MARKER).exists() else b""
 
 
 def _identity(folder: Path) -> tuple[int, int]:

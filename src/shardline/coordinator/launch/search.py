@@ -36,8 +36,6 @@ class Search:
         self._ledger, self._membership, self._context = ledger, membership, context
         self.late = ""
         """That host's address."""
-        self.needs_a_key = False
-        """As in that host's `Work`."""
         self._asked_at = self._in_vain_at = -math.inf
         """When the last round of questions began, and the last that found no such host."""
         self._ended_at = -math.inf
@@ -87,12 +85,6 @@ class Search:
             f"The agent at {self.late} has a part of it, but has not found the leader. Check its way to the store. "
             "A folder that was moved needs a link at its old path."
         )
-        if self.needs_a_key:
-            late = (
-                f"The agent at {self.late} has a part of it, but the storage refuses its key. Mend that, or restart "
-                "the job on its old hosts with a new key. To go on without it, use `shardline rewind`, or kill those "
-                "agents."
-            )
         return late if self.has_an_answer(now) else ""
 
     async def _ask(self, others: Callable[[], Set[str]]) -> None:
@@ -122,7 +114,7 @@ class Search:
             work, is_emptied = Work(), record.dies_with_agents and (is_closed or isinstance(error, AuthenticationError))
         (self._emptied.add if is_emptied else self._emptied.discard)(address)
         if is_late := work.has_work and self._membership.silence(work.agent, clock.now()) >= CONTROL_SECONDS:
-            self.late, self.answered_at, self.needs_a_key = address, clock.now(), work.needs_a_key
+            self.late, self.answered_at = address, clock.now()
         return is_late
 
 

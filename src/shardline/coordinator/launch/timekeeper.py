@@ -5,8 +5,8 @@
 - Or they show signs of life, but for five minutes have not found the leader, or have been shut out of storage
   that takes as large an upload from others.
 
-Nothing else counts. In an outage, and full storage or a refused key is one, a wait ends with an error at its caller's
-timeout, and the agents keep the snapshot. Work that was never held gets only the time that a live host needs to call.
+Nothing else counts. In an outage, and full storage is one, a wait ends with an error at its caller's timeout, and the
+agents keep the snapshot. Work that was never held gets only the time that a live host needs to call.
 """
 
 import math
@@ -140,8 +140,7 @@ class Timekeeper:
             return False
         search.go_on(streak.since, others)
         patience, is_answered = self._patience_with_late_hosts, search.has_an_answer(now)
-        is_due = is_answered and not search.needs_a_key
-        patience.look(self._ledger.record.committed_sequence, len(self._membership.members), is_due, now)
+        patience.look(self._ledger.record.committed_sequence, len(self._membership.members), is_answered, now)
         if is_answered:
             return is_long and patience.has_run_out(None)
         if not (is_long and search.is_in_vain(streak.since, now)):
@@ -288,7 +287,7 @@ class Timekeeper:
             return upload is not None and self._takes_bytes(upload.serial)
         failures = (failure for each in wanted for failure in each.barrier.failures.values())
         shut_out = (each for each in failures if each.is_shut_out and each.outcome == last.outcome)
-        return any(self._takes_bytes(each.serial) for each in shut_out)
+        return any(each.is_key_refused or self._takes_bytes(each.serial) for each in shut_out)
 
     def _takes_bytes(self, serial: int | None) -> bool:
         """A host's error does not tell whether all others would meet it too."""
